@@ -67,9 +67,9 @@ func (w *Work) mergeChosen(ctx context.Context, sources []Source, who Authorship
 	if w.Branch == MainBranch {
 		mode = conflict.Guarded
 	}
-	var facts history.Fields
-	if !slices.ContainsFunc(sources, func(src Source) bool { return !w.isOnCarrier(src.Name) }) {
-		facts = history.Fields{{Tag: history.TagFromCarrier}}
+	facts, err := w.factsOfChoice(sources)
+	if err != nil {
+		return MergeOutcome{}, err
 	}
 	if needed, err := w.needsCuratorsCommit(ctx, sources, who); err != nil {
 		return MergeOutcome{}, err
@@ -77,6 +77,35 @@ func (w *Work) mergeChosen(ctx context.Context, sources []Source, who Authorship
 		return w.mergeAndCommit(ctx, sources, mode, who, message, facts...)
 	}
 	return w.mergeAs(ctx, sources, mode, who, message, facts...)
+}
+
+// factsOfChoice returns the fields that say what a merge by hand accepts. The graph can't tell a curator who takes a
+// carrier's work in from one who brings her own branch up to date, with whatever a sync has put on her main.
+func (w *Work) factsOfChoice(sources []Source) (facts history.Fields, err error) {
+	if !slices.ContainsFunc(sources, func(src Source) bool { return !w.isOnCarrier(src.Name) }) {
+		return history.Fields{{Tag: history.TagFromCarrier}}, nil
+	}
+	if w.Branch == MainBranch || w.Branches[MainBranch].IsZero() {
+		return nil, nil
+	}
+	shared, err := w.RemoteHead(Survey, MainBranch)
+	if shared == nil {
+		return nil, err
+	}
+	g := w.Repo.Graph
+	main, err := g.Load(w.Branches[MainBranch])
+	if err != nil {
+		return nil, err
+	}
+	unlanded, err := g.Ancestry(shared, w.Head).Missing(main)
+	for i := 0; i < len(sources) && len(unlanded) > 0 && err == nil; i++ {
+		var had *history.Commit
+		had, err = g.Ancestry(main).FirstBase(sources[i].Commit)
+		if had != nil && slices.ContainsFunc(unlanded, func(c *history.Commit) bool { return c.Hash == had.Hash }) {
+			facts = facts.With(history.Field{Tag: history.TagHadOnMain, Bytes: had.Hash[:]})
+		}
+	}
+	return facts, err
 }
 
 // isOnCarrier reports whether a name is that of a carrier's branch.

@@ -35,6 +35,7 @@ const (
 	TagTakenBack   Tag = 30 // only in a working set: it holds something of commits that were taken back
 	TagSteppedFrom Tag = 33 // only in what an open review goes back to: the head that the branch left for it
 	TagFromCarrier Tag = 37 // this merge by hand named a carrier's branch
+	TagHadOnMain   Tag = 38 // this merge by hand brought a commit that its author's main had, and the survey's lacked
 
 	TagTookWhole Tag = 60 // this merge took one side's table, and none of the other's changes to it
 

@@ -24,6 +24,15 @@ func (c *Commit) IsChosen() bool {
 	return len(c.Parents) > 1 && !c.IsLanders() && c.SharedParent() == 0 && !c.has(TagJoined) && c.Holding() == nil
 }
 
+// HadOnMain returns the commits that a merge by hand names in a field with TagHadOnMain. It accepts neither those nor their ancestors.
+func (c *Commit) HadOnMain() map[chunk.Hash]bool {
+	had := map[chunk.Hash]bool{}
+	for _, f := range c.Fields.Tagged(TagHadOnMain) {
+		had[wire.NewReader(f.Bytes).Hash()] = true
+	}
+	return had
+}
+
 // MayHoldElsewhere reports whether a commit puts held rows back, and may have done so on another branch or host than main at home.
 func (c *Commit) MayHoldElsewhere() bool {
 	return c.Holding() != nil && !c.WaitsForReview() && !c.has(TagHeldAtHome) && !c.TurnsDown()

@@ -38,7 +38,7 @@ func (r Rules) Judge(ctx context.Context, g *history.Graph, commits []*history.C
 	if err != nil {
 		return nil, err
 	}
-	suspects, err := r.unvouched(g, commits, names)
+	suspects, err := r.unvouched(ctx, g, commits, names)
 	if len(suspects) == 0 && names.doubt == "" || err != nil {
 		return nil, err
 	}

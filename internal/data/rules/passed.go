@@ -29,7 +29,7 @@ func PassedIn(ctx context.Context, g *history.Graph, before, after *history.Comm
 		return nil, nil
 	}
 	inForce.NamesProved = true // so that no lander's word counts
-	suspects, err := inForce.unvouched(g, commits, nameCheck{})
+	suspects, err := inForce.unvouched(ctx, g, commits, nameCheck{})
 	suspects = slices.DeleteFunc(suspects, func(c *history.Commit) bool { return len(c.Parents) != 1 })
 	if len(suspects) == 0 || err != nil {
 		return nil, err
@@ -46,7 +46,7 @@ func PassedIn(ctx context.Context, g *history.Graph, before, after *history.Comm
 	if err != nil {
 		return nil, err
 	}
-	if suspects, err = suspectUnderAll(g, versions, commits, suspects); err != nil {
+	if suspects, err = suspectUnderAll(ctx, g, versions, commits, suspects); err != nil {
 		return nil, err
 	}
 	others := slices.DeleteFunc(slices.Clone(commits), func(c *history.Commit) bool { return slices.Contains(suspects, c) })
@@ -200,10 +200,10 @@ func (w lastWriters) whoMade(ctx context.Context, g *history.Graph, move table.D
 }
 
 // suspectUnderAll returns those of the suspects among some commits that no version of the rules has a curator answer for.
-func suspectUnderAll(g *history.Graph, versions []Rules, commits, suspects []*history.Commit) ([]*history.Commit, error) {
+func suspectUnderAll(ctx context.Context, g *history.Graph, versions []Rules, commits, suspects []*history.Commit) ([]*history.Commit, error) {
 	for _, version := range versions {
 		version.NamesProved = true
-		theirs, err := version.unvouched(g, commits, nameCheck{})
+		theirs, err := version.unvouched(ctx, g, commits, nameCheck{})
 		if err != nil {
 			return nil, err
 		}

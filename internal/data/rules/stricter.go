@@ -17,14 +17,19 @@ func AreStricter(ctx context.Context, g *history.Graph, earlier, later *history.
 	if err != nil {
 		return false, err
 	}
-	demotes := !then.Guarded() || slices.ContainsFunc(then.Curators, func(curator string) bool { return !has(now.Curators, curator) })
-	locks := slices.ContainsFunc(now.Locked, func(name string) bool { return !has(then.Locked, name) })
 	switch {
-	case demotes, locks, now.MostRows < then.MostRows:
+	case now.guardsMoreThan(then):
 		return true, nil
 	case !now.NamesProved || !then.NamesProved:
 		return now.NamesProved, nil
 	}
 	unrevoked, err := now.Members.RevokedAsIn(ctx, then.Members)
 	return err == nil && !unrevoked.Is(now.Members), err
+}
+
+// guardsMoreThan is AreStricter for the rules that name curators, without that of names.
+func (r Rules) guardsMoreThan(then Rules) bool {
+	demotes := !then.Guarded() || slices.ContainsFunc(then.Curators, func(curator string) bool { return !has(r.Curators, curator) })
+	locks := slices.ContainsFunc(r.Locked, func(name string) bool { return !has(then.Locked, name) })
+	return demotes || locks || r.MostRows < then.MostRows
 }

@@ -12,15 +12,20 @@ import (
 )
 
 // unvouched returns the commits that no curator made or chose to merge in, and that have not landed on main at home.
-func (r Rules) unvouched(g *history.Graph, commits []*history.Commit, names nameCheck) (suspects []*history.Commit, err error) {
+func (r Rules) unvouched(ctx context.Context, g *history.Graph, commits []*history.Commit, names nameCheck) (suspects []*history.Commit, err error) {
 	if !r.Guarded() {
 		return nil, nil
 	}
 	landed := map[chunk.Hash]bool{}
 	chosen := map[chunk.Hash]bool{}
 	for _, c := range slices.Backward(commits) {
+		if !landed[c.Hash] {
+			if landed[c.Hash], err = r.hasLanded(ctx, g, c, commits, names); err != nil {
+				return nil, err
+			}
+		}
 		switch {
-		case landed[c.Hash] || r.hasLanded(c, names):
+		case landed[c.Hash]:
 			for _, h := range c.Parents {
 				landed[h] = true
 			}
@@ -28,7 +33,7 @@ func (r Rules) unvouched(g *history.Graph, commits []*history.Commit, names name
 		case !r.Trusts(c.Author) || c.WaitsForReview() && len(c.Holding().Rules) > 0:
 			suspects = append(suspects, c)
 		case c.IsChosen():
-			brought, err := g.BroughtBy(c)
+			brought, err := r.chosenBy(g, c)
 			if err != nil {
 				return nil, err
 			}
@@ -40,10 +45,66 @@ func (r Rules) unvouched(g *history.Graph, commits []*history.Commit, names name
 	return suspects, nil
 }
 
-// hasLanded reports whether a commit is a lander's merge into main at home. Where names are proved, its own word for
-// that counts only if main has it.
-func (r Rules) hasLanded(c *history.Commit, names nameCheck) bool {
-	return c.LandedAtHome() && (!r.NamesProved || names.onMain[c.Hash])
+// chosenBy returns what a curator's merge lets through. What her own main had got from a carrier, she has not chosen.
+func (r Rules) chosenBy(g *history.Graph, merge *history.Commit) (chosen []*history.Commit, err error) {
+	brought, err := g.BroughtBy(merge)
+	unchosen := merge.HadOnMain()
+	if len(unchosen) == 0 || err != nil {
+		return brought, err
+	}
+	landed := g.Ancestry()
+	if r.main != nil {
+		landed.Add(r.main)
+	}
+	for _, c := range slices.Backward(brought) {
+		if !unchosen[c.Hash] {
+			chosen = append(chosen, c)
+			continue
+		}
+		for _, h := range c.Parents {
+			unchosen[h] = true
+		}
+		if has, err := landed.Contains(c); err != nil {
+			return nil, err
+		} else if has {
+			chosen = append(chosen, c)
+		}
+	}
+	return chosen, nil
+}
+
+// hasLanded reports whether one of a backlog's commits is a lander's merge into main at home. Where names are proved,
+// its own word for that counts only if main has it. So it is if the rules have become stricter without its knowledge: a
+// home that has been replaced may go on landing work.
+func (r Rules) hasLanded(ctx context.Context, g *history.Graph, c *history.Commit, commits []*history.Commit, names nameCheck) (bool, error) {
+	if !c.LandedAtHome() || r.NamesProved {
+		return c.LandedAtHome() && names.onMain[c.Hash], nil
+	}
+	if r.main != nil {
+		if onMain, err := g.IsAncestor(c, r.main); onMain || err != nil {
+			return onMain, err
+		}
+	}
+	if own, err := Alone(ctx, g, c); !r.guardsMoreThan(own) || err != nil {
+		return true, err
+	}
+	base, err := g.Load(partedAt(commits, c))
+	if err != nil {
+		return false, err
+	}
+	then, err := Alone(ctx, g, base)
+	return !r.guardsMoreThan(then), err // the backlog itself may have relaxed them
+}
+
+// partedAt returns the commit at which the shared line under one of a backlog's commits leaves the backlog, or begins.
+func partedAt(commits []*history.Commit, from *history.Commit) chunk.Hash {
+	at := from.Hash
+	for _, c := range slices.Backward(commits) {
+		if c.Hash == at && len(c.Parents) > 0 {
+			at = c.OnSharedLine()
+		}
+	}
+	return at
 }
 
 // writings are the tables and views that some commits changed. A table is there by its folded names and by its IDs, since

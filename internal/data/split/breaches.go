@@ -77,7 +77,7 @@ func unreviewed(inForce rules.Rules, commits []*history.Commit) []*history.Commi
 		switch {
 		case settled[c.Hash] || c.LandedAtHome():
 			parents = c.Parents
-		case c.IsChosen() && (c.IsReview() || c.TurnsDown() || inForce.Trusts(c.Author)):
+		case c.IsChosen() && (c.IsReview() || c.TurnsDown() || inForce.Trusts(c.Author) && len(c.HadOnMain()) == 0):
 			parents = c.Parents[1:]
 		}
 		for _, h := range parents {

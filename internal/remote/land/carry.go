@@ -103,7 +103,7 @@ func (s *syncer) sendNews(ctx context.Context, host remote.Fetched, news remote.
 func (s *syncer) putBackHeard(ctx context.Context, host remote.Fetched) (remote.Fetched, error) {
 	lost, err := s.client.LostAtHome(ctx, s.notes, host.Refs)
 	for i := 0; i < len(lost) && err == nil; i++ {
-		if err = s.putBackRef(ctx, host, repo.MainBranch, lost[i].Tip.Hash, lost[i].Judged); err == nil {
+		if err = s.putBackRef(ctx, host, repo.MainBranch, lost[i].Tip.Hash, lost[i].Judged, 0); err == nil {
 			host, err = s.client.CatchUpUntil(ctx, s.client.Current(), nil)
 		}
 	}

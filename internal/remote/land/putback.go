@@ -54,7 +54,7 @@ func (s *syncer) putBack(ctx context.Context, host remote.Fetched, onlyJudged bo
 		}
 		deleted, err := s.client.WasDeletedBeforeMove(entry, host.Refs)
 		if !deleted && err == nil {
-			err = s.putBackRef(ctx, host, ref, lost[entry], judged)
+			err = s.putBackRef(ctx, host, ref, lost[entry], judged, remote.LostUnder(entry))
 		}
 		if err == nil {
 			err = s.client.DropUnread(ctx, remote.LostRequest(entry))
@@ -70,7 +70,7 @@ func (s *syncer) putBack(ctx context.Context, host remote.Fetched, onlyJudged bo
 	return host, nil
 }
 
-func (s *syncer) putBackRef(ctx context.Context, host remote.Fetched, ref string, hash chunk.Hash, judged bool) error {
+func (s *syncer) putBackRef(ctx context.Context, host remote.Fetched, ref string, hash chunk.Hash, judged bool, seenUnder int) error {
 	head, err := s.client.Repo.Graph.Load(hash)
 	if err != nil {
 		return err
@@ -90,7 +90,7 @@ func (s *syncer) putBackRef(ctx context.Context, host remote.Fetched, ref string
 	}
 	switch {
 	case ref == repo.MainBranch && judged:
-		return s.putBackMain(ctx, host, head)
+		return s.putBackMain(ctx, host, head, seenUnder)
 	case isBranch && !reviewed:
 		return s.putBackBranch(ctx, host, remote.Work{Branch: ref, Tip: head, Judged: judged})
 	case !isBranch && !exists:
@@ -101,25 +101,16 @@ func (s *syncer) putBackRef(ctx context.Context, host remote.Fetched, ref string
 	return err
 }
 
-// putBackMain sends a main that a home had judged. Whatever of it this home must judge again goes second.
-func (s *syncer) putBackMain(ctx context.Context, host remote.Fetched, head *history.Commit) error {
-	judged, err := s.client.JudgedPart(ctx, host.Refs, head)
+// putBackMain sends a main that a home had judged.
+func (s *syncer) putBackMain(ctx context.Context, host remote.Fetched, head *history.Commit, seenUnder int) error {
+	again, err := s.client.MustJudgeAgain(ctx, host.Refs, head, seenUnder)
+	if !again && err == nil {
+		head, err = s.attest(ctx, host, head)
+	}
 	if err != nil {
 		return err
 	}
-	if judged != nil {
-		signed, err := s.attest(ctx, host, judged)
-		if err == nil {
-			err = s.putBackBranch(ctx, host, remote.Work{Branch: repo.MainBranch, Tip: signed, Judged: true})
-		}
-		if judged.Hash == head.Hash || err != nil {
-			return err
-		}
-		if host, err = s.client.CatchUpUntil(ctx, s.client.Current(), nil); err != nil {
-			return err
-		}
-	}
-	return s.putBackBranch(ctx, host, remote.Work{Branch: repo.MainBranch, Tip: head})
+	return s.putBackBranch(ctx, host, remote.Work{Branch: repo.MainBranch, Tip: head, Judged: !again})
 }
 
 func (s *syncer) putBackBranch(ctx context.Context, host remote.Fetched, work remote.Work) error {
