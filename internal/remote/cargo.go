@@ -112,7 +112,11 @@ func (client *Client) CargoFor(notes *repo.Metadata, refs history.Refs, atHome b
 	if err != nil {
 		return nil, err
 	}
-	return withoutRejected(client.Repo.Graph, slices.DeleteFunc(cargo, func(l Load) bool { return l.Carrier == client.Name && !atHome }))
+	cargo, err = withoutRejected(client.Repo.Graph, slices.DeleteFunc(cargo, func(l Load) bool { return l.Carrier == client.Name && !atHome }))
+	if !atHome || err != nil {
+		return cargo, err
+	}
+	return host.keepWaiting(cargo, notes)
 }
 
 // withoutRejected leaves out the tips that another has turned down on their own carrier. They travel inside that
@@ -292,101 +296,4 @@ func (h holdings) addIfLacking(cargo []Load, carrier string, tip repo.Tip) ([]Lo
 		return cargo, err
 	}
 	return append(cargo, Load{Carrier: carrier, Branch: tip.Branch, Tip: c}), nil
-}
-
-// addUnrecorded adds the tips that show in a carrier's main and its review branches. Rescued work may never have been meant for main.
-func (h holdings) addUnrecorded(cargo []Load, n *repo.Metadata, carrier string) ([]Load, error) {
-	branches, err := n.RemoteBranches(carrier)
-	if err != nil {
-		return nil, err
-	}
-	var heads []*history.Commit
-	for _, name := range slices.DeleteFunc(branches.Names(), func(name string) bool { return !repo.IsMainOrItsReview(name) || IsRescued(name) }) {
-		head, err := h.repo.Graph.Load(branches[name])
-		if err != nil {
-			return nil, err
-		}
-		heads = append(heads, head)
-	}
-	set, err := h.of(repo.MainBranch)
-	if err != nil {
-		return nil, err
-	}
-	lacking, err := set.Missing(heads...)
-	if err != nil {
-		return nil, err
-	}
-	held, err := heldWholeOn(h.repo, n, carrier, branches)
-	if err != nil {
-		return nil, err
-	}
-	tips, err := landedFirst(h.repo, branches, tipsAmong(lacking, heads))
-	for _, c := range tips {
-		branch := repo.MainBranch
-		if review := held[c.Hash]; review != "" && !c.WaitsForReview() {
-			branch = review
-		}
-		if err == nil {
-			cargo, err = h.addIfLacking(cargo, carrier, repo.Tip{Branch: branch, Commit: c.Hash})
-		}
-	}
-	return cargo, err
-}
-
-// heldWholeOn returns, by their heads, the review branches that a carrier has from its time as the home. They go on
-// waiting: a sync that waits whole has no mark of the rule that held it, and that rule may have been relaxed since.
-func heldWholeOn(r *repo.Repo, n *repo.Metadata, carrier string, branches history.Refs) (map[chunk.Hash]string, error) {
-	home, err := format.DecodeHome(n.Home)
-	if err != nil {
-		return nil, err
-	}
-	identity, err := KnownIdentity(r, n.Remotes[carrier])
-	if !slices.ContainsFunc(home.Earlier, identity.IsAlike) || err != nil {
-		return nil, err
-	}
-	held := map[chunk.Hash]string{}
-	for _, name := range Reviews(branches, repo.MainBranch) {
-		isRecorded := slices.ContainsFunc(n.Remotes[carrier].Cargo, func(tip repo.Tip) bool { return tip.Commit == branches[name] })
-		if !isRecorded {
-			held[branches[name]] = name
-		}
-	}
-	return held, nil
-}
-
-// landedFirst puts the tips that a host's main has before those that wait there. Sent in the order of their making, a
-// waiting one might arrive before the work that it clashed with, or the revocation for which it was held.
-func landedFirst(r *repo.Repo, branches history.Refs, tips []*history.Commit) ([]*history.Commit, error) {
-	main := r.Graph.Ancestry()
-	if err := r.AddHeads(main, refsWhere(branches, func(name string) bool { return name == repo.MainBranch })); err != nil {
-		return nil, err
-	}
-	var landed, waiting []*history.Commit
-	for _, c := range tips {
-		if has, err := main.Contains(c); err != nil {
-			return nil, err
-		} else if has {
-			landed = append(landed, c)
-		} else {
-			waiting = append(waiting, c)
-		}
-	}
-	return append(landed, waiting...), nil
-}
-
-// tipsAmong returns those of some commits that are heads, or that were merged by a lander which recorded no tips. The
-// second commit of a split stands for the work that was split.
-func tipsAmong(commits, heads []*history.Commit) []*history.Commit {
-	isTip := map[chunk.Hash]bool{}
-	for _, head := range heads {
-		isTip[head.Hash] = true
-	}
-	for _, c := range commits {
-		for _, parent := range c.Parents {
-			isTip[parent] = isTip[parent] || c.LandedAtHome()
-		}
-	}
-	return slices.DeleteFunc(commits, func(c *history.Commit) bool {
-		return !c.WaitsForReview() && (!isTip[c.Hash] || c.IsLanders() || c.Holding() != nil)
-	})
 }

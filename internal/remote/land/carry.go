@@ -142,7 +142,8 @@ func (s *syncer) carry(ctx context.Context, host remote.Fetched) (remote.Fetched
 }
 
 // nextOf returns the position of the oldest tip that builds on no other. A split that an earlier format made on a
-// carrier takes rows back until its second commit is there, so that goes before whatever has its first.
+// carrier takes rows back until its second commit is there, so that goes before whatever has its first. Work that
+// must go on waiting goes before whatever would land it.
 func (s *syncer) nextOf(cargo []remote.Load, refs history.Refs) (int, error) {
 	for i, load := range cargo {
 		landed, err := s.client.OnHost(history.Refs{load.Branch: refs[load.Branch]})
@@ -162,7 +163,8 @@ func (s *syncer) nextOf(cargo []remote.Load, refs history.Refs) (int, error) {
 			if other.Tip.WaitsForReview() {
 				first = other.Tip.Parents[0]
 			}
-			return other.Branch == load.Branch && other.Tip.Hash != load.Tip.Hash && brings[first]
+			waits := remote.IsReview(other.Branch) && !remote.IsRescued(other.Branch)
+			return (other.Branch == load.Branch || waits) && other.Tip.Hash != load.Tip.Hash && brings[first]
 		}
 		if !slices.ContainsFunc(cargo, goesBefore) {
 			return i, nil

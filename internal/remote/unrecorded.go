@@ -1,0 +1,144 @@
+package remote
+
+import (
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/remote/format"
+	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
+)
+
+// A former home has no record of the tips that it took in, and neither has a carrier of an earlier format. Its branches must tell them.
+
+// addUnrecorded adds the tips that show in a carrier's branches.
+func (h holdings) addUnrecorded(cargo []Load, n *repo.Metadata, carrier string) ([]Load, error) {
+	branches, err := n.RemoteBranches(carrier)
+	if err == nil {
+		cargo, err = h.addTipsOfMain(cargo, carrier, branches)
+	}
+	if err != nil {
+		return nil, err
+	}
+	wasHome, err := isFormerHome(h.repo, n, carrier)
+	for _, tip := range sideTips(branches) {
+		if err == nil {
+			cargo, err = h.addSideTip(cargo, carrier, tip, wasHome)
+		}
+	}
+	return cargo, err
+}
+
+// isFormerHome reports whether a remote has the identity of one of the survey's earlier homes.
+func isFormerHome(r *repo.Repo, n *repo.Metadata, name string) (bool, error) {
+	home, err := format.DecodeHome(n.Home)
+	if err != nil {
+		return false, err
+	}
+	identity, err := KnownIdentity(r, n.Remotes[name])
+	return slices.ContainsFunc(home.Earlier, identity.IsAlike), err
+}
+
+// sideTips returns the head of each other shared branch than main, followed by those of the work that waits for it.
+func sideTips(branches history.Refs) (tips []repo.Tip) {
+	for _, name := range branches.Names() {
+		if name == repo.MainBranch || !format.IsShared(name) {
+			continue
+		}
+		tips = append(tips, repo.Tip{Branch: name, Commit: branches[name]})
+		for _, review := range slices.DeleteFunc(Reviews(branches, name), IsRescued) {
+			tips = append(tips, repo.Tip{Branch: name, Commit: branches[review]})
+		}
+	}
+	return tips
+}
+
+// addSideTip adds such a tip if it is from a former home or an earlier release. Any other was recorded, or only pushed.
+func (h holdings) addSideTip(cargo []Load, carrier string, tip repo.Tip, wasHome bool) ([]Load, error) {
+	head, err := h.repo.Graph.Load(tip.Commit)
+	if err != nil || head.IsStamped() && !wasHome {
+		return cargo, err
+	}
+	return h.addUnlessEnded(cargo, carrier, tip)
+}
+
+// addUnlessEnded is addIfLacking, but leaves out a tip that has been merged into main or deleted, even if its branch's
+// name is in use again.
+func (h holdings) addUnlessEnded(cargo []Load, carrier string, tip repo.Tip) ([]Load, error) {
+	more, err := h.addIfLacking(cargo, carrier, tip)
+	if len(more) == len(cargo) || err != nil {
+		return more, err
+	}
+	ended := h.repo.Graph.Ancestry()
+	if err := h.repo.AddHeads(ended, refsWhere(h.refs, func(ref string) bool { return ref == repo.MainBranch || isDeletedHead(ref) })); err != nil {
+		return nil, err
+	}
+	if has, err := ended.Contains(more[len(cargo)].Tip); has || err != nil {
+		return cargo, err
+	}
+	return more, nil
+}
+
+// addTipsOfMain adds the tips that show in main and its review branches. Rescued work may never have been meant for main.
+func (h holdings) addTipsOfMain(cargo []Load, carrier string, branches history.Refs) ([]Load, error) {
+	var heads []*history.Commit
+	for _, name := range slices.DeleteFunc(branches.Names(), func(name string) bool { return !repo.IsMainOrItsReview(name) || IsRescued(name) }) {
+		head, err := h.repo.Graph.Load(branches[name])
+		if err != nil {
+			return nil, err
+		}
+		heads = append(heads, head)
+	}
+	set, err := h.of(repo.MainBranch)
+	if err != nil {
+		return nil, err
+	}
+	lacking, err := set.Missing(heads...)
+	if err != nil {
+		return nil, err
+	}
+	tips, err := landedFirst(h.repo, branches, tipsAmong(lacking, heads))
+	for _, c := range tips {
+		if err == nil {
+			cargo, err = h.addIfLacking(cargo, carrier, repo.Tip{Branch: repo.MainBranch, Commit: c.Hash})
+		}
+	}
+	return cargo, err
+}
+
+// landedFirst puts the tips that a host's main has before those that wait there. Sent in the order of their making, a
+// waiting one might arrive before the work that it clashed with, or the revocation for which it was held.
+func landedFirst(r *repo.Repo, branches history.Refs, tips []*history.Commit) ([]*history.Commit, error) {
+	main := r.Graph.Ancestry()
+	if err := r.AddHeads(main, refsWhere(branches, func(name string) bool { return name == repo.MainBranch })); err != nil {
+		return nil, err
+	}
+	var landed, waiting []*history.Commit
+	for _, c := range tips {
+		if has, err := main.Contains(c); err != nil {
+			return nil, err
+		} else if has {
+			landed = append(landed, c)
+		} else {
+			waiting = append(waiting, c)
+		}
+	}
+	return append(landed, waiting...), nil
+}
+
+// tipsAmong returns those of some commits that are heads, or that were merged by a lander which recorded no tips. The
+// second commit of a split stands for the work that was split.
+func tipsAmong(commits, heads []*history.Commit) []*history.Commit {
+	isTip := map[chunk.Hash]bool{}
+	for _, head := range heads {
+		isTip[head.Hash] = true
+	}
+	for _, c := range commits {
+		for _, parent := range c.Parents {
+			isTip[parent] = isTip[parent] || c.LandedAtHome()
+		}
+	}
+	return slices.DeleteFunc(commits, func(c *history.Commit) bool {
+		return !c.WaitsForReview() && (!isTip[c.Hash] || c.IsLanders() || c.Holding() != nil)
+	})
+}
