@@ -89,6 +89,52 @@ func (db *DB) takeBackHome(name string) error {
 	})
 }
 
+// findHomeAgain is takeBackHome for a naming that was killed, once the home answers at its address again in place of the
+// other host. What the laptop has from that one still goes home.
+func (db *DB) findHomeAgain(ctx context.Context, name string) error {
+	notes, err := db.repo.Metadata()
+	if err != nil {
+		return err
+	}
+	stored := notes.Remotes[name]
+	if stored.Seen.IsZero() || len(notes.RemotesThatAre(repo.Home)) > 0 {
+		return nil
+	}
+	home, err := notes.LastHome()
+	if err != nil || home.URL != stored.URL || home.Endpoint != stored.Endpoint || home.Key != stored.Key {
+		return err
+	}
+	if back, err := db.answersInPlaceOf(ctx, home, stored); !back {
+		return err
+	}
+	return db.repo.ChangeMetadata(func(n *repo.Metadata) error {
+		other := n.Remotes[name]
+		if other.Role == repo.Home {
+			return nil
+		}
+		err := n.RestoreHome(name)
+		restored := n.Remotes[name]
+		restored.Cargo = append(restored.Cargo, other.Cargo...)
+		n.Remotes[name] = restored
+		return err
+	})
+}
+
+// answersInPlaceOf reports whether the host of one remote answers at the address of another, whose own host is a different one.
+func (db *DB) answersInPlaceOf(ctx context.Context, one, other repo.Remote) (bool, error) {
+	wanted, errOne := remote.KnownIdentity(db.repo, one)
+	own, errOther := remote.KnownIdentity(db.repo, other)
+	if err := errors.Join(errOne, errOther); err != nil || own.IsAlike(wanted) {
+		return false, err
+	}
+	var m *format.Manifest
+	key, err := dial.KeyOf(other)
+	if err == nil {
+		m, err = dial.PeekAgain(ctx, other, key)
+	}
+	return err == nil && m.Holds(wanted) && !m.Holds(own), ctx.Err() // the command itself meets any other error
+}
+
 func (db *DB) nameHome(ctx context.Context, name string, o HomeOptions) error {
 	w, err := db.repo.View()
 	if err != nil {

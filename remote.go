@@ -172,6 +172,9 @@ func (db *DB) onRemoteOrHome(ctx context.Context, name string, use func(*remote.
 
 // dial returns a client for a remote, which acts as this copy's author. Traffic is counted in stats, unless it is nil.
 func (db *DB) dial(ctx context.Context, name string, stats *bucket.Stats) (*remote.Client, error) {
+	if err := db.findHomeAgain(ctx, name); err != nil {
+		return nil, err
+	}
 	client, err := dial.Host(ctx, db.repo, name, stats)
 	if err != nil {
 		return nil, err
