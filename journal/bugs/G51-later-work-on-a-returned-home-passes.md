@@ -7,4 +7,4 @@
 - **Tests.** `revoked-work-on-returned-home-is-put-back-as-judged` and `returned-home-is-believed-up-to-the-revocation`.
 - **Cost.** Work with no known time of landing, as from a stick, is then judged again, and may wait. So may work that landed in the same second.
 
-The history alone can't tell that work from what had landed before the move, so this compares the old home's time of landing with the curator's clock. A commit's own time won't do: a thief may send an old commit. On a folder the lander's clock dates a landing, so one who sets it back can still pass, if a colleague then lands on top of that work or only a lock is at stake.
+This compared the old home's time of landing with the curator's clock, which caused [G66](G66-fast-clock-lets-revoked-work-in-from.md). Its fix has since replaced this one, and the second test.

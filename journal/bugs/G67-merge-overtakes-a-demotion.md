@@ -8,4 +8,4 @@
 
 **Test.** `guards/demoted-curators-merge-overtakes-her-demotion`.
 
-**Cost.** The rules of each tip are read, which was not timed. By the tester's note, the same order lets a merge that waits on the stick land before the value that the stick's `main` had. That case has no script, and is not mended.
+**Cost.** The rules of each tip are read, which was not timed. This fix missed [G68](G68-merge-overtakes-a-revocation.md) and [G70](G70-waiting-merge-overtakes-the-stick.md), and caused [G71](G71-new-curators-merge-accepts-nothing.md).

@@ -7,4 +7,4 @@
 - **Tests.** `side-branch-on-stick-undoes-rejection-of-rescued-work`.
 - **Cost.** A side branch that was fast-forwarded into the home's `main` before the loss counts as pushed to `main`, so the rejection stands, as it did before the fix of H64. Time was not measured.
 
-A side branch that the host itself has still counts, even if it was started later. By the code, the rejection is then passed over. No script shows that case.
+At first a side branch that the host itself had still counted. One whose name sorts before `main` is put back first, and so undid the rejection. The same test now goes for every side branch: see `side-branch-at-home-undoes-rejection-of-rescued-work`.

@@ -6,6 +6,7 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/rules"
+	"tabletrail/internal/members"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/repo"
 )
@@ -19,32 +20,57 @@ func (s *syncer) withoutMerged(ctx context.Context, refs history.Refs, cargo []r
 	merges, err := s.curatorsMerges(ctx, refs, cargo)
 	for _, merge := range slices.Backward(merges) {
 		if err == nil {
-			cargo, err = s.withMerge(cargo, merge)
+			cargo, err = s.withMerge(ctx, cargo, merge)
 		}
 	}
 	return cargo, err
 }
 
-// withMerge is withoutMerged for one merge. That goes by itself only if another load would otherwise bring its work first.
-// What her branch already had, as from a sync with the carrier, she has not accepted.
-func (s *syncer) withMerge(cargo []remote.Load, merge *history.Commit) ([]remote.Load, error) {
-	g := s.client.Repo.Graph
-	brought, err := g.BroughtBy(merge)
+// withMerge is withoutMerged for one merge. What her branch already had, as from a sync with the carrier, she has not
+// accepted. The merge keeps its turn, unless an earlier load would bring the accepted work first. It then goes just before
+// that one. If it would so overtake work that it clashes with, it takes the place of nothing.
+func (s *syncer) withMerge(ctx context.Context, cargo []remote.Load, merge *history.Commit) ([]remote.Load, error) {
+	brought, err := s.client.Repo.Graph.BroughtBy(merge)
 	if err != nil {
 		return nil, err
 	}
 	isAccepted := func(l remote.Load) bool { return l.Branch == s.branch && remote.Among(brought, l.Tip.Hash) }
-	first := slices.IndexFunc(cargo, isAccepted)
-	if first < 0 {
-		return cargo, nil
+	accepted := slices.DeleteFunc(slices.Clone(cargo), func(l remote.Load) bool { return !isAccepted(l) })
+	rest := slices.DeleteFunc(slices.Clone(cargo), isAccepted)
+	turn, err := s.firstWithAny(rest, remote.Load{Tip: merge})
+	if err != nil {
+		return nil, err
 	}
-	own := remote.Load{Carrier: cargo[first].Carrier, Branch: s.branch, Tip: merge}
-	cargo = slices.DeleteFunc(cargo, isAccepted)
-	if !slices.ContainsFunc(cargo[first:], func(l remote.Load) bool { return l.Branch == s.branch }) {
-		return cargo, nil
+	at, err := s.firstWithAny(rest[:turn], accepted...)
+	if at == turn || err != nil {
+		return rest, err
 	}
-	cargo = slices.DeleteFunc(cargo, func(l remote.Load) bool { return l.Branch == s.branch && l.Tip.Hash == merge.Hash })
-	return slices.Insert(cargo, 0, own), nil
+	for _, l := range rest[at:turn] {
+		if l.Branch != s.branch {
+			continue
+		}
+		if clashes, err := s.client.ClashesOn(ctx, history.Refs{l.Branch: l.Tip.Hash}, remote.Work{Branch: l.Branch, Tip: merge}); clashes || err != nil {
+			return cargo, err
+		}
+	}
+	rest = slices.DeleteFunc(rest, func(l remote.Load) bool { return l.Branch == s.branch && l.Tip.Hash == merge.Hash })
+	return slices.Insert(rest, at, remote.Load{Carrier: accepted[0].Carrier, Branch: s.branch, Tip: merge}), nil
+}
+
+// firstWithAny returns the position of the first load for the laptop's branch that has any of some others, or else the cargo's length.
+func (s *syncer) firstWithAny(cargo []remote.Load, others ...remote.Load) (int, error) {
+	for i, l := range cargo {
+		if l.Branch != s.branch {
+			continue
+		}
+		within := s.client.Repo.Graph.Ancestry(l.Tip)
+		for _, other := range others {
+			if has, err := within.Contains(other.Tip); has || err != nil {
+				return i, err
+			}
+		}
+	}
+	return len(cargo), nil
 }
 
 // curatorsMerges returns, oldest first, the merges from a carrier that curators have made by hand, that a host lacks, and
@@ -71,25 +97,85 @@ func (s *syncer) curatorsMerges(ctx context.Context, refs history.Refs, cargo []
 	if len(merges) == 0 || err != nil {
 		return nil, err
 	}
-	main, err := g.Load(refs[repo.MainBranch])
-	if err != nil {
-		return nil, err
+	var entitled []*history.Commit
+	for _, merge := range merges {
+		if may, err := s.mayAccept(ctx, refs, cargo, merge); err != nil {
+			return nil, err
+		} else if may {
+			entitled = append(entitled, merge)
+		}
 	}
-	inForce, err := rules.At(ctx, g, shared, main)
-	if !inForce.Guarded() || err != nil {
-		return nil, err
-	}
-	return s.byCurators(ctx, merges, append(heads[1:], shared), main)
+	return entitled, nil
 }
 
-// byCurators returns the merges whose authors are curators at each of some tips. So none overtakes its author's demotion.
-func (s *syncer) byCurators(ctx context.Context, merges, tips []*history.Commit, main *history.Commit) ([]*history.Commit, error) {
-	for _, tip := range tips {
-		inForce, err := rules.At(ctx, s.client.Repo.Graph, tip, main)
+// mayAccept reports whether a merge is a curator's on a host with these refs, and no load ends that. So none overtakes
+// the demotion of its author, or the revocation of its laptop.
+func (s *syncer) mayAccept(ctx context.Context, refs history.Refs, cargo []remote.Load, merge *history.Commit) (bool, error) {
+	g := s.client.Repo.Graph
+	right := rightToAccept{graph: g, merge: merge}
+	for _, branch := range slices.Compact([]string{repo.MainBranch, s.branch}) {
+		shared, err := g.Load(refs[branch])
 		if err != nil {
-			return nil, err
+			return false, err
 		}
-		merges = slices.DeleteFunc(merges, func(c *history.Commit) bool { return !inForce.Trusts(c.Author) })
+		if holds, err := right.holdsAt(ctx, shared); !holds || err != nil {
+			return false, err
+		}
+		for _, l := range cargo {
+			if l.Branch != branch {
+				continue
+			}
+			if ends, err := right.endsAt(ctx, shared, l.Tip); ends || err != nil {
+				return false, err
+			}
+		}
+		right.main = shared
 	}
-	return merges, nil
+	return true, nil
+}
+
+// A rightToAccept is that of a merge's author and laptop to let others' work through.
+type rightToAccept struct {
+	graph *history.Graph
+	merge *history.Commit
+	// main is set for another branch, since its members decide there too.
+	main *history.Commit
+}
+
+// endsAt reports whether the right is gone at a tip, though it held where that parted from a shared head. A tip may
+// simply be from before the author was named.
+func (r rightToAccept) endsAt(ctx context.Context, shared, tip *history.Commit) (bool, error) {
+	if holds, err := r.holdsAt(ctx, tip); holds || err != nil {
+		return false, err
+	}
+	base, err := r.graph.Ancestry(shared).FirstBase(tip)
+	if base == nil || err != nil {
+		return false, err
+	}
+	return r.holdsAt(ctx, base)
+}
+
+// holdsAt reports whether the rules at a head name the author as a curator, and don't doubt that name.
+func (r rightToAccept) holdsAt(ctx context.Context, head *history.Commit) (bool, error) {
+	g, merge := r.graph, r.merge
+	inForce, err := rules.Alone(ctx, g, head)
+	if err == nil {
+		inForce, err = inForce.WithNamesAt(ctx, g, r.main)
+	}
+	if !inForce.Guarded() || !inForce.Trusts(merge.Author) || err != nil {
+		return false, err
+	}
+	if !inForce.NamesProved {
+		return true, nil
+	}
+	commits, err := g.Ancestry(head).Missing(merge)
+	if err != nil {
+		return false, err
+	}
+	gate, err := members.NewProver(g).Gate(ctx, inForce.Members, commits)
+	if err != nil {
+		return false, err
+	}
+	doubt, err := gate.Doubt(merge)
+	return doubt == "", err
 }
