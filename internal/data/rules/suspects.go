@@ -20,11 +20,11 @@ func (r Rules) unvouched(ctx context.Context, g *history.Graph, commits []*histo
 	chosen := map[chunk.Hash]bool{}
 	for _, c := range slices.Backward(commits) {
 		if !landed[c.Hash] {
-			if landed[c.Hash], err = r.hasLanded(ctx, g, c, commits, names); err != nil {
-				return nil, err
-			}
+			landed[c.Hash], err = r.hasLanded(ctx, g, c, commits, names)
 		}
 		switch {
+		case err != nil:
+			return nil, err
 		case landed[c.Hash]:
 			for _, h := range c.Parents {
 				landed[h] = true
