@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"tabletrail/internal/data/history"
@@ -13,6 +15,7 @@ import (
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
 )
 
 // A push passes no lander, and can't wait for a curator. So whatever a lander would hold, a push refuses.
@@ -50,6 +53,46 @@ func (db *DB) admit(ctx context.Context, refs history.Refs, moves []format.Move)
 		return g.requireProved(ctx, tip)
 	}
 	return g.requireUnheld(ctx, asked.Ref, tip)
+}
+
+// admitAcrossClaims is admit for the branches of a host that is to become the home. Its main may have been reclaimed,
+// which passes no gate: the codes are the proof. What came after that is judged by the members that it left.
+func (db *DB) admitAcrossClaims(ctx context.Context, refs history.Refs, moves []format.Move) error {
+	if moves[0].Ref != repo.MainBranch {
+		return db.admit(ctx, refs, moves)
+	}
+	claim, err := firstClaim(ctx, db.repo.Graph, refs[repo.MainBranch], moves[0].Head)
+	if claim == nil {
+		return cmp.Or(err, db.admit(ctx, refs, moves))
+	}
+	if err := db.admit(ctx, refs, []format.Move{{Ref: repo.MainBranch, Head: claim.Parents[0]}}); err != nil {
+		return err
+	}
+	refs = maps.Clone(refs)
+	refs[repo.MainBranch] = claim.Hash
+	return db.admitAcrossClaims(ctx, refs, moves)
+}
+
+// firstClaim returns the oldest commit between two by which a curator has reclaimed the survey with enough codes, or nil.
+func firstClaim(ctx context.Context, g *history.Graph, from, to chunk.Hash) (*history.Commit, error) {
+	ends, err := g.LoadAll([]chunk.Hash{from, to})
+	if err != nil {
+		return nil, err
+	}
+	commits, err := g.Ancestry(ends[0]).Missing(ends[1])
+	after := map[chunk.Hash]bool{from: true}
+	for _, c := range commits {
+		after[c.Hash] = slices.ContainsFunc(c.Parents, func(h chunk.Hash) bool { return after[h] })
+		if !after[c.Hash] {
+			continue
+		}
+		if isClaim, err := rules.IsProvedClaim(ctx, g, c); err != nil {
+			return nil, err
+		} else if isClaim {
+			return c, nil
+		}
+	}
+	return nil, err
 }
 
 func (db *DB) gateAt(ctx context.Context, refs history.Refs) (g *gate, err error) {

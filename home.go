@@ -154,7 +154,7 @@ func (db *DB) nameHome(ctx context.Context, name string, o HomeOptions) error {
 		Others:         others,
 		OldIsGone:      o.Force,
 		MayMove:        db.mayMoveHome,
-		Admit:          db.admit,
+		Admit:          db.admitAcrossClaims,
 		PassOnStranded: func(ctx context.Context, old *remote.Client) error { return upkeep.PassOnStranded(ctx, old, chosen) },
 		ExpectFiles:    func(ctx context.Context, old repo.Remote) error { return ship.Expect(ctx, chosen, old) },
 	})

@@ -105,7 +105,7 @@ func (db *DB) reclaim(ctx context.Context, home string, vouches []members.Vouch)
 	if err != nil {
 		return err
 	}
-	c, err := db.claim(ctx, w, vouches)
+	c, err := db.claim(ctx, w, home, vouches)
 	if err != nil {
 		return err
 	}
@@ -115,8 +115,22 @@ func (db *DB) reclaim(ctx context.Context, home string, vouches []members.Vouch)
 	})
 }
 
-// claim returns the commit that Reclaim puts on main.
-func (db *DB) claim(ctx context.Context, w *repo.Work, vouches []members.Vouch) (*history.Commit, error) {
+// claimBase returns the main on which a claim is made: the survey's, or a remote's that has gone on from it. A backup at a
+// new address is a carrier until a curator names it, and members may have saved work there.
+func claimBase(w *repo.Work, name string) (*history.Commit, error) {
+	shared, errShared := w.RemoteHead(repo.Survey, repo.MainBranch)
+	own, errOwn := w.RemoteHead(name, repo.MainBranch)
+	if err := errors.Join(errShared, errOwn); shared == nil || own == nil || err != nil {
+		return shared, err
+	}
+	if isAhead, err := w.Repo.Graph.IsAncestor(shared, own); !isAhead {
+		return shared, err
+	}
+	return own, nil
+}
+
+// claim returns the commit that Reclaim puts on a remote's main.
+func (db *DB) claim(ctx context.Context, w *repo.Work, name string, vouches []members.Vouch) (*history.Commit, error) {
 	who, err := db.sign(w)
 	if err != nil {
 		return nil, err
@@ -136,7 +150,7 @@ func (db *DB) claim(ctx context.Context, w *repo.Work, vouches []members.Vouch) 
 	if len(rows)+len(findings) == 0 {
 		return nil, errors.New("this laptop is a curator's already")
 	}
-	shared, err := w.RemoteHead(repo.Survey, repo.MainBranch)
+	shared, err := claimBase(w, name)
 	if err != nil {
 		return nil, err
 	}

@@ -146,6 +146,26 @@ func doubtOf(ctx context.Context, g *history.Graph, gate *members.Gate, c *histo
 	return doubt, nil
 }
 
+// IsProvedClaim reports whether a commit is a curator's, by the word of enough of the members that its parent has.
+func IsProvedClaim(ctx context.Context, g *history.Graph, c *history.Commit) (bool, error) {
+	if len(c.Parents) != 1 || len(c.Fields.Tagged(history.TagMembers)) == 0 {
+		return false, nil
+	}
+	parent, err := g.Load(c.Parents[0])
+	if err != nil {
+		return false, err
+	}
+	inForce, err := Alone(ctx, g, parent)
+	if !inForce.NamesProved || !inForce.Trusts(c.Author) || err != nil {
+		return false, err
+	}
+	gate, err := members.NewProver(g).Gate(ctx, inForce.Members, []*history.Commit{c})
+	if err != nil {
+		return false, err
+	}
+	return gate.IsVouchedFor(c)
+}
+
 // Vouched returns those of some commits that a curator, whose key proves it, has taken in or turned down by a review
 // among them.
 func (r Rules) Vouched(g *history.Graph, gate *members.Gate, commits []*history.Commit) (map[chunk.Hash]bool, error) {
