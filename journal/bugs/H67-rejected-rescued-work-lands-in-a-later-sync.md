@@ -7,4 +7,4 @@
 - **Tests.** `rejected-rescued-work-lands-after-a-sync-of-another-branch`.
 - **Cost.** On such a host every sync fetches before it uploads, and the ref of a rejection stays. The time was not measured.
 
-A laptop still misses the rejection if a later `remote recover` rescued the work, and a curator rejected it, both since its last fetch and without a new log. This was read from the code, and no script shows it.
+At first a laptop still missed the rejection if a second `remote recover` had rescued the work since its last fetch, since that makes no new log. So on a recovered host a sync of `main` now also catches up first if any of its commits may have left the laptop before. `work-rescued-by-a-second-recovery-lands-though-rejected` shows that.

@@ -46,6 +46,8 @@ func (s *syncer) begin(ctx context.Context) (*submission, error) {
 		return nil, err
 	case !usual || v.Identity != identity, mayLackMain(v, known), s.mayUpdateCopy(known, v.Manifest), own == nil && s.branch != repo.MainBranch: // such a branch may have been deleted
 		return s.beginCaughtUp(ctx, v)
+	case s.mayHaveBeenRescued(v, own):
+		return s.beginCaughtUp(ctx, v)
 	case own == nil: // the host had the work, but may have been restored since
 		err = client.FindPlace(ctx, v, base)
 	default:
@@ -61,6 +63,16 @@ func (s *syncer) begin(ctx context.Context) (*submission, error) {
 // lost, or a rejection of rescued work.
 func (s *syncer) mayOweHost(known history.Refs) bool {
 	return len(s.client.Mirror.Lost) > 0 || s.mayKnowMore() || remote.MayHaveDismissals(known)
+}
+
+// mayHaveBeenRescued reports whether a recovered host may have had some of the laptop's work for main. A recovery that is
+// run again keeps the log, so it may have rescued that, and a curator rejected it, since the last fetch.
+func (s *syncer) mayHaveBeenRescued(v *remote.View, own *submission) bool {
+	if own == nil || own.branch != repo.MainBranch || !v.IsRecovered() {
+		return false
+	}
+	left, err := s.notes.AnyMayHaveLeft(own.commits)
+	return left || err != nil
 }
 
 // mayKnowMore reports whether the laptop may know more of this home than its remote does, through a second remote for it.
