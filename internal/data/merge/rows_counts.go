@@ -99,13 +99,21 @@ func (s *step) exposeCancelledCounts(ctx context.Context) error {
 	return s.compare(ctx)
 }
 
-// reuseFinder returns a function that reports whether a side has used a key again. It reads each side's table once.
+// reuseFinder returns the Reused of counts.Versions. It reads each side's table once.
 func (s *step) reuseFinder(ctx context.Context) func(Side, *table.Layout, []byte) (bool, error) {
 	finders := [3]map[*table.Layout]func([]byte) (bool, error){Ours: {}, Theirs: {}}
 	return func(side Side, l *table.Layout, key []byte) (bool, error) {
 		if finders[side][l] == nil {
-			finders[side][l] = moves.FindReused(ctx, s.graph, l, func(f history.Filter) ([]*history.Commit, error) { return s.commitsOf(side, f) })
+			finders[side][l] = s.findReused(ctx, side, l)
 		}
 		return finders[side][l](key)
 	}
+}
+
+// findReused is reuseFinder for one side's version of one table.
+func (s *step) findReused(ctx context.Context, side Side, l *table.Layout) func([]byte) (bool, error) {
+	if lost, err := s.lostTrackOf(ctx, side, l); lost || err != nil {
+		return func([]byte) (bool, error) { return lost, err }
+	}
+	return moves.FindReused(ctx, s.graph, l, func(f history.Filter) ([]*history.Commit, error) { return s.commitsOf(side, f) })
 }

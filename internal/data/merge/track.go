@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/definitions"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/table"
 )
@@ -41,6 +42,19 @@ func (s *step) keptTrack(ctx context.Context, p *tablePlan, side Side) (bool, er
 	return s.followsKeys(slices.DeleteFunc(slices.Clone(commits), func(c *history.Commit) bool {
 		return !c.Fields.WentBack() && len(c.Fields.Tagged(history.TagTookWhole)) == 0
 	}), base, p.Layout, 0)
+}
+
+// lostTrackOf is the opposite of keptTrack, before the tables are planned. It says no to a table whose key the side changed.
+func (s *step) lostTrackOf(ctx context.Context, side Side, l *table.Layout) (bool, error) {
+	ref := history.RefTo(l)
+	t := &definitions.Table{Layout: ref.In(s.catalogs[side])}
+	t.Sides[Base] = ref.In(s.catalogs[Base])
+	t.Sides[side] = t.Layout
+	if !hasKeyOf(t.Sides[Base], t.Layout) {
+		return false, nil
+	}
+	kept, err := s.keptTrack(ctx, &tablePlan{Table: t}, side)
+	return !kept, err
 }
 
 // checkRevived is for a table that the base lacks, and that both sides have from one past, as when both brought it back. It

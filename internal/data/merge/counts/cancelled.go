@@ -25,7 +25,8 @@ type Versions struct {
 	Base, Theirs bases.Version
 	Ours         *table.Editor
 	Routes       [3]*moves.Route
-	// Reused reports whether a side has deleted the row under a key, and put another there.
+	// Reused reports whether a side may have another row under a key than its route leads there. It has then deleted that row
+	// and used the key again, or has lost track of the table.
 	Reused func(side record.Side, l *table.Layout, key []byte) (bool, error)
 }
 
@@ -305,7 +306,7 @@ func (s *cancelledSearch) judgeChanges(at place, keys [3][]byte, moved bool, val
 		}
 		if values[side].Equal(base) && !changes[side].some {
 			other := side.Other()
-			return s.judgeUntouched(side, at, keys[side], values[other].Equal(base) && changes[other].some)
+			return s.judgeUntouched(side, at, values[other].Equal(base) && changes[other].some)
 		}
 	}
 	for _, side := range bothSides {
@@ -319,11 +320,19 @@ func (s *cancelledSearch) judgeChanges(at place, keys [3][]byte, moved bool, val
 
 // judgeUntouched is for a side that seems to have left a count alone. The number may be a new row's, which matters if the
 // other side's change is cancelled, since nothing else then shows that both have changed the row.
-func (s *cancelledSearch) judgeUntouched(side record.Side, at place, key []byte, isCancelled bool) error {
+func (s *cancelledSearch) judgeUntouched(side record.Side, at place, isCancelled bool) error {
 	if !isCancelled {
 		return nil
 	}
-	reused, err := s.reused(side, at.table, key)
+	trail, err := s.tips[side].Trail(at.table)
+	if err != nil {
+		return err
+	}
+	path, err := trail.Path([]byte(at.key))
+	reused := false
+	for i := 0; i < len(path) && !reused && err == nil; i++ {
+		reused, err = s.reused(side, at.table, path[i])
+	}
 	if reused {
 		s.found = append(s.found, at)
 	}

@@ -84,7 +84,7 @@ func (r *retracer) changes(ctx context.Context, route *Route, commits []*history
 	moves, err := r.trail.Changes()
 	for i := 0; i < len(moves) && err == nil; i++ {
 		var path [][]byte
-		path, err = r.trail.path(moves[i].From)
+		path, err = r.trail.Path(moves[i].From)
 		if slices.ContainsFunc(path, func(key []byte) bool { return inserted[string(key)] }) {
 			changes = append(changes, table.Replacement(moves[i].From), table.Replacement(moves[i].To))
 		} else {

@@ -156,7 +156,7 @@ func (t *tracker) follow(ctx context.Context, r *row, side Side) error {
 		return nil
 	}
 	base := r.sides[Base]
-	path, err := t.trails[side].path(base.Key)
+	path, err := t.trails[side].Path(base.Key)
 	if err != nil {
 		return err
 	}

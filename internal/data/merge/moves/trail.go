@@ -158,12 +158,12 @@ func (t *Trail) keys() iter.Seq2[[]byte, error] {
 // Went returns the key at the end of the trail of the row that had key at its start, or nil if another row took its
 // place. The row may have been deleted since.
 func (t *Trail) Went(key []byte) ([]byte, error) {
-	path, err := t.path(key)
+	path, err := t.Path(key)
 	return path[len(path)-1], err
 }
 
-// path returns the keys that the row of a key has along the trail. The last is nil if another row took its place.
-func (t *Trail) path(key []byte) ([][]byte, error) {
+// Path returns the keys that the row of a key has along the trail. The last is nil if another row took its place.
+func (t *Trail) Path(key []byte) ([][]byte, error) {
 	path := [][]byte{key}
 	touched, err := t.Touches(key)
 	for i := 0; touched && i < len(t.legs) && key != nil && err == nil; i++ {
