@@ -43,7 +43,8 @@ func (e *Editor) State() *State { return e.db.stateOf(new(*e.work)) }
 
 // Insert adds a row with these values, by the position of their columns. The other columns get their defaults.
 func (e *Editor) Insert(ctx context.Context, table string, cells map[int]Value) (RowID, error) {
-	return e.write(ctx, table, cells, func(t *write.Table) (write.Row, error) {
+	inserted := Editor{db: e.db, work: new(*e.work)}
+	id, err := inserted.write(ctx, table, cells, func(t *write.Table) (write.Row, error) {
 		values := make([]value.Value, len(t.Columns))
 		for i := range values {
 			fallback, err := t.Default(i)
@@ -57,6 +58,14 @@ func (e *Editor) Insert(ctx context.Context, table string, cells map[int]Value) 
 		}
 		return t.Insert(values, write.Abort, nil)
 	})
+	if err == nil {
+		err = inserted.work.NoteInserts(ctx, e.work.Data)
+	}
+	if err != nil {
+		return nil, err
+	}
+	*e.work = *inserted.work
+	return id, nil
 }
 
 // Update sets cells of one row, by the position of their columns. It returns the row's ID, which is new if its key changed.

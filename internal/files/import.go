@@ -176,6 +176,9 @@ func inWork(ctx context.Context, r *repo.Repo, o *ImportOptions, run func(*repo.
 		return nil, err
 	}
 	result, err := run(w, who)
+	if err == nil {
+		err = w.NoteImported(ctx, before)
+	}
 	if err != nil && o.Name != "" {
 		err = fmt.Errorf("%s: %w", o.Name, err)
 	}

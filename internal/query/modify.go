@@ -91,7 +91,6 @@ func (s *Session) modify(ctx context.Context, sql string, tokens []sqltext.Token
 	next := s.txn.state.clone()
 	m := &modification{Statement: statement, engine: e, params: params, next: next, returned: &Rows{}}
 	w := write.New(ctx, next.Editor, s.rules())
-	w.Vacated = next.noteVacated
 	if err := m.run(next, w); err != nil {
 		return nil, err
 	}
@@ -267,7 +266,6 @@ func (m *modification) change() error {
 	if m.DeletesAll() && !m.table.Referred() {
 		if m.changed, err = m.table.Count(); err == nil {
 			m.table.Clear()
-			m.next.noteEmptied(m.table.ID)
 		}
 		return err
 	}

@@ -2,6 +2,7 @@ package query
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 
@@ -9,10 +10,10 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/vacated"
 	"tabletrail/internal/query/ddl"
 	"tabletrail/internal/query/syntax"
 	"tabletrail/internal/query/write"
-	"tabletrail/internal/storage/tree"
 )
 
 // A refilling is an INSERT ... SELECT that is no copying. Nothing tells where its keys come from, so a row that it puts
@@ -23,44 +24,18 @@ type refilling struct {
 	of table.ID
 	// committed has its rows at the last commit, and edited those with the edits made before a backup was, or else the same.
 	// They are nil if no key finds a new row among those.
-	committed, edited *original
+	committed, edited *vacated.Original
 	replaced          []table.KeyChange
 	// mayReturn says that a new row may be any that the table has lost or will lose, and returned that there is such a row.
 	mayReturn, returned bool
-	// asEdited are the keys of the rows that it has brought back as this transaction had edited them.
-	asEdited []string
-}
-
-// An original is a version of a table that a refilling's rows are compared with.
-type original struct {
-	rows *tree.Finder
-	to   *table.Converter
-}
-
-func newOriginal(was table.Table, now *table.Layout) *original {
-	return &original{rows: was.Rows.Edit().Finder(), to: table.NewLenientConverter(now, was.Layout)}
-}
-
-// find reports whether there is a row under the key of one that is given, and whether the two are equal.
-func (o *original) find(row write.Row) (found, equal bool, err error) {
-	key, cells, err := o.to.Row(row.Key, row.Cells)
-	if errors.Is(err, table.ErrRekey) { // none of its rows can have such a key
-		return false, false, nil
-	}
-	if err != nil {
-		return false, false, err
-	}
-	was, found, err := o.rows.Get(key)
-	return found, found && bytes.Equal(was, cells), err
 }
 
 // planRefill returns the refilling that an INSERT is, or nil. sources is as for planCopy.
 func (m *modification) planRefill(query *sqlite3.Stmt, sources []int) (*refilling, error) {
-	if !m.selectsRows() && !m.next.comparesRows(m.table.ID) || m.copying != nil {
+	if !m.selectsRows() && !vacated.Comparing(m.next.Work.Facts, m.table.ID) || m.copying != nil {
 		return nil, nil
 	}
 	if m.rewritesOwnRows(query, sources) {
-		m.table.Rewrites = true
 		return nil, nil
 	}
 	was, err := m.committedTable()
@@ -74,21 +49,16 @@ func (m *modification) planRefill(query *sqlite3.Stmt, sources []int) (*refillin
 	}
 	r := &refilling{of: was.ID, mayReturn: m.copiesRowsOf(was.ID, count, query, sources) || was.ID == m.table.ID && m.readsFormerCopy(had == 0)}
 	m.findOriginals(r, was, count < had)
-	return r, m.noteUnlistedEmptying(r, had-count)
+	return r, nil
 }
 
 // findOriginals gives a refilling the rows to compare with. shrunk says that the table has fewer rows than it was committed with.
 func (m *modification) findOriginals(r *refilling, was table.Table, shrunk bool) {
-	if was.Keyless() || !table.NewConverter(was.Layout, m.table.Layout).SameKeyColumns() {
+	if r.committed = vacated.NewOriginal(was, m.table.Layout); r.committed == nil {
 		r.mayReturn = r.mayReturn || was.ID == m.table.ID && (!m.table.Keyless() || shrunk)
 		return
 	}
-	edited, ok := m.next.originals[was.ID]
-	if !ok {
-		edited = was
-	}
-	r.committed = newOriginal(was, m.table.Layout)
-	r.edited = newOriginal(edited, m.table.Layout)
+	r.edited = cmp.Or(vacated.NewOriginal(m.next.originals[was.ID], m.table.Layout), r.committed)
 }
 
 // rewritesOwnRows reports whether an INSERT reads only its own table, and writes each row under the key that it has. It
@@ -105,70 +75,31 @@ func (m *modification) rewritesOwnRows(query *sqlite3.Stmt, sources []int) bool 
 	return !slices.ContainsFunc(m.table.KeyColumns, func(i int) bool { return filledFrom[i] != i })
 }
 
-// noteUnlistedEmptying is for a table that has shrunk by some rows, which a relative may bring back. The vacated keys lack
-// those that an import, the page or an undone commit deleted. If they are too few, and no row is left as it was, the table
-// counts as emptied.
-func (m *modification) noteUnlistedEmptying(r *refilling, shrunk int64) error {
-	id := m.table.ID
-	if r.committed == nil || !r.mayReturn || shrunk <= 0 || m.next.wasEmptied(id) || m.next.comparesRows(id) || len(m.relativesRead()) == 0 {
-		return nil
+// planRetyping returns a function for each row that an INSERT adds. It lists the committed keys under which rows are typed in.
+func (m *modification) planRetyping(refill *refilling) (func(write.Row) error, error) {
+	ignore := func(write.Row) error { return nil }
+	if refill != nil || m.selectsRows() || m.table.Keyless() {
+		return ignore, nil
 	}
-	if listed, err := m.countVacant(); listed >= shrunk || err != nil {
-		return err
+	was, err := m.committedTable()
+	committed := vacated.NewOriginal(was, m.table.Layout)
+	if committed == nil || was.ID != m.table.ID {
+		return ignore, err
 	}
-	rows, err := m.table.Tree(m.engine.ctx)
-	if err != nil {
-		return err
-	}
-	cursor := rows.Cursor()
-	for cursor.Next() {
-		if _, equal, err := r.committed.find(write.Row{Key: cursor.Key(), Cells: cursor.Value()}); equal || err != nil {
-			return err
-		}
-	}
-	m.next.noteEmptied(id)
-	return cursor.Err()
+	return func(row write.Row) error {
+		return m.next.vacated.Note(m.next.Editor.Env(), m.next.Work.Facts, committed, row.Key)
+	}, nil
 }
 
-// noteTypedRows compares the rows that have been put under vacated keys, as if the refilling had inserted them.
+// noteTypedRows compares the rows that have been typed in under committed keys, as if the refilling had inserted them.
 func (m *modification) noteTypedRows(r *refilling) error {
-	keys, err := m.retypableKeys()
-	if err != nil {
-		return err
+	typed, err := m.next.vacated.TakeReplaced(m.next.Editor.Env(), m.next.Work.Facts, r.committed, m.table.Rows)
+	if len(typed) > 0 {
+		noted := table.KeysOf(r.replaced)
+		r.replaced = append(r.replaced, slices.DeleteFunc(typed, func(c table.KeyChange) bool { return noted[string(c.To)] })...)
 	}
-	typed := *r
-	typed.edited = r.committed // the edited table may have been saved with those rows in it
-	noted := table.KeysOf(r.replaced)
-	for _, key := range r.asEdited {
-		noted[key] = true
-	}
-	for keys.Next() {
-		if noted[string(keys.Key())] {
-			continue
-		}
-		cells, err := m.table.Get(keys.Key())
-		if cells != nil {
-			err = typed.inserted(write.Row{Key: keys.Key(), Cells: cells})
-		}
-		if err != nil {
-			return err
-		}
-	}
-	r.replaced = typed.replaced
-	m.next.startComparing(m.table.ID)
-	return keys.Err()
-}
-
-// retypableKeys returns a cursor over the keys under which the table may have rows that were typed in again.
-func (m *modification) retypableKeys() (*tree.Cursor, error) {
-	if !m.next.wasEmptied(m.table.ID) {
-		return m.next.vacatedIn(m.table.ID).Cursor(), nil
-	}
-	rows, err := m.table.Tree(m.engine.ctx)
-	if err != nil {
-		return nil, err
-	}
-	return rows.Cursor(), nil
+	m.next.Work.Facts = vacated.WithComparing(m.next.Work.Facts, m.table.ID)
+	return err
 }
 
 // copiesRowsOf reports whether an INSERT may copy the rows of a committed table, from a relative or from its own table. That
@@ -233,15 +164,13 @@ func (r *refilling) inserted(row write.Row) error {
 		r.returned = r.mayReturn
 		return nil
 	}
-	found, equal, err := r.committed.find(row)
+	found, equal, err := r.committed.Find(row.Key, row.Cells)
 	r.returned = r.returned || r.mayReturn && !equal
 	if !found || equal || err != nil {
 		return err
 	}
-	if _, equal, err = r.edited.find(row); !equal {
+	if _, equal, err = r.edited.Find(row.Key, row.Cells); !equal {
 		r.replaced = append(r.replaced, table.Replacement(bytes.Clone(row.Key)))
-	} else {
-		r.asEdited = append(r.asEdited, string(row.Key))
 	}
 	return err
 }
@@ -252,7 +181,7 @@ func (m *modification) finishRefill(r *refilling) error {
 	if r == nil || m.changed == 0 {
 		return nil
 	}
-	if r.committed != nil && (r.mayReturn || len(r.replaced) > 0) && !m.next.comparesRows(m.table.ID) {
+	if r.committed != nil && (r.mayReturn || len(r.replaced) > 0) {
 		if err := m.noteTypedRows(r); err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 
 	"tabletrail/internal/data/merge/counts"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/vacated"
 	"tabletrail/internal/query/ddl"
 	"tabletrail/internal/repo"
 )
@@ -22,8 +23,8 @@ type State struct {
 
 	// added holds what the transaction has added to counts. It joins Work's facts when the state is saved.
 	added counts.Recorder
-	// vacated holds the keys that it has deleted, likewise.
-	vacated vacatedKeys
+	// vacated holds the committed keys under which it has typed rows in, likewise.
+	vacated vacated.Lists
 	parts   map[string]Part
 	// originals are what a rebuild in this transaction is compared with.
 	originals ddl.Originals
@@ -48,7 +49,7 @@ func partMakers() map[string]func(context.Context, *State) (Part, error) {
 
 func newState(ctx context.Context, work *repo.Work) (*State, error) {
 	own := *work
-	s := &State{Work: &own, Editor: work.Data.Edit(), vacated: vacatedKeys{}, parts: map[string]Part{}}
+	s := &State{Work: &own, Editor: work.Data.Edit(), vacated: vacated.Lists{}, parts: map[string]Part{}}
 	for name, makePart := range partMakers() {
 		if part, err := makePart(ctx, s); err != nil {
 			return nil, err
@@ -64,7 +65,7 @@ func (s *State) Part(name string) Part { return s.parts[name] }
 
 func (s *State) clone() *State {
 	work := *s.Work
-	clone := &State{Work: &work, Editor: s.Editor.Clone(), added: s.added.Clone(), vacated: s.vacated.clone(), originals: s.originals, parts: maps.Clone(s.parts)}
+	clone := &State{Work: &work, Editor: s.Editor.Clone(), added: s.added.Clone(), vacated: s.vacated.Clone(), originals: s.originals, parts: maps.Clone(s.parts)}
 	for name, part := range s.parts {
 		clone.parts[name] = part.Clone()
 	}

@@ -90,6 +90,9 @@ func (w *Work) uncommit(ctx context.Context, steps []undoStep) (err error) {
 	if w.Facts, err = counts.SetAgain(ctx, w.Repo.Graph, history.FactsOf(commits, w.Facts), commits, w.Head); err != nil {
 		return err
 	}
+	if err := w.undoVacated(ctx, steps); err != nil {
+		return err
+	}
 	w.Head = oldest.parent
 	w.Merge = oldest.ended.Merge
 	w.factsBeforeMerge, err = history.LoadFields(w.Repo.Store, oldest.ended.FactsBeforeMerge)

@@ -49,7 +49,7 @@ const (
 
 	TagRefilled Tag = 64 // a query refilled a table, so a row that it removed there may be any that it added
 	TagDerived  Tag = 65 // a query made rows of a table from that table's own
-	TagVacated  Tag = 66 // only in a working set: the keys that have been deleted from a table
+	TagVacated  Tag = 66 // only in a working set: the committed keys of a table under which rows have been inserted
 
 	TagRules Tag = 40 // the format under whose rules of merging it was made
 )

@@ -28,8 +28,6 @@ type Table struct {
 	*table.Rows
 	// HiddenKey, if it is set and free, is what the next row gets that is inserted in a table without a key.
 	HiddenKey []byte
-	// Rewrites says that a row which replaces the one under its key is that row, so the key is not vacated.
-	Rewrites bool
 
 	writer  *Writer
 	checker *table.Checker
@@ -161,18 +159,13 @@ func (t *Table) Delete(old Row) error {
 	if err := t.writer.editor.RecordDelete(t.Layout, old.Key); err != nil {
 		return err
 	}
-	return t.remove(old, true)
+	return t.remove(old)
 }
 
 // remove is Delete for a row whose place another takes.
-func (t *Table) remove(old Row, vacates bool) error {
+func (t *Table) remove(old Row) error {
 	if old.Cells == nil {
 		old.Cells = []byte{}
-	}
-	if t.writer.Vacated != nil && vacates {
-		if err := t.writer.Vacated(t.Layout, old.Key); err != nil {
-			return err
-		}
 	}
 	if err := t.Set(old.Key, nil); err != nil || len(t.referred) == 0 {
 		return err
@@ -231,7 +224,7 @@ func (t *Table) put(old Row, change tree.Change, columns []int, collisions []*ta
 	if len(collisions) > 0 || t.hasActions {
 		row = Row{bytes.Clone(row.Key), bytes.Clone(row.Cells)} // actions may use the table's buffers
 	}
-	if err := t.displace(row.Key, collisions); err != nil {
+	if err := t.displace(collisions); err != nil {
 		return Row{}, err
 	}
 	amended := columns
@@ -293,12 +286,12 @@ func (t *Table) collisions(change tree.Change) ([]*table.Violation, error) {
 	return t.broken, err
 }
 
-// displace deletes the rows that are in the way of a new one with this key.
-func (t *Table) displace(key []byte, collisions []*table.Violation) error {
+// displace deletes the rows that are in the way of a new one.
+func (t *Table) displace(collisions []*table.Violation) error {
 	for _, v := range collisions {
 		cells, err := t.Get(v.Other)
 		if cells != nil {
-			err = t.remove(Row{v.Other, cells}, !t.Rewrites || !bytes.Equal(v.Other, key))
+			err = t.remove(Row{v.Other, cells})
 		}
 		if err != nil {
 			return err

@@ -23,9 +23,6 @@ type Rules struct {
 
 // A Writer makes the changes of one statement. It is not safe for concurrent use.
 type Writer struct {
-	// Vacated, if it is set, is told of each row that is deleted or replaced.
-	Vacated func(l *table.Layout, key []byte) error
-
 	ctx      context.Context
 	editor   *table.Editor
 	rules    Rules

@@ -5,7 +5,7 @@
 start "CREATE TABLE traps (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO traps VALUES (1, 3), (2, 5), (3, 0), (7, 1);
   CREATE TABLE archive AS SELECT * FROM traps; DELETE FROM traps WHERE id = 7" ben
 commit ben "UPDATE traps SET n = n + 3 WHERE id = 1"
-by_import() { printf 'id\n1\n3\n' >kept.csv; must office import traps "$PWD/kept.csv" --replace --base now; }
+by_import() { printf 'id,n\n1,3\n3,0\n' >kept.csv; must office import traps "$PWD/kept.csv" --replace --base now; }
 by_sql() { edit office "DELETE FROM traps WHERE id = 2"; }
 $(pick by_import by_sql)
 land office "UPDATE traps SET n = n + 10; INSERT INTO traps SELECT * FROM archive WHERE id = 7"
