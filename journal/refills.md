@@ -18,7 +18,7 @@ Five relatives came after that, and widened the record without changing the rule
 
 - Field 64 is also written when a query copies whole rows of the table (M68), or rows of a relative, into a table that isn't empty (M56). The group then takes the rows that the side removed, and not those that it only edited.
 - It is written when no key can find the old rows, since the table had none or another. The merge then doubts all that the side changed (M55).
-- Rows that are typed in beside a refill are compared as its own are (M61). The working set lists the deleted keys, so updated rows are left alone (M66).
+- Rows that are typed in beside a refill are compared as its own are (M61). The working set lists the committed keys under which rows were inserted, so updated rows are left alone (M66).
 - The commit's refilled table is found by the base's identity too (M57).
 - `Layout.MayRenumber` tells the split and the families that a table's keys may be other rows' (R56, M59).
 

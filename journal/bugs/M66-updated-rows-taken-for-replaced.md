@@ -1,17 +1,15 @@
-# M66: updated rows were taken for replaced ones (partly open)
+# M66: updated rows were taken for replaced ones
 
-A tester of the late fixes, a model, found it. The fix of M61 brought it in.
+A tester of the late fixes, a model, found it. The first fix of M61 brought it in.
 
 **How it showed.** One commit added to every row, deleted one, and copied one with `INSERT … SELECT`. A colleague's addition gave a tangle, and either answer lost a count.
 
-**The cause.** `noteTypedRows` took a table that had shrunk, and had no row left as it was, for one that was emptied.
+**The cause.** A refill took a table that had shrunk, and had no row left as it was, for one that was emptied.
 
-**The fix.** The working set lists the keys that SQL deleted, and only rows under those are compared. The guess is left for deletions that the list lacks, as [M61](M61-typed-row-beside-a-refill.md) describes.
-An earlier fix kept the guess for a query that read a copy, so that one which read an archive still gave the tangle.
+**The fix.** Every writer lists the committed keys under which it inserts a row, and a refill compares only those, as [M61](M61-typed-row-beside-a-refill.md) describes. So the refill's guess is gone.
+Two earlier fixes kept it: one for a query that read a copy, and one for rows that were deleted on the page, by an import or in an undone commit.
 
-**Test.** `merges/additions-clash-beside-a-copied-row`, `merges/additions-clash-beside-a-row-from-an-archive` and `merges/copied-rows-merge-beside-a-deletion`.
+**Test.** In `merges`: `additions-clash-beside-a-copied-row`, `additions-clash-beside-a-row-from-an-archive`, `additions-clash-beside-an-imported-deletion-and-an-archive`, `updated-rows-merge-beside-a-deletion-and-an-archive` and `copied-rows-merge-beside-a-deletion`.
+The third could not have passed as it was first written. Its file had only the keys, so the import emptied the counts that the script went on to expect. The file now has the counts.
 
-**The cost.** As for M61.
-
-**Still open.** The guess still gives the tangle if the row was deleted on the page, by an import or in an undone commit. Dropping the guess would let an edit land on another row, which is worse.
-`merges/additions-clash-beside-an-imported-deletion-and-an-archive` shows it, and is expected to fail.
+**The cost.** As for M61. If one import both shrinks a table and changes every row that is left, a refill in the same commit still takes those for new rows.
