@@ -21,9 +21,15 @@ func (h holdings) addUnrecorded(cargo []Load, n *repo.Metadata, carrier string) 
 		return nil, err
 	}
 	wasHome, err := isFormerHome(h.repo, n, carrier)
-	for _, tip := range sideTips(branches) {
-		if err == nil {
-			cargo, err = h.addSideTip(cargo, carrier, tip, wasHome)
+	for _, name := range branches.Names() {
+		var tips []*history.Commit
+		if name != repo.MainBranch && format.IsShared(name) && err == nil {
+			tips, err = h.sideTips(branches, name)
+		}
+		for _, c := range tips {
+			if (wasHome || !c.IsStamped()) && err == nil { // any other was recorded, or only pushed
+				cargo, err = h.addUnlessEnded(cargo, carrier, repo.Tip{Branch: name, Commit: c.Hash})
+			}
 		}
 	}
 	return cargo, err
@@ -39,27 +45,27 @@ func isFormerHome(r *repo.Repo, n *repo.Metadata, name string) (bool, error) {
 	return slices.ContainsFunc(home.Earlier, identity.IsAlike), err
 }
 
-// sideTips returns the head of each other shared branch than main, followed by those of the work that waits for it.
-func sideTips(branches history.Refs) (tips []repo.Tip) {
-	for _, name := range branches.Names() {
-		if name == repo.MainBranch || !format.IsShared(name) {
-			continue
-		}
-		tips = append(tips, repo.Tip{Branch: name, Commit: branches[name]})
-		for _, review := range slices.DeleteFunc(Reviews(branches, name), IsRescued) {
-			tips = append(tips, repo.Tip{Branch: name, Commit: branches[review]})
-		}
+// sideTips returns the tips of another shared branch than main: those that its landers merged and the host lacks, its
+// head, and then the heads of the work that waits for it.
+func (h holdings) sideTips(branches history.Refs, branch string) ([]*history.Commit, error) {
+	hashes := []chunk.Hash{branches[branch]}
+	for _, review := range slices.DeleteFunc(Reviews(branches, branch), IsRescued) {
+		hashes = append(hashes, branches[review])
 	}
-	return tips
-}
-
-// addSideTip adds such a tip if it is from a former home or an earlier release. Any other was recorded, or only pushed.
-func (h holdings) addSideTip(cargo []Load, carrier string, tip repo.Tip, wasHome bool) ([]Load, error) {
-	head, err := h.repo.Graph.Load(tip.Commit)
-	if err != nil || head.IsStamped() && !wasHome {
-		return cargo, err
+	heads, err := h.repo.Graph.LoadAll(hashes)
+	if err != nil {
+		return nil, err
 	}
-	return h.addUnlessEnded(cargo, carrier, tip)
+	known, err := h.of(branch)
+	if err != nil {
+		return nil, err
+	}
+	known = known.Clone()
+	if err := h.repo.AddHeads(known, refsWhere(branches, func(ref string) bool { return ref == repo.MainBranch })); err != nil {
+		return nil, err
+	}
+	lacking, err := known.Missing(heads[0])
+	return append(tipsAmong(lacking, nil), heads...), err
 }
 
 // addUnlessEnded is addIfLacking, but leaves out a tip that has been merged into main or deleted, even if its branch's
