@@ -3,6 +3,7 @@ package tabletrail
 import (
 	"regexp"
 
+	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/spelling"
 )
 
@@ -21,3 +22,7 @@ func DateReadings(text string) (dayFirst, monthFirst string) {
 	}
 	return read(spelling.DayFirst), read(spelling.MonthFirst)
 }
+
+// EndOfSpan returns 15:30 for a text such as 2026-05-01 14:30-15:30, which SQL and Import refuse as a TIMESTAMP since its
+// offset is more likely the time at which something ended. For any other text it returns "".
+func EndOfSpan(text string) string { return value.EndOfSpan([]byte(text)) }

@@ -213,16 +213,16 @@ func (c *conventions) markOrPoint() spelling.Mark {
 }
 
 func (c *conventions) readDate(text []byte, t value.Type) (value.Value, error) {
-	if spelling.IsSpan(text) {
-		return value.Value{}, fmt.Errorf("%s looks like a span of time: write one moment, with its seconds if it ends in an offset from UTC", grid.Show(text))
+	if err := value.RefuseSpan(text); err != nil {
+		return value.Value{}, err
 	}
 	v, err := t.Parse(text)
 	if err == nil {
-		return v, t.KeepsDay(text, v)
+		return v, t.KeepsTime(text, v)
 	}
 	if iso, ok := spelling.AppendDate(make([]byte, 0, 40), text, c.order, c.shortYears); ok {
 		if v, err = t.Parse(iso); err == nil {
-			err = t.KeepsDay(iso, v)
+			err = t.KeepsTime(iso, v)
 		}
 		if err != nil && !bytes.Equal(iso, text) {
 			err = fmt.Errorf("%s, read as %w", grid.Show(text), err)

@@ -158,3 +158,12 @@ func TestASheetThatWasMuchEditedIsNotAddedAgain(t *testing.T) {
 		d.load("t", d.write(c.name, readings(200, 300, 0)), ImportOptions{})
 	}
 }
+
+func TestALoneCodeThatBecomesANumberIsAskedAbout(t *testing.T) {
+	for was, is := range map[string]string{"10L": "10", "12e": "12", "1,2": "12"} {
+		d := exported(t, "CREATE TABLE t (id INTEGER PRIMARY KEY, code TEXT); INSERT INTO t VALUES (1, '"+was+"'), (2, '007')")
+		d.ask("t", d.write("t.csv", lines("id,code|1,"+is+"|2,007")), update, AskRespelled)
+		d.load("t", d.write("t.csv", lines("id,code|1,"+is+"|2,7")), update)
+		d.expect("SELECT code FROM t", "'"+was+"' '007'")
+	}
+}

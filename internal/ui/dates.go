@@ -2,8 +2,6 @@ package ui
 
 import (
 	"cmp"
-	"fmt"
-	"regexp"
 	"strings"
 	"time"
 
@@ -35,19 +33,10 @@ func plainDate(c tabletrail.Column, text string) (string, error) {
 	return date, refuseSpan(c, date)
 }
 
-// timeAndOffset matches the end of a timestamp that has no seconds, and whose offset is behind UTC.
-var timeAndOffset = regexp.MustCompile(`\s(\d\d?:\d\d)\s*-\s*(\d\d?):?(\d\d)?\s*$`)
-
 // refuseSpan refuses a timestamp such as 2026-05-01 14:30-15:30, whose offset is more likely the time at which something ended.
 func refuseSpan(c tabletrail.Column, text string) error {
-	const furthestBehind = "12:00"
-	times := timeAndOffset.FindStringSubmatch(text)
-	if times == nil {
-		return nil
-	}
-	start := fmt.Sprintf("%05s", times[1])
-	end := fmt.Sprintf("%02s:%02s", times[2], times[3])
-	if end <= min(start, furthestBehind) {
+	end := tabletrail.EndOfSpan(text)
+	if end == "" {
 		return nil
 	}
 	return wrongValue(c, "%s looks like a span of time. Type one moment, and give its seconds if -%s is its offset from UTC.", quoted(text), end)

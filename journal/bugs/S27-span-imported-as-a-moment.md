@@ -4,7 +4,7 @@
 
 **Cause.** The end was read as an offset from UTC.
 
-**Fix.** A text that ends with two times of day, the later one last, is refused. A span that ends in a bare hour, as in `10:30-11`, is not checked.
+**Fix.** A text that ends with two times of day, the later one last, is refused. That missed a bare hour, which is [S68](S68-span-that-ends-in-an-hour.md).
 
 **Test.** `sheets/span-of-time-is-imported-as-a-moment`.
 

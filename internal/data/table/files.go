@@ -45,7 +45,7 @@ func (env *Env) FitNew(ctx context.Context, t value.Type, v value.Value) (value.
 	if !isText || err != nil {
 		return fitted, err
 	}
-	return fitted, t.KeepsDay(v.Bytes(), fitted)
+	return fitted, t.KeepsTime(v.Bytes(), fitted)
 }
 
 // CheckFilesKept asks FitNew about the cells of each FILE column that a conversion gives another type.

@@ -177,8 +177,11 @@ func mayAdd(number int, before moment) bool {
 	return number == 1 && mayHaveYear || isYear && slices.Max(before.date) <= 31
 }
 
-// isSameYear reports whether two numbers are equal, or one year with its century and without.
-func isSameYear(a, b int) bool { return a == b || max(a, b) >= 1900 && max(a, b)%100 == min(a, b) }
+// isSameYear reports whether two numbers are equal, or a year has lost or gained its century. No program puts a year of
+// two digits before 1930.
+func isSameYear(was, is int) bool {
+	return was == is || was >= 1900 && was%100 == is || is >= 1930 && is%100 == was
+}
 
 // instantLayouts are those of ISO 8601, with and without its separators.
 var instantLayouts = [...]string{
@@ -200,8 +203,11 @@ func readInstant(text string) (time.Time, bool) {
 	return time.Time{}, false
 }
 
-// isSameInstant reports whether a time has been put in UTC and spelled in full, as readr writes it.
+// isSameInstant reports whether a time has been put in UTC and spelled in full, as readr or pyarrow writes it.
 func isSameInstant(was, is string) bool {
+	if text, ok := strings.CutSuffix(is, "+00:00"); ok && strings.Contains(text, " ") {
+		is = strings.Replace(text, " ", "T", 1) + "Z"
+	}
 	after, err := time.Parse(time.RFC3339, is)
 	if err != nil || !strings.HasSuffix(is, "Z") {
 		return false

@@ -70,7 +70,41 @@ func unitOf(text string) string {
 // percentage matches one that may have a decimal comma, and a space before its sign.
 var percentage = regexp.MustCompile(`^(-?\d+)(?:[.,](\d\d?))?\p{Zs}?%$`)
 
+// bareExponent matches a code such as 12e, which R takes for 12.
+var bareExponent = regexp.MustCompile(`^(\d+)[eE]$`)
+
+// mixedFraction matches a number such as 1 1/2.
+var mixedFraction = regexp.MustCompile(`^(\d+) (\d+)/([1-9]\d*)$`)
+
+// withoutOddForm returns a code as the number that a program takes it for, and any other text as it is. A spreadsheet
+// shows a fraction as it was written, so only a workbook has its number.
+func (m Medium) withoutOddForm(text string) string {
+	parts := mixedFraction.FindStringSubmatch(text)
+	if parts == nil || m != Typed {
+		return bareExponent.ReplaceAllString(text, "$1")
+	}
+	var n [3]float64
+	for i := range n {
+		n[i], _ = strconv.ParseFloat(parts[i+1], 64) // which is digits
+	}
+	return strconv.FormatFloat(n[0]+n[1]/n[2], 'f', -1, 64)
+}
+
+// oddNumber matches the texts that only an eager program takes for numbers: 10L, 12e, 1 1/2, and 1,2 with its comma for thousands.
+var oddNumber = regexp.MustCompile(`^(\d+[LeE]|\d+ \d+/\d+)$|,(\d\d?|\d{4,})(,|$)`)
+
+// MayBeTyped reports whether a respelling is as likely to be a person's correction, if it is the only one in a file.
+func MayBeTyped(was, is value.Value) bool {
+	if was.Class() != value.ClassText || !oddNumber.Match(was.Bytes()) {
+		return false
+	}
+	before, after := string(was.Bytes()), string(is.Bytes())
+	_, err := strconv.ParseFloat(after, 64)
+	return err == nil && (!strings.Contains(before, ",") || after == strings.ReplaceAll(before, ",", ""))
+}
+
 func (m Medium) isSameNumber(was, is string) bool {
+	was = m.withoutOddForm(was)
 	if m == Typed && unitOf(was) != "" && unitOf(is) == "" {
 		return m.isWithoutUnit(was, is)
 	}

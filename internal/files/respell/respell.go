@@ -54,7 +54,9 @@ func isInfinity(v value.Value) bool {
 func (m Medium) Is(was, is value.Value, kind value.Kind, retyped bool) bool {
 	switch {
 	case isInfinity(was) && m != Delimited: // which JSON and workbooks have no number for
-		return is.IsNull() && m == JSON || string(is.Bytes()) == strings.ToLower(string(was.Bytes()))
+		return m.keepsInfinity(string(was.Bytes()), is)
+	case retyped && m.isTranslatedTruth(was, is):
+		return true
 	case is.IsNull():
 		return isMissing(was) || was.Class() == value.ClassBlob && len(was.Bytes()) == 0
 	case isMissing(was) && is.Class() >= value.ClassText && len(is.Bytes()) == 0:
@@ -63,6 +65,10 @@ func (m Medium) Is(was, is value.Value, kind value.Kind, retyped bool) bool {
 		return true
 	}
 	return was.Class() == is.Class() && m.isAlike(was, is, kind, retyped)
+}
+
+func (m Medium) keepsInfinity(was string, is value.Value) bool {
+	return is.IsNull() && m == JSON || string(is.Bytes()) == strings.ToLower(was) || isGuarded(was, string(is.Bytes()))
 }
 
 // isAlike is Is for two values of one class.
@@ -115,7 +121,7 @@ func (m Medium) retypes(was, is string) bool {
 	if truth := truthOf(was); truth != "" {
 		return truth == truthOf(is) && (len(is) > 1 && is != strings.ToLower(is) || m != Delimited)
 	}
-	if slices.Contains(foreignTruths, strings.ToLower(was)) {
+	if foreignTruths[strings.ToLower(was)] != "" {
 		return is == strings.ToUpper(was)
 	}
 	return m.isSameNumber(was, is) || m.isSameMoment(was, is) || isSameInstant(was, is) || isPadded(was, is) || isSameLap(was, is) || isImaginary(was, is)
@@ -171,7 +177,16 @@ func isDecodedBy(encoding *charmap.Charmap, was string, is []rune) bool {
 }
 
 // foreignTruths are what German and French spreadsheets take for truth values.
-var foreignTruths = []string{"wahr", "falsch", "vrai", "faux"}
+var foreignTruths = map[string]string{"wahr": "true", "falsch": "false", "vrai": "true", "faux": "false"}
+
+// isTranslatedTruth reports whether such a word has become a workbook's truth value.
+func (m Medium) isTranslatedTruth(was, is value.Value) bool {
+	if m != Typed {
+		return false
+	}
+	truth := foreignTruths[strings.ToLower(string(was.Bytes()))]
+	return truth != "" && truth == string(is.Bytes())
+}
 
 func truthOf(text string) string {
 	switch strings.ToLower(text) {

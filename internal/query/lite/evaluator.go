@@ -75,7 +75,7 @@ func defaultBy(c table.Column, evaluate func(string, ...value.Value) (value.Valu
 			v, err = c.Type.Coerce(written)
 		}
 		if err == nil {
-			err = c.Type.KeepsDay(written.Bytes(), v)
+			err = c.Type.KeepsTime(written.Bytes(), v)
 		}
 		if err != nil {
 			return v, fmt.Errorf("the default of column %s: %s", c.Name, Message(err))
