@@ -28,6 +28,8 @@ type refilling struct {
 	replaced          []table.KeyChange
 	// mayReturn says that a new row may be any that the table has lost or will lose, and returned that there is such a row.
 	mayReturn, returned bool
+	// copiesItself says that its rows come from the table as it now is, and from nowhere else.
+	copiesItself bool
 }
 
 // planRefill returns the refilling that an INSERT is, or nil. sources is as for planCopy.
@@ -49,6 +51,7 @@ func (m *modification) planRefill(query *sqlite3.Stmt, sources []int) (*refillin
 	}
 	r := &refilling{of: was.ID, mayReturn: m.copiesRowsOf(was.ID, count, query, sources) || was.ID == m.table.ID && m.readsFormerCopy(had == 0)}
 	m.findOriginals(r, was, count < had)
+	r.copiesItself = r.committed != nil && m.readsOnlyItself() && len(m.relativesRead()) == 0 && !m.readsFormerCopy(had == 0)
 	return r, nil
 }
 
@@ -64,15 +67,20 @@ func (m *modification) findOriginals(r *refilling, was table.Table, shrunk bool)
 // rewritesOwnRows reports whether an INSERT reads only its own table, and writes each row under the key that it has. It
 // then edits those rows, as an UPDATE would.
 func (m *modification) rewritesOwnRows(query *sqlite3.Stmt, sources []int) bool {
-	if !m.selectsRows() || m.table.Keyless() || len(m.Source.Cores) != 1 || !m.readsOnce(m.table.Layout) {
-		return false
-	}
-	read := m.Source.Cores[0].Sources
-	if len(read) != 1 || !syntax.SameName(read[0].Name, m.table.Name) {
+	if m.table.Keyless() || !m.readsOnlyItself() {
 		return false
 	}
 	filledFrom := origins(query, m.table.Layout, sources)
 	return !slices.ContainsFunc(m.table.KeyColumns, func(i int) bool { return filledFrom[i] != i })
+}
+
+// readsOnlyItself reports whether an INSERT is one plain SELECT of its own table.
+func (m *modification) readsOnlyItself() bool {
+	if !m.selectsRows() || len(m.Source.Cores) != 1 || !m.readsOnce(m.table.Layout) {
+		return false
+	}
+	read := m.Source.Cores[0].Sources
+	return len(read) == 1 && syntax.SameName(read[0].Name, m.table.Name)
 }
 
 // planRetyping returns a function for each row that an INSERT adds. It lists the committed keys under which rows are typed in.
@@ -192,6 +200,10 @@ func (m *modification) finishRefill(r *refilling) error {
 	}
 	if r.of != m.table.ID {
 		m.copying = &copying{to: m.table.Layout, untraced: true}
+		return nil
+	}
+	if r.copiesItself && len(r.replaced) == 0 {
+		m.next.Work.Facts = m.next.Work.Facts.WithOwnCopy(m.table.ID)
 		return nil
 	}
 	m.next.Work.Facts = m.next.Work.Facts.WithMark(history.TagRefilled, m.table.ID)

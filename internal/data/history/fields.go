@@ -90,10 +90,17 @@ func (fields Fields) Tagged(tag Tag) Fields {
 
 // WithMark returns the fields with one about a table that has nothing but its tag, unless they have that.
 func (fields Fields) WithMark(tag Tag, id table.ID) Fields {
-	if fields.Marks(tag, id) {
+	return fields.withOnce(Field{Tag: tag, Table: id})
+}
+
+func (fields Fields) withOnce(mark Field) Fields {
+	same := func(f Field) bool {
+		return f.Tag == mark.Tag && f.Table == mark.Table && string(f.Bytes) == string(mark.Bytes)
+	}
+	if slices.ContainsFunc(fields, same) {
 		return fields
 	}
-	return fields.With(Field{Tag: tag, Table: id})
+	return fields.With(mark)
 }
 
 // Marks reports whether a field with this tag is about a table.
@@ -186,3 +193,14 @@ func (r *chunkReader) end(what string) error {
 
 // Refilled reports whether a query refilled a table.
 func (fields Fields) Refilled(id table.ID) bool { return fields.Marks(TagRefilled, id) }
+
+// ownCopy is the bytes of a field of TagRefilled whose query only copied rows that the table had at that moment.
+const ownCopy = "own"
+
+// WithOwnCopy returns the fields with such a one.
+func (fields Fields) WithOwnCopy(id table.ID) Fields {
+	return fields.withOnce(Field{Tag: TagRefilled, Table: id, Bytes: []byte(ownCopy)})
+}
+
+// IsOwnCopy reports whether a field is such a one.
+func (f Field) IsOwnCopy() bool { return f.Tag == TagRefilled && string(f.Bytes) == ownCopy }

@@ -18,6 +18,7 @@ import (
 func (s *step) mergeMoves(ctx context.Context, mergers []*rowMerger) (err error) {
 	in := moves.Input{Graph: s.graph, Merged: s.merged, Routes: s.routes, Commits: s.commitsOf, Log: s.logOf, Clash: s.clash, Trying: s.trying}
 	in.Undoes = s.base.Commit != nil && s.theirs.Commit != nil && s.theirs.Commit.Height < s.base.Commit.Height
+	in.Committed = s.brought != nil && !s.withdraws
 	in.Refills = s.reshapersOf
 	in.IsLong[Ours] = s.oursIsLong()
 	for _, p := range s.plans {

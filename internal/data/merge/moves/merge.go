@@ -37,6 +37,8 @@ type Input struct {
 	Trying bool
 	// Undoes says that theirs comes before the base, as in a revert.
 	Undoes bool
+	// Committed says that each side's commits are all that leads to it from the base.
+	Committed bool
 }
 
 // A Table is one table of an Input. All its rows are given in the merged layout.

@@ -14,6 +14,7 @@ import (
 // A refill from a query may have brought back, under another key, any row that its side has lost in any commit. So the
 // lost rows and the refills' are one group. Otherwise an answer could leave a row there twice, or not at all.
 // Rows that a query made from the table's own count as a refill's if the side has renumbered a new row onto an old key.
+// Whole copies of its own rows can't be rows that were gone by then, so they count only if the side has gone on to lose one.
 
 // listRefills lists the keys of that group, unless nothing can clash with those.
 func (t *tracker) listRefills(ctx context.Context, side Side) error {
@@ -29,15 +30,22 @@ func (t *tracker) listRefills(ctx context.Context, side Side) error {
 		return err
 	}
 	var refilled [][]byte
+	var refills []*history.Commit
 	for _, c := range commits {
 		keys, err := t.refilledBy(ctx, c, side, tags)
 		if err != nil {
 			return err
 		}
-		refilled = append(refilled, keys...)
+		if len(keys) > 0 {
+			refilled = append(refilled, keys...)
+			refills = append(refills, c)
+		}
 	}
 	if len(refilled) == 0 {
 		return nil
+	}
+	if kept, err := t.keptOriginals(ctx, side, refills); kept || err != nil {
+		return err
 	}
 	lost, err := t.lostBy(ctx, side)
 	if len(lost) > 0 {
@@ -46,6 +54,41 @@ func (t *tracker) listRefills(ctx context.Context, side Side) error {
 		t.refills[side].add(slices.CompactFunc(keys, bytes.Equal))
 	}
 	return err
+}
+
+// keptOriginals reports whether a side's refills only copied rows of the table itself, which the side is sure to have still.
+func (t *tracker) keptOriginals(ctx context.Context, side Side, refills []*history.Commit) (bool, error) {
+	if !t.merger.Committed || t.trails[side] != nil || t.Untraced[side] || slices.ContainsFunc(refills, mayBringBack) {
+		return false, nil
+	}
+	g := t.merger.Graph
+	commits, err := t.merger.Commits(side, MayDelete())
+	if err != nil {
+		return false, err
+	}
+	earlier := g.Ancestry(refills[0])
+	for _, c := range refills[1:] {
+		if follows, err := g.IsAncestor(refills[0], c); !follows {
+			return false, err
+		}
+	}
+	var later []*history.Commit
+	for _, c := range commits {
+		isEarlier, err := earlier.Contains(c)
+		if err != nil {
+			return false, err
+		}
+		if !isEarlier || c.Hash == refills[0].Hash {
+			later = append(later, c)
+		}
+	}
+	deleted, err := LogOf(later).deletedFrom(ctx, g, t.Layout)
+	return len(deleted) == 0, err
+}
+
+// mayBringBack reports whether a commit has a refill that is more than a copy of its table's own rows.
+func mayBringBack(c *history.Commit) bool {
+	return slices.ContainsFunc(c.Fields.Tagged(history.TagRefilled), func(f history.Field) bool { return !f.IsOwnCopy() })
 }
 
 // refillTags returns the tags of the fields that mark a refill among a side's commits.

@@ -437,3 +437,32 @@ ours: CREATE TABLE keep AS SELECT * FROM t; DELETE FROM t; INSERT INTO t SELECT 
 theirs: UPDATE t SET note = 'deep' WHERE name = 'weir'
 conflicts:
 want: SELECT * FROM t => 1,Weir,deep / 2,ford,- / 3,marsh,-
+
+== a season is carried over after an old one was deleted, against a row under one of its keys
+main: CREATE TABLE t (site TEXT, year INT, n COUNTER, PRIMARY KEY (site, year)); INSERT INTO t VALUES ('weir', 2025, 1), ('weir', 2026, 3), ('ford', 2026, 5)
+ours: DELETE FROM t WHERE year = 2025
+ours: INSERT INTO t SELECT site, 2027, n FROM t
+theirs: INSERT INTO t VALUES ('weir', 2027, 4)
+conflicts: cell,t,["weir",2027],n
+do: UPDATE trail_conflicts SET take = 'add'
+want: SELECT site, n FROM t WHERE year = 2027 => ford,5 / weir,7
+
+== rows are copied after a deletion, and their originals are deleted later
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)
+ours: DELETE FROM t WHERE id = 3
+ours: INSERT INTO t SELECT id + 10, name, note FROM t
+ours: UPDATE t SET name = upper(name)
+ours: DELETE FROM t WHERE id < 10
+theirs: UPDATE t SET note = 'deep' WHERE id = 1
+conflicts: tangle,t,[1],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+want: SELECT * FROM t => 1,weir,deep / 2,ford,- / 3,marsh,-
+
+== one commit copies a table's own row, and takes a deleted one from a copy
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL); CREATE TABLE backup AS SELECT * FROM t
+ours: DELETE FROM t WHERE id = 1
+ours: INSERT INTO t SELECT 3, name, note FROM t; INSERT INTO t SELECT 4, upper(name), note FROM backup WHERE id = 1
+theirs: UPDATE t SET note = 'deep' WHERE id = 1
+conflicts: tangle,t,[1],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+want: SELECT * FROM t => 1,weir,deep / 2,ford,-
