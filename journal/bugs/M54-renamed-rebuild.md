@@ -22,3 +22,7 @@ The merge's model found it.
 | is made after the drop was committed | The last commit no longer has the identity. | `table-made-again-later-and-renamed-is-taken-for-dropped` |
 
 A schema could name its predecessor, for `table.Match` to follow. That was not built, since merges, answers and the index of history all assume that two versions of a table share an identity or a name.
+
+A rule in the merge alone was tried too. The dropped table, and any new table that had its name on the way, clash whole as a family. That passed all four scripts.
+But an unrelated table that had once had the name was dropped by the answer, where today both stay. Asking for equal column names would narrow that, and was not built: a family's conflict is no longer one of existence, which `repeatDropConflicts` needs to protect a second source's edits.
+Today's fault leaves a table twice and loses nothing, so the rule was dropped.

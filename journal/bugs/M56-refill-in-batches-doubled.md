@@ -21,3 +21,6 @@ Such a query now leaves field 65. A merge counts that as a refill if the side ha
 
 **Still open.** Altered rows that stay under unused keys are taken for new ones, whether they come from the table itself or from one that is no copy. They look just like a new season or a day's load.
 `merges/altered-rows-under-unused-keys-are-doubled` shows it, and is expected to fail.
+
+One more rule was tried: once a side has a refill, every row that a query adds joins the group. That passed the script. But with one corrected row and a later load of two new sites, `theirs` removed both sites, where today it keeps them.
+The two histories leave the same record, so any rule either doubles the marsh or removes the load. A doubled row can be seen and deleted, so the rule was dropped.
