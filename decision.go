@@ -86,7 +86,7 @@ func (s *State) Decisions(ctx context.Context) iter.Seq2[*Decision, error] {
 
 // yieldDecisions yields those of one commit, and reports whether more are wanted.
 func (s *State) yieldDecisions(c *history.Commit, yield func(*Decision, error) bool) bool {
-	for r, err := range record.Resolutions(s.work.Repo.Graph, c) {
+	for r, err := range record.Answers(s.work.Repo.Graph, c) {
 		if err != nil {
 			yield(nil, err)
 			return false

@@ -36,7 +36,7 @@ func resolutionRows(ctx context.Context, s *State, _ []value.Value) iter.Seq2[Vi
 				continue
 			}
 			decided := []value.Value{value.Text(c.Author), value.Text(c.Time.UTC().Format(time.DateTime)), value.Text(c.Hash.String()), value.Text(c.Message)}
-			for r, err := range record.Resolutions(g, c) {
+			for r, err := range record.Answers(g, c) {
 				if !yield(VirtualRow{Values: append(r.Values, decided...)}, err) || err != nil {
 					return
 				}

@@ -131,7 +131,7 @@ func (d *decisionList) read(head *history.Commit) error {
 }
 
 func (d *decisionList) readNotes(c *history.Commit, held []chunk.Hash) error {
-	for _, notes := range [...]iter.Seq2[record.Resolution, error]{record.Resolutions(d.graph, c), record.Consequences(d.graph, c)} {
+	for _, notes := range [...]iter.Seq2[record.Resolution, error]{record.Answers(d.graph, c), record.Consequences(d.graph, c)} {
 		for r, err := range notes {
 			stands := err == nil && (!r.IsOverRule() || rowops.TextOf(r.Get("take")) == Theirs.String()) // Rejections has the others
 			for i := 0; i < len(held) && stands; i++ {
@@ -165,6 +165,8 @@ func (d *decisionList) enter(r record.Resolution, c *history.Commit) error {
 		}
 		*v = Decision{Resolution: r.Brief(), Side: side, noted: c, own: chunk.Sum(rowops.EncodeCell(r.Get(side.String())))}
 		d.fates[string(r.RowPlace())] = d.fates[string(r.RowPlace())]
+	} else if r.Void { // it overrules nothing
+		return nil
 	}
 	if fate := r.Fate(); fate != "" {
 		if _, wanted := d.fates[string(r.RowPlace())]; wanted {

@@ -119,7 +119,7 @@ func (t *turn) replay(ctx context.Context) error {
 }
 
 // logVoidAnswers logs each answer whose conflict an earlier turn's answer has taken away, unless the turn asks something else
-// there. The result is theirs: either the curator wanted that, or she took the same from the earlier turn.
+// there. One at a time it would not have been given, so it stays out of the commits that later turns go on from.
 func (t *turn) logVoidAnswers() error {
 	for c, err := range t.open.conflicts.All(nil) {
 		if err != nil {
@@ -139,7 +139,7 @@ func (t *turn) logVoidAnswers() error {
 		}
 		asked[cell] = true
 		t.open.Logged++
-		if err := t.open.log.Put(logKey(a.asLogged[0], t.open.Logged), a.asLogged[1]); err != nil {
+		if err := t.series.log.Put(logKey(a.asLogged[0], t.open.Logged), a.asLogged[1]); err != nil {
 			return err
 		}
 	}

@@ -155,6 +155,7 @@ func (o *Open) writeAsShown(ctx context.Context, w *wire.Writer, c *record.Confl
 			return err
 		}
 		r.Amended = !answer.takes(Theirs)
+		r.Void = true
 		logged = [2][]byte{c.Place(), r.Brief().Encode()}
 	}
 	record.WriteOptional(w, logged[0])

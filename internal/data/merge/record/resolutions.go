@@ -58,6 +58,8 @@ type Resolution struct {
 	Absent [3]bool
 	// Amended says that the cell was changed again between the decision and the commit.
 	Amended bool
+	// Void says that an answer for an earlier branch took the conflict away, so that this one decided nothing.
+	Void bool
 	// Keys are those that the conflict's row had on any side. Before format 3, only the one in Place is known.
 	Keys [][]byte
 	// Object and Aspects are those of a conflict over a definition. Before format 3 they are not known.
@@ -73,13 +75,10 @@ func (r Resolution) IsOverTangle() bool {
 	return rowops.TextOf(r.Values[KindColumn]) == Tangle.String()
 }
 
-// flags returns the facts that are stored as bits, lowest first.
-func (r *Resolution) flags() [4]*bool {
-	return [...]*bool{&r.Absent[Base], &r.Absent[Ours], &r.Absent[Theirs], &r.Amended}
+// flags returns the facts that are stored as bits, lowest first. hasObject says that Object and Aspects follow.
+func (r *Resolution) flags(hasObject *bool) [6]*bool {
+	return [...]*bool{&r.Absent[Base], &r.Absent[Ours], &r.Absent[Theirs], &r.Amended, hasObject, &r.Void}
 }
-
-// hasObject is the bit after those. It says that Object and Aspects follow.
-const hasObject = 1 << 4
 
 // Get returns the value in the named one of ResolutionColumns.
 func (r Resolution) Get(column string) value.Value {
@@ -98,15 +97,14 @@ func (r Resolution) Encode() []byte {
 		entry = value.AppendCell(entry, v)
 	}
 	var bits byte
-	for i, flag := range r.flags() {
+	hasObject := r.Object != ""
+	for i, flag := range r.flags(&hasObject) {
 		if *flag {
 			bits |= 1 << i
 		}
 	}
-	if r.Object == "" {
-		entry = append(entry, bits)
-	} else {
-		entry = append(entry, bits|hasObject)
+	entry = append(entry, bits)
+	if hasObject {
 		(*wire.Writer)(&entry).Text(string(r.Object))
 		(*wire.Writer)(&entry).Count(int(r.Aspects))
 	}
@@ -131,14 +129,23 @@ func (r Resolution) RowPlace() []byte {
 // Resolutions yields the clashes that a commit settled, in order of table and key. Where several were about one
 // place, each has the result that stood in the end.
 func Resolutions(g *history.Graph, c *history.Commit) iter.Seq2[Resolution, error] {
+	return resolutions(g, c, false)
+}
+
+// Answers is Resolutions with the void ones too. People are told of those, but no merge may go by them.
+func Answers(g *history.Graph, c *history.Commit) iter.Seq2[Resolution, error] {
+	return resolutions(g, c, true)
+}
+
+func resolutions(g *history.Graph, c *history.Commit, withVoid bool) iter.Seq2[Resolution, error] {
 	if rejected := c.RejectedInFormat2(); rejected != nil {
 		return rejectionsOfFormat2(g, c, rejected)
 	}
 	return func(yield func(Resolution, error) bool) {
 		var group []Resolution
 		flush := func() bool {
+			shareLastResult(group)
 			for _, r := range group {
-				r.Values[ResultColumn] = group[len(group)-1].Values[ResultColumn]
 				if !yield(r, nil) {
 					return false
 				}
@@ -154,9 +161,21 @@ func Resolutions(g *history.Graph, c *history.Commit) iter.Seq2[Resolution, erro
 			if len(group) > 0 && !bytes.Equal(group[0].Place, r.Place) && !flush() {
 				return
 			}
-			group = append(group, r)
+			if withVoid || !r.Void {
+				group = append(group, r)
+			}
 		}
 		flush()
+	}
+}
+
+// shareLastResult gives the resolutions about one place the result of the last, unless that is void.
+func shareLastResult(group []Resolution) {
+	for len(group) > 0 && group[len(group)-1].Void {
+		group = group[:len(group)-1]
+	}
+	for _, r := range group {
+		r.Values[ResultColumn] = group[len(group)-1].Values[ResultColumn]
 	}
 }
 
@@ -238,11 +257,12 @@ func DecodeResolution(key, entry []byte) (r Resolution, ok bool) {
 		r.Values = append(r.Values, rowops.DecodeCell(entry[:size]))
 		entry = entry[size:]
 	}
-	for i, flag := range r.flags() {
+	var hasObject bool
+	for i, flag := range r.flags(&hasObject) {
 		*flag = len(entry) > 0 && entry[0]&(1<<i) != 0
 	}
 	keys := wire.NewReader(entry[min(1, len(entry)):])
-	if len(entry) > 0 && entry[0]&hasObject != 0 {
+	if hasObject {
 		r.Object = table.ID(keys.Text())
 		r.Aspects = Aspect(keys.Uint())
 	}
