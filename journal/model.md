@@ -171,14 +171,14 @@ None was run twice.
 
 CI's own search and seeds were clean with the fixes of R79 to R88: 25,271 small stories, and 2,400 random ones.
 
-These seven still fail at fa5fdc36, and are in `play/testdata/open.txt`. The sweep ended too late for a fix. Each was judged from its story alone, and none was traced in the code.
+These seven failed at fa5fdc36. All were faults of the product, all are mended, and `play/testdata/found.txt` has them.
 
-| seed | what happens | judged to be |
+| seed | what happened | bug |
 | --- | --- | --- |
-| 70048047 | A sample is deleted and its table dropped, in one commit. That waits under `most-rows`, and the cascade to its jar lands. | the split's fault |
-| 70058445 | A sample gets another site, and the two sites then swap codes, so its reference reads as before. A held drop of its table takes it with no conflict row. | the merge's fault |
-| 70082760 | Undoing a merge would give a sample back its old site, but its table has been dropped, and nobody is asked. | probably the same |
-| 70045116 | After three answers about a whole table's key, one key is lost with no conflict row. | not judged |
-| 70090540 | Three held additions meet a restore. One at a time, only the first clashes and all count. All at once, each clashes, and `theirs` leaves only the last. | the review's fault |
-| 70016094 | Held additions under a lock give other tables at once than one at a time. It failed in 3 of 12 plays, probably by the order of the branches. I first took one pass for a mend. | not judged |
-| 70095120 | A review of three branches asks about `sites` whole for each. One at a time only the first does, so `theirs` keeps an addition that is otherwise dropped. | the review's fault |
+| 70048047 | A sample is deleted and its table dropped, in one commit. That waits under `most-rows`, and the cascade to its jar lands. | [R93](bugs/R93-cascade-of-a-dropped-foreign-key.md) |
+| 70058445 | A sample gets another site, and the two sites then swap codes, so its reference reads as before. A held drop of its table takes it with no conflict row. | [M81](bugs/M81-dropped-table-takes-a-reassigned-child.md) |
+| 70082760 | Undoing a merge would give a sample back its old site, but its table has been dropped, and nobody is asked. | [M81](bugs/M81-dropped-table-takes-a-reassigned-child.md) |
+| 70045116 | After three answers about a whole table's key, one key is lost with no conflict row. | [R94](bugs/R94-answer-in-a-revert-is-no-decision.md) |
+| 70090540 | Three held additions meet a restore. One at a time, only the first clashes and all count. All at once, each clashes, and `theirs` leaves only the last. | [R92](bugs/R92-void-answer-counts-as-a-decision.md) |
+| 70016094 | Held additions under a lock give other tables at once than one at a time. It failed in 3 of 12 plays, probably by the order of the branches. I first took one pass for a mend. | [R92](bugs/R92-void-answer-counts-as-a-decision.md) |
+| 70095120 | A review of three branches asks about `sites` whole for each. One at a time only the first does, so `theirs` keeps an addition that is otherwise dropped. | [R92](bugs/R92-void-answer-counts-as-a-decision.md) |

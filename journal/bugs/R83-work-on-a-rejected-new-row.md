@@ -16,7 +16,7 @@ All look at the base. Somebody who never had the spring can still work on the we
 
 **Tests.** `reviews/edit-of-a-rejected-new-row-reaches-a-row-entered-later`, `reviews/edit-of-a-rejected-new-row-reaches-another-row`, `reviews/child-of-a-replacement-in-a-later-sync-lands-under-the-old-row` and `reviews/child-of-a-rejected-remade-table-lands-under-the-old-row`. `reviews/rejected-new-row-leaves-work-on-its-namesake-alone` checks the work that must still land.
 
-**What remains** is [R89](R89-new-row-taken-for-a-restored-one.md), in which a curator is asked.
+[R89](R89-new-row-taken-for-a-restored-one.md) is the case in which the base has neither row.
 
 **Cost.** A merge that looks for reused keys reads the rejected edits to that table, for each rejection since its base. That was not measured.
 

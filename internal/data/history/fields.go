@@ -51,6 +51,8 @@ const (
 	TagDerived  Tag = 65 // a query made rows of a table from that table's own
 	TagVacated  Tag = 66 // only in a working set: the committed keys of a table under which rows have been inserted
 
+	TagReassigned Tag = 70 // a parent's deletion reached a row of a table, which had another parent before the commit, or none
+
 	TagRules Tag = 40 // the format under whose rules of merging it was made
 )
 

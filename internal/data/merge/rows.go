@@ -42,6 +42,8 @@ type rowMerger struct {
 	// contested are the keys that both sides changed, and removals is set once a side has no row under one of them.
 	contested [][]byte
 	removals  bool
+	// bothAdded are those among them that the base lacks, and under which the sides have unlike rows.
+	bothAdded [][]byte
 	// kept has room for the next of those keys.
 	kept []byte
 	// deletes is set once they turn out to have removed a row that ours left alone.
@@ -136,6 +138,9 @@ func (r *rowMerger) merge(ctx context.Context, c tree.Change) error {
 	if ours == nil || now == nil {
 		r.removals = true
 		return nil
+	}
+	if was == nil && !rowops.Same(ours, c.New) {
+		r.bothAdded = append(r.bothAdded, r.contested[len(r.contested)-1])
 	}
 	if err := r.ourRow.Reset(c.Key, ours); err != nil {
 		return err

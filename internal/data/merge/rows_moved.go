@@ -130,6 +130,7 @@ func (p *tablePlan) hasBase() bool {
 func (r *rowMerger) describe(ctx context.Context, t *moves.Table) {
 	t.Contested = r.contested
 	t.Removals = r.removals
+	t.BothAdded = r.bothAdded
 	t.Misfits = r.misfits()
 	if base := r.plan.Sides[Base]; base != nil && r.twins[base.ID] != nil {
 		t.Twins = map[string]bool{}

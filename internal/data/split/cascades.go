@@ -164,10 +164,10 @@ func (b *backlog) findCascades(ctx context.Context) error {
 	}
 	work, err := b.graph.WorkIn(b.input.Brought)
 	plain := slices.DeleteFunc(slices.Clone(work), func(c *history.Commit) bool { return len(c.Parents) != 1 })
-	if len(children) == 0 || len(plain) < 2 || err != nil {
+	if len(children) == 0 || err != nil {
 		return err
 	}
-	if err := b.findPassedParents(ctx, children, plain); err != nil {
+	if err := b.findPassedParents(ctx, children, plain); err != nil || len(plain) < 2 {
 		return err
 	}
 	children = slices.DeleteFunc(children, func(p *part) bool {
@@ -252,7 +252,11 @@ func (p *part) doubtAlongMoves() {
 
 // mayCascade reports whether a tie acts on the deletion of a parent, and the backlog changed the parent's table or one above it.
 func (s *selection) mayCascade(t tie) bool {
-	return slices.Contains([]string{"CASCADE", "SET NULL", "SET DEFAULT"}, t.onDelete) && s.changesAnyOf(tablesAbove(s.change.To.Links(), t.index.Target))
+	return changesChildren(t.onDelete) && s.changesAnyOf(tablesAbove(s.change.To.Links(), t.index.Target))
+}
+
+func changesChildren(action string) bool {
+	return action == "CASCADE" || action == "SET NULL" || action == "SET DEFAULT"
 }
 
 // placeIn returns the position of a table among those that a commit changed, or -1.

@@ -12,7 +12,8 @@ import (
 )
 
 // One commit may give a child a parent, and a later one delete that parent. The backlog's net change doesn't show that
-// the child ever had it, and yet the cascade must wait with its cause.
+// the child ever had it, and yet the cascade must wait with its cause. If one commit does both, it only marks the child's
+// table, and whatever looks like a cascade there may have come from any parent.
 
 // A passage follows the rows of one child table through a backlog's commits.
 type passage struct {
@@ -26,20 +27,24 @@ type passage struct {
 	stirred bool
 	// rerouted says that they gave a row above another parent, from which a cascade would reach its children too.
 	rerouted bool
+	// reassigned says that a cascade of the commit that is being read came from a parent which that commit doesn't show.
+	reassigned bool
 }
 
 // findPassedParents fills in passed, given the commits that have one parent.
 func (b *backlog) findPassedParents(ctx context.Context, children []*part, work []*history.Commit) error {
+	if len(work) == 0 || len(work) == 1 && len(work[0].Fields.Tagged(history.TagReassigned)) == 0 {
+		return nil
+	}
 	var passages []*passage
 	for _, p := range children {
-		p.passed = map[string][]claim{}
 		ties := slices.DeleteFunc(b.held.tiesOf(p), func(t tie) bool { return !b.held.mayCascade(t) })
 		passages = append(passages, &passage{selection: b.held, part: p, ties: ties, changed: map[string]bool{}, adopted: map[string]bool{}})
 	}
 	for _, c := range work {
 		own, err := b.graph.OwnDelta(ctx, c)
 		for i := 0; i < len(passages) && err == nil; i++ {
-			err = passages[i].read(ctx, own)
+			err = passages[i].read(ctx, c, own)
 		}
 		if err != nil {
 			return err
@@ -57,7 +62,11 @@ func (b *backlog) findPassedParents(ctx context.Context, children []*part, work 
 }
 
 // read is given what one commit changed.
-func (w *passage) read(ctx context.Context, own table.Delta) error {
+func (w *passage) read(ctx context.Context, c *history.Commit, own table.Delta) error {
+	isMarked := func(l *table.Layout) bool { return c.Fields.Marks(history.TagReassigned, l.ID) }
+	w.reassigned = isMarked(w.part.Layout()) || slices.ContainsFunc(w.ties, func(t tie) bool {
+		return slices.ContainsFunc(tablesAbove(w.change.To.Links(), t.link.Target), isMarked)
+	})
 	mayCascade := changesParentOf(own, w.part.Layout())
 	err := w.readRows(ctx, own, mayCascade)
 	w.stirred = w.stirred || mayCascade
@@ -114,6 +123,7 @@ func (w *passage) readRows(ctx context.Context, own table.Delta, mayCascade bool
 				return err
 			}
 		}
+		w.noteUnseenParents(key, was, now, spared)
 		w.changed[key] = true
 		if now != nil && slices.ContainsFunc(w.ties, func(t tie) bool { return t.claimOfRow(was) != t.claimOfRow(now) }) {
 			w.adopted[key] = true
@@ -132,9 +142,7 @@ func (w *passage) noteLostParents(ctx context.Context, key string, was, now *tab
 		}
 		direct = append(direct, lost.unsettled(), lost.ofReplaced())
 		if w.stirred && w.adopted[key] || w.rerouted { // that parent may be new, or have had another key or parent than in the base
-			for _, l := range tablesAbove(w.change.To.Links(), t.link.Target) {
-				above[claimToAnyRow(l)] = true
-			}
+			maps.Copy(above, w.claimsToAnyRowAbove(w.change.To.Links(), t.link))
 		}
 		if err := w.addClaimsAbove(ctx, t.link, was, above); err != nil {
 			return err
@@ -144,6 +152,17 @@ func (w *passage) noteLostParents(ctx context.Context, key string, was, now *tab
 		w.part.passed[key] = slices.Concat(w.part.passed[key], direct, claimsOutside(above, spared))
 	}
 	return nil
+}
+
+// noteUnseenParents is for a row that may have had a parent only within one commit.
+func (w *passage) noteUnseenParents(key string, was, now *table.Row, spared []table.ID) {
+	for _, t := range w.ties {
+		keptParent := was != nil && now != nil && t.claimOfRow(was) == t.claimOfRow(now) && !w.part.moved[key]
+		if w.reassigned && !keptParent && t.mayHaveCascaded(now, nil, w.part.moved[key]) {
+			above := w.claimsToAnyRowAbove(w.change.To.Links(), t.link)
+			w.part.passed[key] = append(w.part.passed[key], claimsOutside(above, spared)...)
+		}
+	}
 }
 
 // forgetVanished takes out of passed the rows that are as in the base, or came and went. Nothing of those can wait.
@@ -166,6 +185,17 @@ func (p *part) forgetVanished() error {
 
 // claimToAnyRow returns the claim that a table lays if anything in it waits.
 func claimToAnyRow(l *table.Layout) claim { return claim{columns: string(l.ID) + " "} }
+
+// claimsToAnyRowAbove returns that claim for each changed table in which a cascade through a link may have begun.
+func (s *selection) claimsToAnyRowAbove(links []*table.Link, link *table.Link) map[claim]bool {
+	claims := map[claim]bool{}
+	for _, l := range tablesAbove(links, link.Target) {
+		for _, p := range s.partsOf(l) {
+			claims[claimToAnyRow(p.Layout())] = true
+		}
+	}
+	return claims
+}
 
 // followPassedParents picks the rows that may have gone with a parent which waits.
 func (s *selection) followPassedParents(p *part) {

@@ -49,7 +49,7 @@ type part struct {
 	byHand map[string]bool
 	// spared has, for some of the other rows, the tables in which such a cascade can't have begun.
 	spared map[string][]table.ID
-	// passed has the claims that some rows yield to for parents which they had only between commits: see passed.go.
+	// passed has the claims that some rows yield to for parents which the net change doesn't show: see passed.go and unlinked.go.
 	passed map[string][]claim
 	// whole is the reason for which the definition and all the changed rows wait, if they do.
 	whole string
@@ -71,7 +71,7 @@ func (b *backlog) newSelection(ctx context.Context) *selection {
 	s.baseTables = lazily(func() (table.Snapshot, error) { return b.input.BaseTables(ctx, b.graph) })
 	s.tipTables = lazily(func() (table.Snapshot, error) { return b.graph.Snapshot(ctx, b.tip()) })
 	for i, t := range b.change.Tables {
-		p := &part{TableDelta: t, moves: b.moves[i], moved: table.KeysOf(b.moves[i]), rows: map[string]string{}}
+		p := &part{TableDelta: t, moves: b.moves[i], moved: table.KeysOf(b.moves[i]), rows: map[string]string{}, passed: map[string][]claim{}}
 		p.untraced = t.To.MayRenumber(t.From)
 		s.parts = append(s.parts, p)
 	}

@@ -243,6 +243,9 @@ func (b *backlog) readCommits(ctx context.Context) error {
 	if err := b.held.findSteps(b.graph, b.input.Brought); err != nil {
 		return err
 	}
+	if err := b.held.findUnlinkedChildren(); err != nil {
+		return err
+	}
 	return b.findCascades(ctx)
 }
 

@@ -100,6 +100,17 @@ func (t *Table) act(action string, orphan *table.Violation, row Row) error {
 	if cells == nil {
 		return cmp.Or(err, errGone)
 	}
+	if row.Key == nil && t.writer.Orphaned != nil {
+		if err := t.writer.Orphaned(link, orphan.Key, cells); err != nil {
+			return err
+		}
+	}
+	return t.actOn(child, cells, action, orphan, row)
+}
+
+// actOn is act for a child that has been found, with these cells.
+func (t *Table) actOn(child *Table, cells []byte, action string, orphan *table.Violation, row Row) (err error) {
+	link := orphan.Link
 	values := make([]value.Value, len(link.ChildColumns))
 	switch {
 	case action == "CASCADE" && row.Key == nil:

@@ -23,6 +23,9 @@ type Rules struct {
 
 // A Writer makes the changes of one statement. It is not safe for concurrent use.
 type Writer struct {
+	// Orphaned, if it is set, is told of each child that the deletion of its parent is about to change or delete.
+	Orphaned func(link *table.Link, key, cells []byte) error
+
 	ctx      context.Context
 	editor   *table.Editor
 	rules    Rules

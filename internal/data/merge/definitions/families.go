@@ -127,7 +127,7 @@ func (m *merger) disturbs(ctx context.Context, parent *Table, side Side) (bool, 
 }
 
 // hasNewReferences reports whether a side may have given one of a table's rows another parent, or another child. A child that
-// reads as it did has another parent if the side has moved one, or has used its key again.
+// reads as it did has another parent if the side has moved one, or has given its key or its values to another.
 func (m *merger) hasNewReferences(ctx context.Context, p *Table, side Side) (found bool, err error) {
 	all := m.Align()
 	for _, link := range m.Catalogs[side].Links() {
@@ -140,13 +140,40 @@ func (m *merger) hasNewReferences(ctx context.Context, p *Table, side Side) (fou
 				found = true
 			}
 		case link.Child == p.Sides[side]:
-			found, err = m.mayHaveMoved(ctx, parent, side)
+			found, err = m.handsOnValues(ctx, parent, link, side)
 		}
 		if found || err != nil {
 			return found, err
 		}
 	}
 	return false, nil
+}
+
+// handsOnValues reports whether a side may have given another parent the values by which its own link referred to one.
+func (m *merger) handsOnValues(ctx context.Context, parent *Table, link *table.Link, side Side) (bool, error) {
+	if moved, err := m.mayHaveMoved(ctx, parent, side); moved || err != nil {
+		return moved, err
+	}
+	valuesOf := func(row *table.Row) string {
+		if row == nil {
+			return ""
+		}
+		values := rowops.Pick(row.AppendValues(nil), link.TargetColumns)
+		if rowops.HasNull(values) {
+			return ""
+		}
+		return link.AsParent(values)
+	}
+	lost, gained := map[string]bool{}, map[string]bool{}
+	return m.anyChange(ctx, parent, side, func(was, now *table.Row) bool {
+		from, to := valuesOf(was), valuesOf(now)
+		if from == to {
+			return false
+		}
+		lost[from] = from != ""
+		gained[to] = to != ""
+		return lost[to] || gained[from]
+	})
 }
 
 // wroteReference reports whether a side wrote a reference in one of its foreign keys.

@@ -69,9 +69,12 @@ func (m Merge) Overtakable(bases []*history.Commit) ([]*history.Commit, error) {
 	return nil, nil
 }
 
-// Possible reports whether the commits that theirs brings can be in dispute with anything. Plain edits can't.
+// Possible reports whether the commits that theirs brings can be in dispute with anything. Plain edits can't, but the
+// answers in a revert or an import can.
 func Possible(theirs []*history.Commit) bool {
-	return slices.ContainsFunc(theirs, func(c *history.Commit) bool { return len(c.Parents) > 1 || c.Holding() != nil })
+	return slices.ContainsFunc(theirs, func(c *history.Commit) bool {
+		return len(c.Parents) > 1 || c.Holding() != nil || !c.Resolutions.IsZero()
+	})
 }
 
 // Mark marks each place in dispute. It returns the commits that take disputed work out, for the merge's commit to record.

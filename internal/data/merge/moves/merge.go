@@ -62,6 +62,8 @@ type Table struct {
 	// Contested are the keys that both sides changed, and Removals says that a side has no row under one of them.
 	Contested [][]byte
 	Removals  bool
+	// BothAdded are those among them that the base lacks, and under which the sides have unlike rows.
+	BothAdded [][]byte
 	// Orphans has the keys of the rows that an earlier try left without a parent.
 	Orphans map[string]bool
 	// Twins has the keys of the new rows that both sides may have taken from one file. The base has a stand-in for each.
@@ -206,7 +208,7 @@ func start(ctx context.Context, in Input) (_ *merger, err error) {
 // trackAll tracks keys and judges their rows, until that calls for no more keys.
 func (m *merger) trackAll(ctx context.Context) error {
 	for _, t := range m.tables {
-		if err := cmp.Or(t.trackContested(ctx), t.trackRevivals(ctx)); err != nil {
+		if err := cmp.Or(t.trackContested(ctx), t.trackRevivals(ctx), t.trackSpared(ctx)); err != nil {
 			return err
 		}
 	}

@@ -53,7 +53,7 @@ type slot struct {
 	cells [3][]byte
 	// holders are the rows that those cells belong to.
 	holders [3]*row
-	// parted says that two rows which were inserted under the key are in a tangle, and so not taken for one.
+	// parted says that the two rows which the sides have added under the key are not taken for one. They are in a tangle.
 	parted bool
 }
 
