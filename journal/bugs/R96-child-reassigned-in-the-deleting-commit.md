@@ -1,9 +1,16 @@
-# R96: the cascade of a child that got its parent in the same commit lands without its cause (open)
+# R96: the cascade of a child that got its parent in the same commit landed without its cause
 
-**Found by** the fixer of [R79](R79-cascade-of-a-reassigned-child.md), a model, and shown on the program by the fixer of imports. One commit moves a sample to the weir, and deletes the weir. That deletion is held and rejected, but the sample is gone. 0.3.0 does the same.
+**Found by** the fixer of [R79](R79-cascade-of-a-reassigned-child.md), a model, and shown on the program by the fixer of imports. 0.3.0 has it too.
 
-**Cause.** The commit is the same as one that deletes the weir, and deletes a sample of another site by hand. Nothing records the parent that the sample had in between.
+**How it showed.** One commit moved a sample to the weir and deleted the weir. Its diff shows only a deleted sample of the ford, so that counted as deleted by hand, and landed.
 
-**Why it is open.** No fix was tried. Without a new record in the commit, every deletion of a child would have to wait with any held deletion of a parent in its commit.
+**The fix.** When a deletion cascades, in SQL or on the page, each child is compared with the committed row under its key (`repo/cascades.go`). If that has another reference or is missing, the commit marks the child's table, with tag 70.
+In a marked table and those below it, each of that commit's changes that looks like a cascade waits with anything that waits in the tables above.
 
-**Test.** `merges/cascade-of-a-child-reassigned-in-the-same-commit-lands`, which is expected to fail.
+**What I rejected.** Holding those rows without a mark would hold every deletion by hand beside a site that clashes.
+
+**What remains.** Commits of earlier releases have no mark. Neither has one that joins two undone commits, of which the first moved the child and the second deleted the parent.
+
+**Tests.** `merges/cascade-lands-though-its-child-was-reassigned-in-the-same-commit`, and `merges/deletion-by-hand-lands-beside-a-cascade-that-waits` for what must still land.
+
+**Cost.** Format 4 has one more tag. A cascade looks each child up once more, which was not measured. In a marked commit, a child that was deleted by hand can wait without need.

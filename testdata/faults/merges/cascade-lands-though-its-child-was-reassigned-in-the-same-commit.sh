@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# R79, P39, P59. In one commit Ben moves sample C to the weir, and deletes the weir or enters it again. His change to the weir clashes, and is rejected.
+# R96, P39, P59. In one commit Ben moves sample C to the weir, and deletes the weir or enters it again. His change to the weir clashes, and is rejected.
 # Expected: C is still on main, at the ford or the weir, and his new sample D has landed. Control: C was at the weir from the start.
 . "$(dirname "$0")/lib.sh"
 for action in CASCADE "SET NULL"; do

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# R79, P54. In one commit Ben notes something about sample A, deletes the weir and with it A, and deletes the ford's sample C by hand.
+# R96, P54. In one commit Ben notes something about sample A, deletes the weir and with it A, and deletes the ford's sample C by hand.
 # The weir's deletion clashes. Expected: A stays, and C's deletion lands. This guards the fix, and has no control.
 . "$(dirname "$0")/lib.sh"
 start "CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO sites VALUES (1, 'weir', NULL), (2, 'ford', NULL);
