@@ -129,15 +129,17 @@ func (r Resolution) RowPlace() []byte {
 // Resolutions yields the clashes that a commit settled, in order of table and key. Where several were about one
 // place, each has the result that stood in the end.
 func Resolutions(g *history.Graph, c *history.Commit) iter.Seq2[Resolution, error] {
-	return resolutions(g, c, false)
+	return func(yield func(Resolution, error) bool) {
+		for r, err := range Answers(g, c) {
+			if (err != nil || !r.Void) && !yield(r, err) {
+				return
+			}
+		}
+	}
 }
 
 // Answers is Resolutions with the void ones too. People are told of those, but no merge may go by them.
 func Answers(g *history.Graph, c *history.Commit) iter.Seq2[Resolution, error] {
-	return resolutions(g, c, true)
-}
-
-func resolutions(g *history.Graph, c *history.Commit, withVoid bool) iter.Seq2[Resolution, error] {
 	if rejected := c.RejectedInFormat2(); rejected != nil {
 		return rejectionsOfFormat2(g, c, rejected)
 	}
@@ -161,9 +163,7 @@ func resolutions(g *history.Graph, c *history.Commit, withVoid bool) iter.Seq2[R
 			if len(group) > 0 && !bytes.Equal(group[0].Place, r.Place) && !flush() {
 				return
 			}
-			if withVoid || !r.Void {
-				group = append(group, r)
-			}
+			group = append(group, r)
 		}
 		flush()
 	}
