@@ -26,7 +26,8 @@ Three causes were the page's own: [W66](W66-check-of-the-host-did-nothing.md), [
 
 **Runs.** Before the fix, the test failed 2 of 40 plain runs on a busy machine, and 9 of 10 with delayed calls. After it, it failed none of as many.
 
-**A test that timed the saves.** "A column is typed down through a filter…" in `whole.test.js` gave 150 saves 20 seconds after the last key. With a load of over 100 on 32 cores they needed at most 0.4 s, in three runs in each browser. With each call delayed by a further 200 ms they needed 29 s in Chromium. `comesToHold` now gives up only after 20 seconds without a new answer.
+**A test that timed the saves.** "A column is typed down through a filter…" in `whole.test.js` gave 150 saves 20 seconds after the last key. With a load of over 100 on 32 cores they needed at most 0.4 s, in three runs in each browser. With each call delayed by a further 200 ms they needed 29 s in Chromium. For a while `comesToHold` gave 20 seconds for each new answer, which loosened every test that uses it, so it has 20 seconds in all again.
+This test passes each of the page's calls through its own process, which each query of `comesToHold` stops. It now gives the tab the same 20 seconds to save everything, and then asks once.
 
 **A wrong guess.** Fourteen runs that were starved of processor time didn't show it, probably since that slows the driver as much as the program. Delaying the page's calls did.
 

@@ -53,19 +53,13 @@ export function commit(dir, sql, message = "Edit") {
 
 /**
  * Waits until a query gives these lines of CSV. It is for values that the page saves behind the typing, in rows out of sight.
- * It gives up only when the query has given no new answer for 20 seconds, so a long queue of saves may take its time.
  * @param {string} dir
  * @param {string} sql
  * @param {string[]} lines
  */
 export async function comesToHold(dir, sql, lines) {
-  const answers = new Set();
-  for (let deadline = Infinity; Date.now() < deadline; await setTimeout(100)) {
-    const answer = query(dir, sql).join("\n");
-    if (answer === lines.join("\n")) break;
-    if (!answers.has(answer)) deadline = Date.now() + 20_000;
-    answers.add(answer);
-  }
+  const deadline = Date.now() + 20_000;
+  while (query(dir, sql).join("\n") !== lines.join("\n") && Date.now() < deadline) await setTimeout(100);
   assert.deepEqual(query(dir, sql), lines);
 }
 

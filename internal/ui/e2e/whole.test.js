@@ -71,12 +71,13 @@ test("Ctrl+End, Ctrl+Home and a selection to the foot reach the table's own ends
 test("a column is typed down through a filter that its rows leave, across several pages", async (t) => {
   const { database, open } = await rig(t);
   const dir = database("ana", numbered(260));
-  const { page, cell, type } = await open(dir, `#/table?${new URLSearchParams({ name: "t", filters: JSON.stringify([{ column: "a", op: "empty", value: "" }]) })}`);
+  const { page, cell, type, kept } = await open(dir, `#/table?${new URLSearchParams({ name: "t", filters: JSON.stringify([{ column: "a", op: "empty", value: "" }]) })}`);
   let calls = 0;
   await cell(0, 1).click();
   await page.route("**/api/*", (route) => setTimeout(() => route.continue().catch(() => {}), (calls++ * 37) % 60));
   await type(`${"{PageDown}".repeat(4)}${lines(150, (n) => String(n + 80))}`);
-  await comesToHold(dir, "SELECT count(a), sum(a = id) FROM t", ["150,150"]);
+  await kept(); // a query would stop this process, through which each of the page's calls must pass
+  assert.deepEqual(query(dir, "SELECT count(a), sum(a = id) FROM t"), ["150,150"]);
 });
 
 test("if the next rows can't be read, the values that were meant for them are kept aside", async (t) => {
