@@ -92,16 +92,23 @@ let followed = "";
 
 const isBehind = () => followed !== now.drafts || unkept().length + settled().length > 0;
 
-/** Resolves once the program has all that was refused, or has failed to answer. */
-export function keepDrafts() {
-  async function catchUp() {
-    while (isBehind()) {
+/** Ends in the same turn as its last look at the list, so that no edit can be refused in between and be left out. */
+async function catchUp() {
+  try {
+    do {
       const { drafts } = now;
       await exchange();
       followed = drafts;
-    }
+    } while (isBehind());
+  } catch {
+    // The next edit or change of the status tries again.
   }
-  if (now.name) exchanging ??= catchUp().catch(() => {}).finally(() => (exchanging = undefined)); // the next status tries again
+  exchanging = undefined;
+}
+
+/** Resolves once the program has all that was refused, or has failed to answer. */
+export function keepDrafts() {
+  if (now.name && isBehind()) exchanging ??= catchUp();
   return exchanging;
 }
 
