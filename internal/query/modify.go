@@ -92,6 +92,7 @@ func (s *Session) modify(ctx context.Context, sql string, tokens []sqltext.Token
 	m := &modification{Statement: statement, engine: e, params: params, next: next, returned: &Rows{}}
 	w := write.New(ctx, next.Editor, s.rules())
 	w.Orphaned = next.Work.WatchCascades(ctx)
+	w.Removed = next.Work.Departures.Add
 	if err := m.run(next, w); err != nil {
 		return nil, err
 	}
@@ -267,6 +268,7 @@ func (m *modification) change() error {
 	if m.DeletesAll() && !m.table.Referred() {
 		if m.changed, err = m.table.Count(); err == nil {
 			m.table.Clear()
+			m.next.Work.Departures.AddAll()
 		}
 		return err
 	}

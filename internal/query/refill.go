@@ -95,6 +95,11 @@ func (m *modification) planRetyping(refill *refilling) (func(write.Row) error, e
 		return ignore, err
 	}
 	return func(row write.Row) error {
+		found, _, err := committed.Find(row.Key, row.Cells)
+		if !found {
+			return err
+		}
+		m.next.Work.Facts = m.next.Work.Facts.WithMark(history.TagRetyped, m.table.ID)
 		return m.next.vacated.Note(m.next.Editor.Env(), m.next.Work.Facts, committed, row.Key)
 	}, nil
 }

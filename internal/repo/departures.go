@@ -1,26 +1,68 @@
 package repo
 
 import (
+	"encoding/binary"
+
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/tree"
 )
 
-// Departures counts the saves in which an uncommitted row may have left its key. Nothing else tells such a row, once it
-// is edited, from another that was added under that key after it had gone.
-func (w *Work) Departures() int64 { return w.departures }
+// recentDepartures is how many departures are known by their keys.
+const recentDepartures = 32
 
-// mayDropRows reports whether saving may take an uncommitted row away. It may if the saved rows can't be read.
-func (w *Work) mayDropRows() bool {
+// Departures are the times that a row of the working set may have left its key. Nothing else tells an uncommitted row,
+// once it is edited, from another that was added under that key after it had gone.
+type Departures struct {
+	Count int64 `json:"count"`
+	// Recent is a ring of the digests of the last keys.
+	Recent [recentDepartures]uint32 `json:"recent,omitzero"`
+}
+
+// Since reports whether a row may have left any of some keys since there were so many departures.
+func (d Departures) Since(count int64, space table.KeySpace, keys ...[]byte) bool {
+	if count < 0 || count > d.Count || d.Count-count > recentDepartures {
+		return true
+	}
+	for _, key := range keys {
+		for n := count; n < d.Count; n++ {
+			if d.Recent[n%recentDepartures] == departureDigest(space, key) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func departureDigest(space table.KeySpace, key []byte) uint32 {
+	return binary.BigEndian.Uint32(space[:]) ^ history.KeyDigest(key)
+}
+
+// Add records that a row has left a key.
+func (d *Departures) Add(space table.KeySpace, key []byte) {
+	d.Recent[d.Count%recentDepartures] = departureDigest(space, key)
+	d.Count++
+}
+
+// AddAll records that any row may have left its key.
+func (d *Departures) AddAll() { *d = Departures{Count: d.Count + recentDepartures + 1} }
+
+// noteDepartures adds the keys that saving may take an uncommitted row from. Those are all, if the saved rows can't be read.
+func (w *Work) noteDepartures() {
 	s, err := w.Repo.state()
-	if err != nil {
-		return true
+	if err == nil && s.Working == s.Committed {
+		return
 	}
-	if s.Working == s.Committed {
-		return false
+	if err != nil || s.Committed != w.Head.Snapshot || !w.listDepartures(s) {
+		w.Departures.AddAll()
 	}
+}
+
+// listDepartures adds the saved keys that the working set has lost, and reports whether it could list them all.
+func (w *Work) listDepartures(s *State) bool {
 	before, err := w.Repo.Env.Load(s.Working)
-	if err != nil || s.Committed != w.Head.Snapshot {
-		return true
+	if err != nil {
+		return false
 	}
 	rows := map[table.KeySpace]tree.Tree{}
 	for _, t := range w.Data.Tables() {
@@ -28,18 +70,17 @@ func (w *Work) mayDropRows() bool {
 	}
 	for _, t := range before.Tables() {
 		now, ok := rows[t.KeySpace()]
-		if !ok || losesKey(t.Rows, now) {
-			return true
+		if !ok {
+			return false
+		}
+		for change, err := range tree.Diff(t.Rows, now) {
+			if err != nil || w.Departures.Count-s.Departures.Count > recentDepartures {
+				return false
+			}
+			if change.New == nil {
+				w.Departures.Add(t.KeySpace(), change.Key)
+			}
 		}
 	}
-	return false
-}
-
-func losesKey(from, to tree.Tree) bool {
-	for change, err := range tree.Diff(from, to) {
-		if err != nil || change.New == nil {
-			return true
-		}
-	}
-	return false
+	return true
 }

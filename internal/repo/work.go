@@ -26,15 +26,17 @@ type Work struct {
 	Branches, Tags history.Refs
 	// Metadata are for reading; change them with Note.
 	Metadata *Metadata
+	// Departures get the keys that a save takes away. Whoever deletes a row and may fill its key before then adds that key.
+	Departures Departures
 
 	notes []func(*Metadata) error
 	// factsBeforeMerge are the facts to go back to if the open merge is aborted.
 	factsBeforeMerge history.Fields
 	// steppedFrom is the head that StepAside has just left, or nil.
 	steppedFrom *history.Commit
-	// saved is the head as it is on disk, and lag, litter and departures are the State's.
-	saved                   *history.Commit
-	lag, litter, departures int64
+	// saved is the head as it is on disk, and lag and litter are the State's.
+	saved       *history.Commit
+	lag, litter int64
 }
 
 // View returns the database as it is now. Later changes don't affect it, and it never waits for a writer.
@@ -43,7 +45,7 @@ func (r *Repo) View() (*Work, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &Work{Repo: r, Branch: s.Branch, Merge: s.Merge, Metadata: &s.Metadata, lag: s.Lag, litter: s.Litter, departures: s.Departures}
+	w := &Work{Repo: r, Branch: s.Branch, Merge: s.Merge, Metadata: &s.Metadata, Departures: s.Departures, lag: s.Lag, litter: s.Litter}
 	if w.Branches, err = history.LoadRefs(r.Store, s.Branches); err != nil {
 		return nil, err
 	}
@@ -124,13 +126,11 @@ func (w *Work) Save(ctx context.Context) error {
 	w.lag = w.tendIndexes(ctx, written)
 	w.saved = w.Head
 	defer r.activity.newlyWritten(r.Store) // what the indexes took doesn't put them behind
-	if w.mayDropRows() {
-		w.departures++
-	}
+	w.noteDepartures()
 	changed := false
 	err := r.update(func(s *State) error {
 		s.Lag = w.lag
-		s.Departures = w.departures
+		s.Departures = w.Departures
 		r.activity.saved(s, written)
 		before := *s
 		err := r.record(s, w)

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"tabletrail"
 	"tabletrail/internal/base/must"
 )
 
@@ -20,6 +21,13 @@ func TestAnEditGoesOnlyToTheRowThatWasSeen(t *testing.T) {
 		"behead":   "DELETE FROM t WHERE id = 1; INSERT INTO t (id) VALUES (4)",
 		"other":    "INSERT INTO t (id, a) VALUES (1, 99)",
 		"empty":    "DELETE FROM t",
+		"retype":   "DELETE FROM t WHERE id < 3; INSERT INTO t (id, a) VALUES (1, 20), (2, 10)",
+		"reload":   "DELETE FROM t; INSERT INTO t (id, a) VALUES (1, 20), (2, 10)",
+		"replace":  "REPLACE INTO t (id, a) VALUES (1, 20), (2, 10)",
+		"refill":   "CREATE TABLE c AS SELECT 3 - id AS id, a FROM t; DELETE FROM t; INSERT INTO t (id, a) SELECT id, a FROM c; DROP TABLE c",
+		"second":   "REPLACE INTO t (id, a) VALUES (2, 22)",
+		"upsert":   "INSERT INTO t (id, a) VALUES (1, 11) ON CONFLICT DO UPDATE SET a = excluded.a",
+		"many":     "WITH RECURSIVE s(n) AS (SELECT 10 UNION ALL SELECT n + 1 FROM s WHERE n < 60) INSERT INTO t (id) SELECT n FROM s",
 	}
 	// The edit is for the row that had the key 1 at the step see.
 	for steps, isSaved := range map[string]bool{
@@ -38,6 +46,34 @@ func TestAnEditGoesOnlyToTheRowThatWasSeen(t *testing.T) {
 		"add shorten see change":                        true,
 		"add commit third see shorten change":           true,
 		"add commit trade see shorten change":           true,
+		"add see shorten change":                        true,
+		"add third see change shorten change":           true,
+		"add see second change":                         true,
+		"add see upsert":                                true,
+		"add commit see upsert commit":                  true,
+		"add commit see second commit":                  true,
+		"add commit see second change":                  true,
+		"add commit retype see change":                  true,
+		"add commit retype commit see change commit":    true,
+		"add commit see empty add third commit":         true,
+		"add commit see shorten change commit":          true,
+		"add see retype":                                false,
+		"add see reload":                                false,
+		"add see replace":                               false,
+		"add see retype commit":                         false,
+		"add see commit retype commit":                  false,
+		"add commit see retype":                         false,
+		"add commit see retype commit":                  false,
+		"add commit see reload":                         false,
+		"add commit see reload commit change commit":    false,
+		"add commit see replace":                        false,
+		"add commit see replace commit":                 false,
+		"add commit see refill":                         false,
+		"add commit see refill commit":                  false,
+		"add commit see empty other commit":             false,
+		"add commit change see retype":                  false,
+		"add commit see retype commit undo":             false,
+		"add many see behead other shorten":             false,
 		"add see discard other":                         false,
 		"add see empty other":                           false,
 		"add see behead other":                          false,
@@ -62,6 +98,8 @@ func TestAnEditGoesOnlyToTheRowThatWasSeen(t *testing.T) {
 					seen = l.rows("t")[0]
 				case "commit":
 					must.Get(l.db.Commit(t.Context(), "Edit"))
+				case "undo":
+					must.Get(l.db.Undo(t.Context(), tabletrail.UndoOptions{}))
 				case "discard":
 					must.Do(l.db.Restore(t.Context(), "HEAD"))
 				default:

@@ -27,4 +27,4 @@ A sighting names no uncommitted tree of moves, since a commit prunes those and c
 
 **What that costs.** A commit drops the moves of rows that are new in it. So if another program changes and commits a row that the page has shown only as uncommitted, the next value for it is refused once. An edit after a commit walks the commits since its sighting, which was not measured.
 
-**What no record tells.** Within one commit, a row that is deleted and added again under its key is the same row to the database. The check of a `name` that goes to another key stays for such scripts. It can only refuse.
+**What no record tells.** Within one commit, a row that is deleted and added again under its key is the same row to the database. [W83](W83-script-retyped-rows-under-other-keys.md) has the page doubt such a row.

@@ -4,7 +4,7 @@
 
 **Cause.** Within one commit, `Knows` in `internal/repo/inspect/sighting.go` compares only the key that a row was added under.
 
-**Fix.** The database's state counts the saves in which an uncommitted row may have left its key (`internal/repo/departures.go`), and a sighting has that count. Once it has moved on, an uncommitted row is known only if its cells are as they were seen. A row that a single save deletes and inserts again is still the same row, as it is for a merge.
+**Fix.** The database's state counts the saves in which an uncommitted row may have left its key (`internal/repo/departures.go`), and a sighting has that count. Once it has moved on, an uncommitted row is known only if its cells are as they were seen. [W81](W81-deletion-makes-new-rows-strangers.md) narrowed that to the keys that were left.
 
 **Tests.** `internal/ui/e2e/value-goes-to-another-uncommitted-row.test.js`, and `TestAnEditGoesOnlyToTheRowThatWasSeen`.
 

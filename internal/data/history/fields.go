@@ -50,6 +50,7 @@ const (
 	TagRefilled Tag = 64 // a query refilled a table, so a row that it removed there may be any that it added
 	TagDerived  Tag = 65 // a query made rows of a table from that table's own
 	TagVacated  Tag = 66 // only in a working set: the committed keys of a table under which rows have been inserted
+	TagRetyped  Tag = 71 // a row of a table was deleted, and one was typed in under its key
 
 	TagReassigned Tag = 70 // a parent's deletion reached a row of a table, which had another parent before the commit, or none
 

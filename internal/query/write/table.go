@@ -167,6 +167,9 @@ func (t *Table) remove(old Row) error {
 	if old.Cells == nil {
 		old.Cells = []byte{}
 	}
+	if t.writer.Removed != nil {
+		t.writer.Removed(t.KeySpace(), old.Key)
+	}
 	if err := t.Set(old.Key, nil); err != nil || len(t.referred) == 0 {
 		return err
 	}

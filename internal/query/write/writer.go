@@ -25,6 +25,8 @@ type Rules struct {
 type Writer struct {
 	// Orphaned, if it is set, is told of each child that the deletion of its parent is about to change or delete.
 	Orphaned func(link *table.Link, key, cells []byte) error
+	// Removed, if it is set, is told of each row that is deleted or replaced.
+	Removed func(space table.KeySpace, key []byte)
 
 	ctx      context.Context
 	editor   *table.Editor

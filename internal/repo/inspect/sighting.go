@@ -23,13 +23,8 @@ type Sighting struct {
 	// Origin is the key that the row had in Commit, or was added under since. It is nil if the row took another's place.
 	Commit chunk.Hash
 	Origin []byte
-	// Departures is the working set's. While it stays, no other row can have been added under Origin.
+	// Departures counts the working set's. Until there is one from Key or Origin, no other row can have been added there.
 	Departures int64
-}
-
-// sharesOrigins reports whether two sightings are of one row just if they have the same Origin.
-func (s Sighting) sharesOrigins(other Sighting) bool {
-	return s.Commit == other.Commit && s.Departures == other.Departures && s.Origin != nil && other.Origin != nil
 }
 
 // A Witness makes and checks the sightings of one table of a working set.
@@ -38,7 +33,9 @@ type Witness struct {
 	now        table.Table
 	at         moves.Position
 	keys       chunk.Hash
-	departures int64
+	departures repo.Departures
+	// retyped says that an uncommitted script has deleted a row, and typed one in under its key.
+	retyped bool
 	// uncommitted are the moves since at.Commit.
 	uncommitted *table.Moves
 	pasts       map[chunk.Hash]*past
@@ -46,12 +43,13 @@ type Witness struct {
 
 // A past is what is known of the way from one commit to the working set. All but the first two are read when needed.
 type past struct {
-	commit *history.Commit
-	trail  *moves.Trail
-	data   *table.Snapshot
-	reuses *moves.Reuses
-	next   []*history.Commit
-	sides  []sideline
+	commit  *history.Commit
+	trail   *moves.Trail
+	data    *table.Snapshot
+	reuses  *moves.Reuses
+	next    []*history.Commit
+	sides   []sideline
+	retyped *bool
 }
 
 // A sideline is work that was done without a past commit, and that the working set has. It parted from that commit's at base.
@@ -67,7 +65,8 @@ func WitnessOf(w *repo.Work, name string) (*Witness, error) {
 	at, err := moves.At(g, w.Head, w.Data.Moves)
 	space := t.KeySpace()
 	return &Witness{
-		graph: g, now: t, at: at, keys: chunk.Sum(append(space[:], t.Rekeyed...)), departures: w.Departures(),
+		graph: g, now: t, at: at, keys: chunk.Sum(append(space[:], t.Rekeyed...)),
+		departures: w.Departures, retyped: w.Facts.Marks(history.TagRetyped, t.ID),
 		uncommitted: g.Env.OpenMoves(w.Data.Moves, space), pasts: map[chunk.Hash]*past{},
 	}, err
 }
@@ -77,7 +76,7 @@ func (w *Witness) See(key []byte) (Sighting, error) {
 	content, errContent := contentOf(w.now, key)
 	move, _, err := w.uncommitted.Get(key)
 	return Sighting{
-		Keys: w.keys, Key: key, Content: content, Commit: w.at.Commit.Hash, Origin: bytes.Clone(move.Came), Departures: w.departures,
+		Keys: w.keys, Key: key, Content: content, Commit: w.at.Commit.Hash, Origin: bytes.Clone(move.Came), Departures: w.departures.Count,
 	}, errors.Join(errContent, err)
 }
 
@@ -104,7 +103,7 @@ func (w *Witness) Knows(ctx context.Context, seen Sighting, key []byte) (bool, e
 	if seen.Keys != now.Keys {
 		return unchanged, nil
 	}
-	if seen.sharesOrigins(now) {
+	if w.shareOrigins(seen, now) {
 		return bytes.Equal(seen.Origin, now.Origin), nil
 	}
 	p, err := w.since(seen.Commit)
@@ -130,6 +129,27 @@ func (w *Witness) Knows(ctx context.Context, seen Sighting, key []byte) (bool, e
 		return false, nil
 	}
 	return w.outlasted(ctx, p, seen.Origin, now)
+}
+
+// shareOrigins reports whether two sightings are of one row just if they have the same Origin.
+func (w *Witness) shareOrigins(seen, now Sighting) bool {
+	if seen.Commit != now.Commit || seen.Origin == nil || now.Origin == nil {
+		return false
+	}
+	return !w.departures.Since(seen.Departures, w.now.KeySpace(), seen.Key, seen.Origin, now.Key)
+}
+
+// retypedSince reports whether a script may have deleted a row and typed another in under its key, since a past commit.
+// A merge takes the two for one row, but that is also how a script renumbers rows without a record.
+func (w *Witness) retypedSince(p *past) (bool, error) {
+	if p.retyped == nil {
+		later, err := w.graph.Ancestry(p.commit).MissingOf(history.Tagged(history.TagRetyped), w.at.Commit)
+		if err != nil {
+			return false, err
+		}
+		p.retyped = new(slices.ContainsFunc(later, func(c *history.Commit) bool { return c.Fields.Marks(history.TagRetyped, w.now.ID) }))
+	}
+	return w.retyped || *p.retyped, nil
 }
 
 // addedApart reports whether work that was done without a past commit added a row that leads to a key. No move tells
@@ -227,6 +247,9 @@ func (w *Witness) knowsAdded(ctx context.Context, p *past, seen, now Sighting) (
 // outlasted reports whether the row that had one key in a past commit is the one that is seen now. The moves lead
 // from the one to the other, but say nothing of a key that was deleted and used again, or added twice.
 func (w *Witness) outlasted(ctx context.Context, p *past, from []byte, now Sighting) (bool, error) {
+	if retyped, err := w.retypedSince(p); retyped || err != nil {
+		return false, err
+	}
 	if apart, err := w.addedApart(ctx, p, now.Key); apart || err != nil {
 		return false, err
 	}

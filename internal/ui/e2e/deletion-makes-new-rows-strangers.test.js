@@ -1,4 +1,4 @@
-// Deleting one row casts no doubt on another new row that the person then edits. These are expected to fail.
+// Deleting one row casts no doubt on another new row that the person then edits.
 // CONTROL=1 commits the new rows first.
 import assert from "node:assert/strict";
 import { test } from "node:test";
@@ -29,7 +29,7 @@ async function survey(t) {
   return { dir, ...laptop, typeAt, deleteSecond };
 }
 
-test("a refused value is corrected after another row was deleted", { todo: true }, async (t) => {
+test("a refused value is corrected after another row was deleted", async (t) => {
   const { dir, page, typeAt, deleteSecond } = await survey(t);
   await typeAt(0, 2, "12x{Enter}");
   await deleteSecond();
@@ -39,7 +39,7 @@ test("a refused value is corrected after another row was deleted", { todo: true 
   assert.equal(await page.locator(".refused form").count(), 0);
 });
 
-test("a deletion is undone after its new parent got a note", { todo: true }, async (t) => {
+test("a deletion is undone after its new parent got a note", async (t) => {
   const { dir, go, see, cell, typeAt, deleteSecond } = await survey(t);
   await deleteSecond();
   await go("sites");

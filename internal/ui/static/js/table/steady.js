@@ -57,8 +57,8 @@ export function shareRows(edits) {
 }
 
 /**
- * Returns the rows that alone had a name which has gone to another key. A script that deletes rows and adds them again
- * records no moves, so this is the only sign of one that renumbers them.
+ * Returns the rows that alone had a name which has gone to another key. An import that renumbers rows records no moves,
+ * nor did the scripts of earlier releases, so this is the only sign of those.
  * Other texts raise no doubt, since people move a note or a day from row to row.
  * @param {Row[]} shown
  * @param {Map<string, Row>} current by key
