@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 
+	"tabletrail/internal/data/table"
 	"tabletrail/internal/repo/inspect"
 )
 
@@ -37,4 +38,11 @@ func (w Witness) Knows(ctx context.Context, sighting Sighting, id RowID) (bool, 
 		return false, nil
 	}
 	return w.table.Knows(ctx, seen, id)
+}
+
+// ColumnNow returns the [Schema.ColumnID] under which a column goes on. That is another if a merge has joined it with
+// one that somebody else added under its name.
+func (w Witness) ColumnNow(id string) (string, error) {
+	now, err := w.table.ColumnNow(table.ID(id))
+	return string(now), err
 }

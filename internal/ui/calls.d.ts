@@ -149,6 +149,7 @@ interface Calls {
   named: [{ table: string; text: string }, Row | null];
   reread: [{ table: string; keys: string[]; columns?: Column[] }, (Row | null)[]];
   update: [{ table: string; exact: boolean; columns: Column[]; rows: { key?: string; remove?: string; anyway?: boolean; called?: string; sighting?: string; cells?: { column: string; was?: Cell; value: Cell; pasted?: boolean; parent?: Reference }[] }[] }, EditOutcome[]];
+  columns: [{ table: string; columns: Column[] }, Column[]];
   known: [{ table: string; rows: { key: string; sighting: string }[] }, boolean[]];
   delete: [RowRef & { row: string; seen?: string }, Effects];
   sql: [{ sql: string; seen?: string }, SQLResult];

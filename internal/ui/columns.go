@@ -1,6 +1,7 @@
 package ui
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
@@ -19,6 +20,25 @@ func (c column) positionIn(t *tabletrail.Table) int {
 		}
 	}
 	return -1
+}
+
+// follow gives the columns that a merge has joined with others the IDs of those.
+func (seen seenColumns) follow(state *tabletrail.State, table string) error {
+	witness, err := state.Witness(table)
+	for i := 0; i < len(seen) && err == nil; i++ {
+		if seen[i].ID != "" {
+			seen[i].ID, err = witness.ColumnNow(seen[i].ID)
+		}
+	}
+	return err
+}
+
+// followColumns returns some columns that were seen, with the IDs under which they go on.
+func followColumns(_ context.Context, state *tabletrail.State, in struct {
+	Table   string
+	Columns seenColumns
+}) (seenColumns, error) {
+	return in.Columns, in.Columns.follow(state, in.Table)
 }
 
 // renamed returns some cells under the names that their columns have now.

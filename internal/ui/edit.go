@@ -181,6 +181,9 @@ func newRowWriter(e *tabletrail.Editor, table string, seen seenColumns, exact bo
 	if w.was, err = state.Working().Table(table); err != nil {
 		return w, err
 	}
+	if err := seen.follow(state, table); err != nil {
+		return w, err
+	}
 	w.referees, err = refereesOf(state, w.was)
 	return w, err
 }

@@ -190,6 +190,9 @@ func reread(ctx context.Context, state *tabletrail.State, in struct {
 	if err != nil {
 		return nil, err
 	}
+	if err := in.Columns.follow(state, in.Table); err != nil {
+		return nil, err
+	}
 	var found []*tabletrail.Row
 	var places []int
 	for i, key := range in.Keys {

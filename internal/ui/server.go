@@ -143,6 +143,7 @@ func (s *Server) calls(lifetime context.Context, quit func()) map[string]http.Ha
 		"whole-rows": viewing(s, s.wholeRows),
 		"parent-key": viewing(s, parentKey),
 		"row":        viewing(s, oneRow),
+		"columns":    viewing(s, followColumns),
 		"known":      viewing(s, knownRows),
 		"reread":     viewing(s, reread),
 		"past":       viewing(s, cellLog),

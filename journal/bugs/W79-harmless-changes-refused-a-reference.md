@@ -9,6 +9,8 @@
 | A text that is in such a title is changed. | The title is the only sign of a script that deletes rows and adds them under other keys. | Open. |
 | A new parent is edited and then committed. | A commit drops the moves of new rows, so only their cells tell them apart. | Open. |
 
+**What was considered.** The recent departures of [W81](W81-deletion-makes-new-rows-strangers.md) could outlive a commit, and vouch for a new row that was edited before it. But they don't say which commit was made from the working set, and after a switch of branch another row could pass. It was not tried. The title can't be dropped while an import that swaps two keys leaves no record.
+
 **Tests.** `internal/ui/e2e/harmless-changes-refuse-a-reference.test.js`. The last case is in `open.test.js`.
 
 **Cost.** Two visits of one day, one without weather, aren't told apart by their titles if a script swaps them by deleting and adding.

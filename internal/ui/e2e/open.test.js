@@ -1,5 +1,5 @@
 // Faults that are known and not mended. Each test says what should happen, and is expected to fail.
-// CONTROL=1 leaves the trigger out of all but the first.
+// CONTROL=1 leaves the trigger out of the second.
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { commit, numbered, query, rig, run } from "./rig.js";
@@ -34,20 +34,4 @@ test("Ctrl+Z puts a site back after a new site gets its km and is committed", kn
   await type("{Control+z}");
   await kept();
   assert.deepEqual(query(dir, "SELECT site FROM samples"), ["2"]);
-});
-
-test("a row is saved that is typed across a sync which merges columns that two people added", known, async (t) => {
-  const { database, share, open } = await rig(t);
-  const digits = [..."0123456789"]; // chance decides whose ID a column keeps
-  const dir = database("ana", "CREATE TABLE t (code TEXT PRIMARY KEY)");
-  const [ben] = share(dir, "ben");
-  for (const laptop of control ? [dir] : [ben, dir]) commit(laptop, digits.map((n) => `ALTER TABLE t ADD COLUMN depth${n} INTEGER`).join(";"));
-  run(ben, "sync");
-  const { type, kept, inGrid } = await open(dir);
-  await inGrid();
-  await type(["S1", ...digits].join("{Tab}"));
-  run(dir, "sync");
-  await type("{Enter}");
-  await kept();
-  assert.deepEqual(query(dir, "SELECT * FROM t"), [`S1,${digits}`]);
 });

@@ -13,6 +13,19 @@ export const keepsColumns = (earlier, later) =>
   earlier.every(({ id, name, type }, n) => type === later[n]?.type && (id ? id === later[n].id : name === later[n].name));
 
 /**
+ * Gives each column that a merge has joined with a colleague's the ID of that.
+ * @param {string} table
+ * @param {Column[]} earlier
+ * @param {Column[]} later
+ * @param {AbortSignal} signal
+ */
+export async function followColumns(table, earlier, later, signal) {
+  if (earlier.every(({ id }) => later.some((column) => column.id === id))) return;
+  const followed = await call("columns", { table, columns: earlier }, signal);
+  earlier.forEach((column, n) => (column.id = followed[n].id));
+}
+
+/**
  * Brings a row up to date. It stays the same object, which edits refer to.
  * @param {Row} row
  * @param {Row} current

@@ -16,7 +16,7 @@ import { heldIn } from "./held.js";
 import { commandKey, showKeys, undoWay } from "./keys.js";
 import { mostFound, rowListing } from "./listing.js";
 import { pager, pageRows, trim } from "./pager.js";
-import { aboveAdded, asKnown, keepInPlace, keepsColumns } from "./steady.js";
+import { aboveAdded, asKnown, followColumns, keepInPlace, keepsColumns } from "./steady.js";
 
 /** @type {ViewMaker} */
 export function tableView(params, signal) {
@@ -212,6 +212,7 @@ export function tableView(params, signal) {
    */
   async function drawInPlace(found, before, signal) {
     const shown = trim(found, spot, Math.min(size, mostFound));
+    await followColumns(table, before.columns, found.columns, signal);
     const arrange = keepsColumns(before.columns, found.columns) && await keepInPlace(table, rows.rows(), shown.page, signal);
     if (isTyping()) return;
     if (!arrange) return draw(found);
