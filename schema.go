@@ -105,5 +105,11 @@ func (c Column) Parse(text string) (Value, error) {
 	if misfit, ok := errors.AsType[*value.MisfitError](err); ok {
 		return Value{}, &MisfitError{Column: c.Name, Why: misfit.Why, cause: err}
 	}
-	return Value(v), err
+	if err != nil {
+		return Value{}, err
+	}
+	if err := c.stored.KeepsTime([]byte(text), v); err != nil && c.stored.Kind == value.KindDate {
+		return Value{}, &MisfitError{Column: c.Name, Why: "it has a time of day", cause: err}
+	}
+	return Value(v), nil
 }
