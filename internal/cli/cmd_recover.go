@@ -73,11 +73,11 @@ func errorTexts(errs []error) []string {
 
 func lostLine(c tabletrail.LostCommit) string {
 	where := fmt.Sprintf("lost: commit %s, saved on %s in record %d", c.Hash.Short(), strings.Join(c.Refs, " or "), c.Record)
-	if c.Record == 0 {
+	if c.Record == 0 || len(c.Refs) == 0 {
 		where = "lost: commit " + c.Hash.Short()
 	}
 	if c.Gone {
-		return where + ", and any earlier ones of the same sync: the damaged pack held them"
+		return where + ", and any earlier ones of the same sync: the host no longer has them"
 	}
 	subject, _, _ := strings.Cut(c.Message, "\n")
 	return fmt.Sprintf("%s, by %s on %s (%s): it builds on what is gone", where, c.Author, c.Time.Format(time.DateTime), subject)

@@ -115,6 +115,37 @@ func (client *Client) DismissalsFor(refs history.Refs, tip *history.Commit) (rej
 	return rejections, nil
 }
 
+// requireNoDismissal refuses a push to main of rescued work that has been rejected. Only a sync brings the rejection along.
+func (client *Client) requireNoDismissal(ctx context.Context, v *View, refs history.Refs, tip *history.Commit) error {
+	if client.Admit == nil || len(refsWhere(refs, isDismissal)) == 0 {
+		return nil
+	}
+	if _, err := client.CatchUp(ctx, v); err != nil {
+		return err
+	}
+	rejections, err := client.DismissalsFor(refs, tip)
+	if len(rejections) == 0 || err != nil {
+		return err
+	}
+	return fmt.Errorf("this has work that a recovery of %s rescued, and that %s has rejected: sync first, which leaves it out", client.Name, rejections[0].Author)
+}
+
+// notePushOfMain records a push whose packs a recovery could rescue. The laptop may never hear that its swap went through.
+func (client *Client) notePushOfMain(v *View, tip *history.Commit) error {
+	return client.Repo.ChangeMetadata(func(n *repo.Metadata) error {
+		stored, ok := n.Remotes[client.Name]
+		if !ok || v.Generation == 0 {
+			return nil
+		}
+		pushed := map[string]chunk.Hash{}
+		maps.Copy(pushed, stored.Pushed)
+		pushed[v.Identity.String()] = tip.Hash
+		stored.Pushed = pushed
+		n.Remotes[client.Name] = stored
+		return nil
+	})
+}
+
 // byRejectedHead returns the rejections at some refs, by the head that each turns down.
 func byRejectedHead(g *history.Graph, dismissals history.Refs) (map[chunk.Hash][]*history.Commit, error) {
 	byHead := map[chunk.Hash][]*history.Commit{}
@@ -163,16 +194,22 @@ func hasAny(set *history.Ancestry, commits []*history.Commit) (bool, error) {
 }
 
 // mayBeFromElsewhere reports whether a commit may have been made on another branch than main. If the home's lost main
-// had it, such a branch may just as well have been started from there, and doesn't count.
+// had it, or the laptop pushed it there before a recovery, such a branch may have been started from there, and doesn't count.
 func (client *Client) mayBeFromElsewhere(refs history.Refs, commit chunk.Hash) (bool, error) {
+	notes, err := client.Repo.Metadata()
+	if err != nil {
+		return false, err
+	}
 	mains := history.Refs{}
+	maps.Copy(mains, notes.Remotes[client.Name].Pushed)
+	delete(mains, client.Identity.String())
 	for _, head := range client.Mirror.lostMains() {
 		mains[head.String()] = head
 	}
 	if wasOnMain, err := client.Reaches(mains, commit); wasOnMain || err != nil {
 		return false, err
 	}
-	others, err := client.sideBranches(refs)
+	others, err := client.sideBranches(notes, refs)
 	if err != nil {
 		return false, err
 	}
@@ -181,7 +218,7 @@ func (client *Client) mayBeFromElsewhere(refs history.Refs, commit chunk.Hash) (
 
 // sideBranches returns the heads of the other branches than main that a host with these refs has, has deleted or has lost,
 // and those of the laptop's other remotes. Their names mean nothing.
-func (client *Client) sideBranches(refs history.Refs) (history.Refs, error) {
+func (client *Client) sideBranches(notes *repo.Metadata, refs history.Refs) (history.Refs, error) {
 	heads := history.Refs{}
 	add := func(ref string, head chunk.Hash) {
 		if ref != repo.MainBranch && format.IsShared(ref) || isDeletedHead(ref) {
@@ -194,10 +231,6 @@ func (client *Client) sideBranches(refs history.Refs) (history.Refs, error) {
 	for name, head := range client.Mirror.Lost {
 		ref, _ := ParseLost(name)
 		add(ref, head)
-	}
-	notes, err := client.Repo.Metadata()
-	if err != nil {
-		return nil, err
 	}
 	for _, name := range otherThanHome(notes) {
 		branches, err := notes.RemoteBranches(name)

@@ -55,6 +55,9 @@ func (client *Client) push(ctx context.Context, ref string, tip *history.Commit,
 			}
 			p, err := client.shipFor(ctx, known, moves, v.Epoch)
 			packed = &p
+			if ref == repo.MainBranch && len(p.Files) > 0 && err == nil {
+				err = client.notePushOfMain(v, tip)
+			}
 			if err != nil {
 				return nil, err
 			}
@@ -81,6 +84,9 @@ func (client *Client) movesOfPush(ctx context.Context, v *View, refs history.Ref
 	}
 	if err := client.admit(ctx, v, refs, moves); err != nil || ref != repo.MainBranch {
 		return moves, err
+	}
+	if err := client.requireNoDismissal(ctx, v, refs, tip); err != nil {
+		return nil, err
 	}
 	if !client.AtHome() {
 		first, err := client.FirstHeard(refs, tip.Hash)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"tabletrail/internal/base/remedy"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/repo"
@@ -32,7 +31,7 @@ func (client *Client) requireMainPutBack(ctx context.Context, refs history.Refs)
 	if len(heard)+len(lost) == 0 || err != nil {
 		return err
 	}
-	return remedy.SyncFirst.For(fmt.Errorf("%s has lost some of main, and so perhaps of its rules, which this laptop has yet to put back", client.Name), ": sync first")
+	return fmt.Errorf("%s has lost some of main, and so perhaps of its rules, which this laptop has yet to put back: sync first", client.Name)
 }
 
 // LoseKnownMain is for a home that has been read to its end. The next sync puts back any main that it lacks, and that the
