@@ -131,10 +131,13 @@ func (client *Client) requireNoDismissal(ctx context.Context, v *View, refs hist
 }
 
 // notePushOfMain records a push whose packs a recovery could rescue. The laptop may never hear that its swap went through.
-func (client *Client) notePushOfMain(v *View, tip *history.Commit) error {
+func (client *Client) notePushOfMain(v *View, ref string, tip *history.Commit, p Parcel) error {
+	if ref != repo.MainBranch || len(p.Files) == 0 || v.Generation == 0 {
+		return nil
+	}
 	return client.Repo.ChangeMetadata(func(n *repo.Metadata) error {
 		stored, ok := n.Remotes[client.Name]
-		if !ok || v.Generation == 0 {
+		if !ok {
 			return nil
 		}
 		pushed := map[string]chunk.Hash{}

@@ -55,10 +55,7 @@ func (client *Client) push(ctx context.Context, ref string, tip *history.Commit,
 			}
 			p, err := client.shipFor(ctx, known, moves, v.Epoch)
 			packed = &p
-			if ref == repo.MainBranch && len(p.Files) > 0 && err == nil {
-				err = client.notePushOfMain(v, tip)
-			}
-			if err != nil {
+			if err := cmp.Or(err, client.notePushOfMain(v, ref, tip, p)); err != nil {
 				return nil, err
 			}
 		}
