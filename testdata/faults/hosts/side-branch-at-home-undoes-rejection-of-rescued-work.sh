@@ -1,10 +1,9 @@
 #!/usr/bin/env bash
 # P62, P65; cleanup.md: "If he had pushed the commit to `main`, the rejection stands". Ben pushes a row to main. He then starts east from there, and pushes that
 # too. The manifest is lost, and the curator rejects what was rescued. Ben's sync puts east back before main. Right: the row stays out, and he is told.
-# Control: there is no east.
+# Control: there is no east. The log stays far too short to leave the manifest.
 . "$(dirname "$0")/lib.sh"
-start "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT)"; curated; joins ben
-save ben "INSERT INTO t VALUES (9, 0)"; must on office sync
+start "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT)" ben; curated; must on ben sync
 edit ben "INSERT INTO t VALUES (1, $BIG)"; must on ben push
 triggered && { must on ben switch -c east; edit ben "INSERT INTO t VALUES (2, 0)"; must on ben push; must on ben switch main; }
 rm host/manifest; must on office remote recover; must on office sync
