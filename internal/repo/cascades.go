@@ -32,6 +32,52 @@ func (w *Work) WatchCascades(ctx context.Context) func(link *table.Link, key, ce
 	}
 }
 
+// undoCascades makes those marks for changes that were made on top of commits which have been taken back, and that will now
+// share a commit with them. The head is already the oldest one's parent, and was the newest.
+func (w *Work) undoCascades(ctx context.Context, undone []*history.Commit) error {
+	newest, err := w.Repo.Graph.Snapshot(ctx, undone[0])
+	if err != nil {
+		return err
+	}
+	delta, err := table.Diff(ctx, newest, w.Data)
+	if err != nil {
+		return err
+	}
+	watch := w.WatchCascades(ctx)
+	for _, c := range undone[:len(undone)-1] {
+		own, err := w.Repo.Graph.OwnDelta(ctx, c)
+		if err != nil {
+			return err
+		}
+		if err := replayCascades(own, watch); err != nil {
+			return err
+		}
+	}
+	return replayCascades(delta, watch)
+}
+
+// replayCascades calls watch for each row that some changes may have reached by deleting its parent.
+func replayCascades(delta table.Delta, watch func(link *table.Link, key, cells []byte) error) error {
+	placeOf := func(l *table.Layout) int {
+		return slices.IndexFunc(delta.Tables, func(t table.TableDelta) bool { return t.To != nil && t.To.ID == l.ID })
+	}
+	for _, link := range delta.To.Links() {
+		acts := link.Broken == nil && link.OnDelete != "" && link.OnDelete != "RESTRICT"
+		if !acts || placeOf(link.Target) < 0 || placeOf(link.Child) < 0 {
+			continue
+		}
+		for change, err := range delta.Tables[placeOf(link.Child)].Rows {
+			if err == nil && change.Old != nil {
+				err = watch(link, change.Key, change.Old)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // hasSameParent reports whether some tables have a row under a child's key, with the child's reference.
 func hasSameParent(tables table.Snapshot, link *table.Link, key, cells []byte) (bool, error) {
 	l := history.RefTo(link.Child).In(tables.Catalog)

@@ -9,8 +9,10 @@ In a marked table and those below it, each of that commit's changes that looks l
 
 **What I rejected.** Holding those rows without a mark would hold every deletion by hand beside a site that clashes.
 
-**What remains.** Commits of earlier releases have no mark. Neither has one that joins two undone commits, of which the first moved the child and the second deleted the parent.
+A commit that joined two undone commits, of which the first moved the child and the second deleted the parent, had no mark at first. `undo` now makes the same comparison for each child that the later changes touched beside its parents' table.
 
-**Tests.** `merges/cascade-lands-though-its-child-was-reassigned-in-the-same-commit`, and `merges/deletion-by-hand-lands-beside-a-cascade-that-waits` for what must still land.
+**What remains.** Commits of earlier releases have no mark, and nothing else in them shows the cause. `merges/cascade-of-a-child-that-an-old-release-reassigned-lands` is its open test.
 
-**Cost.** Format 4 has one more tag. A cascade looks each child up once more, which was not measured. In a marked commit, a child that was deleted by hand can wait without need.
+**Tests.** `merges/cascade-lands-though-its-child-was-reassigned-in-the-same-commit`, `merges/cascade-of-a-child-reassigned-in-an-undone-commit-lands`, and `merges/deletion-by-hand-lands-beside-a-cascade-that-waits` for what must still land.
+
+**Cost.** Format 4 has one more tag. A cascade looks each child up once more, and `undo` reads the changes to such children. Neither was measured. In a marked commit, a child that was deleted by hand can wait without need.
