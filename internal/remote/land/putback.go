@@ -162,6 +162,7 @@ func (s *syncer) sendWork(ctx context.Context, host remote.Fetched, work remote.
 		sign:       s.sign,
 		understudy: s.options.Understudy,
 		doubted:    s.client.Current().Generation,
+		errand:     true,
 		saved:      func() {},
 		decided:    decided,
 		leading:    func() {},

@@ -44,7 +44,7 @@ func (s *State) stepFollowing() {
 func (s *State) finish() {
 	switch {
 	case !s.updated:
-	case s.anotherIsNamed() && s.host.Leaving && !s.config.Hurried && !s.onPoorLink() && !s.landerStalled(s.heardAt):
+	case s.anotherIsNamed() && s.host.Leaving && !s.config.Hurried && !s.config.Errand && !s.onPoorLink() && !s.landerStalled(s.heardAt):
 		s.become(Offering)
 	default:
 		s.become(Done)

@@ -75,8 +75,10 @@ func (s *State) nextSwap() (next Swap, at time.Time) {
 	merges := s.merging && !s.work.Stuck // if not, those who wait offer to take over
 	stay := Swap{Lander: s.config.Me, Merges: merges, Leaving: s.wantsToLeave()}
 	switch {
-	case s.work.Offer != format.ID{} && (!merges || s.wantsToLeave()):
+	case s.work.Offer != format.ID{} && (!merges || s.wantsToLeave() || s.hasRunErrand()):
 		return Swap{Lander: s.work.Offer, Merges: true}, s.now
+	case s.hasRunErrand():
+		return Swap{}, s.now
 	case s.isUnproven():
 		return stay, s.shift.answeredAt.Add(2 * format.LeastPoll) // by which a sync that ends on saved has ended
 	case s.work.Batch && s.isAlone() && s.work.Listed:
@@ -146,6 +148,9 @@ func (s *State) isAlone() bool {
 func (s *State) wantsToLeave() bool {
 	return (s.now.Sub(s.roleAt) > longestShift || s.config.Hurried && s.updated) && !s.work.Slow
 }
+
+// hasRunErrand reports whether the lander must leave to save its next work, with or without a successor.
+func (s *State) hasRunErrand() bool { return s.config.Errand && s.decided }
 
 func (s *State) won(e Swapped) {
 	if e.SentAt.Sub(s.shift.wonAt) > 2*s.host.RoundTrip+format.LeastPoll {

@@ -32,6 +32,8 @@ type Config struct {
 	MostDownloads int
 	// Hurried is set if the laptop needs its uplink for something else once it is up to date.
 	Hurried bool
+	// Errand is set if the laptop has more to save afterwards. It then lands for others only until this work has its verdict.
+	Errand bool
 }
 
 // A State is all that one sync knows, as far as its decisions go.
