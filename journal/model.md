@@ -168,6 +168,7 @@ None was run twice.
 | dd9e7303 | 6,000 from 71,000,000 | all five hard things | 1 | [R88](bugs/R88-cell-answer-revived-a-row-again.md), which is mended |
 | fa5fdc36 | 5,000 from 72,000,000 | plain | 0 | |
 | with the fixes of R90 and R91 | 1,500 from 73,000,000 | `actions`, `statements` | 0 | |
+| 3d332976 | 100,000 from 80,000,000 | plain | 5 | They are in the last table. |
 
 CI's own search and seeds were clean with the fixes of R79 to R88: 25,271 small stories, and 2,400 random ones.
 
@@ -182,3 +183,14 @@ These seven failed at fa5fdc36. All were faults of the product, all are mended, 
 | 70090540 | Three held additions meet a restore. One at a time, only the first clashes and all count. All at once, each clashes, and `theirs` leaves only the last. | [R92](bugs/R92-void-answer-counts-as-a-decision.md) |
 | 70016094 | Held additions under a lock give other tables at once than one at a time. It failed in 3 of 12 plays, probably by the order of the branches. I first took one pass for a mend. | [R92](bugs/R92-void-answer-counts-as-a-decision.md) |
 | 70095120 | A review of three branches asks about `sites` whole for each. One at a time only the first does, so `theirs` keeps an addition that is otherwise dropped. | [R92](bugs/R92-void-answer-counts-as-a-decision.md) |
+
+These five failed at 3d332976. All were faults of the product, all are mended, and `found.txt` has them.
+Two already passed at dd96b47f, in 13 plays of 13. Their bugs are named by the stories' shapes, and not by bisection.
+
+| seed | what happened | bug |
+| --- | --- | --- |
+| 80089504 | A sample is deleted and its table dropped. That waits, and the cascade to its jar lands. | [R93](bugs/R93-cascade-of-a-dropped-foreign-key.md) |
+| 80028589 | Three held additions and a restore give other tables at once than one at a time. | [R92](bugs/R92-void-answer-counts-as-a-decision.md) |
+| 80016832 | The samples have had two changes of key. `theirs` for a second tangle of their site deletes one that everybody had. | [M84](bugs/M84-tangle-takes-unmatched-children.md) |
+| 80056876 | A new sample is guessed to be a deleted one. `theirs` gives its jar to the old sample. | [M85](bugs/M85-child-of-a-loosely-guessed-row.md) |
+| 80019780 | A conflict row lists ours as 257, and `add` starts from 65. | [R98](bugs/R98-add-starts-from-an-unlisted-ours.md) |

@@ -44,6 +44,22 @@ func sumOf(c *record.Conflict) (value.Value, record.Adding) {
 	return value.Value{}, record.NoSum
 }
 
+// addingAsListed returns whether TakeAdd answers a conflict, as its row shows it.
+func (o *Open) addingAsListed(c *record.Conflict) (record.Adding, error) {
+	if _, adding := sumOf(c); adding != record.CanAdd || !o.InTurn {
+		return adding, nil
+	}
+	if o.overtaking == nil {
+		later, err := o.overtakers()
+		if err != nil {
+			return record.NoCount, err
+		}
+		o.overtaking = &later
+	}
+	row, err := o.list(c, *o.overtaking)
+	return row.Adding, err
+}
+
 // cellsOf returns the sides of a conflict in a cell.
 func cellsOf(c *record.Conflict) (cells [3]value.Value) {
 	for side, own := range c.Sides {
@@ -63,6 +79,7 @@ func (o *Open) add(ctx context.Context, c *record.Conflict) error {
 
 // LeftByAdd says why those of some conflict rows that are still open were not added up.
 func (o *Open) LeftByAdd(ids [][]byte) (left []NotAdded, err error) {
+	defer func() { o.overtaking = nil }()
 	for _, id := range ids {
 		c, err := o.byPublicID(id)
 		if err != nil {
@@ -71,7 +88,10 @@ func (o *Open) LeftByAdd(ids [][]byte) (left []NotAdded, err error) {
 		if c == nil {
 			continue
 		}
-		_, adding := sumOf(c)
+		adding, err := o.addingAsListed(c)
+		if err != nil {
+			return nil, err
+		}
 		reason := cmp.Or(adding.WhyNot(), "another answer has changed the conflict, which can be added up now")
 		at := slices.IndexFunc(left, func(n NotAdded) bool { return n.Reason == reason })
 		if at < 0 {

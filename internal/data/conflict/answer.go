@@ -54,8 +54,10 @@ func (o *Open) Settle(ctx context.Context, e *table.Editor, id []byte, answer An
 	if table.Fold(answer.Take) == TakeBoth && !c.HasTwoRows() {
 		return e, fmt.Errorf("%s: %w", c, ErrOneRow) // now, and not when its turn is played
 	}
-	if _, adding := sumOf(c); answer.Adds() && adding != record.CanAdd {
-		return e, nil // LeftByAdd says why
+	if answer.Adds() {
+		if adding, err := o.addingAsListed(c); adding != record.CanAdd || err != nil {
+			return e, err // LeftByAdd says why
+		}
 	}
 	if o.InTurn && hasTurn(c) { // one that an edit by hand caused has no turn
 		o.waiting = append(o.waiting, fit{storedAnswer{Answer: answer}, c})
@@ -228,6 +230,7 @@ func (o *Open) Finish(ctx context.Context, e *table.Editor) (*table.Editor, erro
 	if err := o.writeLog(); err != nil {
 		return nil, err
 	}
+	o.overtaking = nil
 	waiting := o.waiting
 	o.waiting = nil
 	var err error

@@ -49,6 +49,8 @@ type Open struct {
 	// overturned are the conflicts that ask again since the merge was loaded, after an earlier statement gave them
 	// another answer than ours.
 	overturned map[record.Identity]bool
+	// overtaking is nil, or the overtakers as the running statement first found them.
+	overtaking *overtakers
 	// answering is the conflict whose answer is being carried out.
 	answering *record.Conflict
 	// merger is nil, or one that has played turns. It spares the next play reading history again. Clones share it.

@@ -38,8 +38,21 @@ func (o *Open) putRows(ctx context.Context, stored *record.Conflict, chosen choi
 	if err := o.requireAllUnedited(ctx, placements); err != nil {
 		return err
 	}
-	_, err = o.place(ctx, placements, o.typesOf(ctx, chosen.side))
-	return err
+	placed, err := o.place(ctx, placements, o.typesOf(ctx, chosen.side))
+	if err != nil {
+		return err
+	}
+	return refuseGuessedParent(c, chosen, placed[len(placements):])
+}
+
+// refuseGuessedParent refuses a side that would hand children from one row to another that is hardly like it. A value is
+// the user's word that the two are one row.
+func refuseGuessedParent(c *record.Conflict, chosen choice, followers []*placement) error {
+	if c.Subject != record.UnlikeRows || chosen.how == record.ByValue || len(followers) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%s may be over two different rows, and one would get the other's rows of %s. "+
+		"'both' keeps the two, and a value makes them one: %w", c, followers[0].table.Name, errInTheWay)
 }
 
 // requireAllUnedited refuses placements that would undo an edit.

@@ -71,6 +71,10 @@ func (all overtakers) update(row *Row, c *record.Conflict) error {
 		row.Values[oursColumn] = values[c.Column]
 		row.Values[record.OurAuthorColumn] = optionalText(later.author)
 		row.Revised = true
+		if row.Adding == record.CanAdd { // the sum would start from the turn's own ours
+			row.Sum = value.Value{}
+			row.Adding = record.Replaced
+		}
 	}
 	return errors.Join(errRow, err)
 }

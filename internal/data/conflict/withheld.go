@@ -18,7 +18,7 @@ func (o *Open) Withheld(id []byte) (_ Withheld, ok bool, err error) {
 		return Withheld{}, false, nil
 	}
 	c, err := o.byPublicID(id)
-	if c == nil || c.Kind != record.Delete || c.Subject != "" || c.Sides[Ours].Equal(c.Sides[Base]) {
+	if c == nil || c.Kind != record.Delete || c.OverTrackedRow() || c.Sides[Ours].Equal(c.Sides[Base]) {
 		return Withheld{}, false, err
 	}
 	key := c.Sides[Theirs].Key

@@ -69,7 +69,7 @@ func (s *step) noteOrphans() error {
 // movesTable describes a table to package moves. One that is taken whole from a side is all new rows of that side,
 // unless the other side merely left it alone.
 func (s *step) movesTable(ctx context.Context, p *tablePlan) (t *moves.Table, err error) {
-	t = &moves.Table{Layout: p.Layout, Orphans: s.orphans[p.Layout.ID]}
+	t = &moves.Table{Layout: p.Layout, Unmatched: p.Unmatched, Orphans: s.orphans[p.Layout.ID]}
 	t.Ours = func(key []byte) ([]byte, error) {
 		rows, err := s.unmerged.Table(p.Layout.Name)
 		if err != nil || p.Only == Theirs {

@@ -282,7 +282,8 @@ func (g *guesser) candidate(digests []uint64, side Side) []byte {
 }
 
 // guess returns the keys of the new rows that may stand for a row, on the sides that removed it.
-func (g *guesser) guess(row Versions, like likeness) (guessed [3][]byte) {
+// unlike says that one of them has only a loose likeness.
+func (g *guesser) guess(row Versions, like likeness) (guessed [3][]byte, unlike bool) {
 	look := func(digests []uint64, side Side) []byte {
 		d := g.deletions[side][string(row[Base].Key)]
 		if row[side].Data != nil || d != nil && d.plain {
@@ -307,12 +308,13 @@ func (g *guesser) guess(row Versions, like likeness) (guessed [3][]byte) {
 	for _, side := range bothSides {
 		if loose[side] == nil {
 			loose[side] = look(like.loose, side)
+			unlike = unlike || loose[side] != nil
 		}
 		if loose[side] == nil && (row[side].Key == nil || bytes.Equal(row[side].Key, row[Base].Key)) {
-			return guessed
+			return guessed, false
 		}
 	}
-	return loose
+	return loose, unlike
 }
 
 // mergeRemoval decides one row that a side removed, and that the other side touched too.
@@ -327,15 +329,15 @@ func (g *guesser) mergeRemoval(r removal) error {
 		g.claimed[string(alike)] = true
 		return nil
 	}
-	guessed := g.guess(row, like)
+	guessed, unlike := g.guess(row, like)
 	if bothRemoved && guessed[Ours] == nil && guessed[Theirs] == nil && g.hasUnmatchedRows == [3]bool{} {
 		return nil
 	}
-	return g.addDeleteConflict(r, guessed)
+	return g.addDeleteConflict(r, guessed, unlike)
 }
 
 // addDeleteConflict makes the conflict over a removed row, with the new rows that may stand for it as its sides.
-func (g *guesser) addDeleteConflict(r removal, guessed [3][]byte) error {
+func (g *guesser) addDeleteConflict(r removal, guessed [3][]byte, unlike bool) error {
 	c := &record.Conflict{Kind: record.Delete, Table: g.Layout, Key: r.Versions[Base].Key, Column: -1, Sides: r.Versions}
 	if r.tracked != nil {
 		member, err := r.tracked.member()
@@ -352,6 +354,9 @@ func (g *guesser) addDeleteConflict(r removal, guessed [3][]byte) error {
 		} else if c.Sides[side].Data == nil && g.hasUnmatchedRows[side] {
 			return &UnmatchedError{g.Table}
 		}
+	}
+	if unlike {
+		c.Subject = record.UnlikeRows
 	}
 	return g.merger.Clash(c)
 }

@@ -56,6 +56,8 @@ type Table struct {
 	Lacked [3][]int
 	// Untraced says for which sides nothing is known of the rows that they changed: any may be any of the base's.
 	Untraced [3]bool
+	// Unmatched says that both sides have the table, but that it is taken whole from one. The other's rows are not known.
+	Unmatched bool
 	// Knots are sets of keys among which a side may have moved, removed and brought back rows in any way.
 	Knots [3][][][]byte
 
@@ -134,7 +136,7 @@ func (t *Table) isMoved(key []byte) (bool, error) {
 }
 
 // An UnmatchedError means that a table must clash whole. Either it has no key and was rebuilt, and one side's version of a
-// row that both touched can't be found, or a tangle in it is too large.
+// row that both touched can't be found, or a tangle in it is too large, or has children in an Unmatched table.
 type UnmatchedError struct{ Table *Table }
 
 func (e *UnmatchedError) Error() string { return "the rows of " + e.Table.Name + " can't be matched" }

@@ -2,6 +2,7 @@ package moves
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"tabletrail/internal/data/merge/record"
@@ -230,7 +231,7 @@ func (m *merger) report(rows []*row) error {
 		first.table.removed = append(first.table.removed, first)
 		return nil
 	}
-	if err := refuseLarge(rows); err != nil {
+	if err := cmp.Or(refuseLarge(rows), refuseUnmatchedChildren(rows)); err != nil {
 		return err
 	}
 	var members []record.Member
@@ -250,6 +251,27 @@ func (m *merger) report(rows []*row) error {
 		return err
 	}
 	return m.Clash(c)
+}
+
+// refuseUnmatchedChildren gives up on the parents' table if a tangle has children of which only one side's are known.
+// An answer for the other side would remove those, and have none to put in their place.
+func refuseUnmatchedChildren(rows []*row) error {
+	for _, r := range rows {
+		if !r.table.Unmatched {
+			continue
+		}
+		for _, p := range slices.Concat(r.sides[Ours].parents, r.sides[Theirs].parents) {
+			if p != nil && p.lead() == r.lead() && p.table.isMatched() {
+				return &UnmatchedError{p.table.Table}
+			}
+		}
+	}
+	return nil
+}
+
+// isMatched reports whether the table's rows are followed from the base's.
+func (t *Table) isMatched() bool {
+	return !t.Unmatched && (t.Layouts[Ours] != nil || t.Layouts[Theirs] != nil)
 }
 
 // member returns a tangled row as each answer would put it.

@@ -38,6 +38,9 @@ func (c *Conflict) OverTrackedRow() bool {
 	return c.Kind == Delete && strings.HasPrefix(c.Subject, "r")
 }
 
+// UnlikeRows is the subject of a delete conflict with a side that has only the start of its key in common with the base's row.
+const UnlikeRows = "unlike"
+
 // ForTangle returns the one conflict over several rows. It is listed under a key of a table, and its sides are JSON.
 func ForTangle(l *table.Layout, key []byte, members []Member) (c *Conflict, err error) {
 	c = &Conflict{Kind: Tangle, Table: l, Key: key, Column: -1, Members: members}
