@@ -7,6 +7,7 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/vacated"
+	"tabletrail/internal/storage/tree"
 )
 
 // SQL keeps the working set's lists of vacated keys itself. This file keeps them for every other writer.
@@ -18,7 +19,7 @@ func (w *Work) NoteInserts(ctx context.Context, before table.Snapshot) error {
 		if err != nil {
 			return err
 		}
-		return noteInserts(book, delta)
+		return noteEach(delta, book.NoteInserts)
 	})
 }
 
@@ -45,12 +46,13 @@ func (w *Work) noteVacated(ctx context.Context, head *history.Commit, note func(
 	return err
 }
 
-func noteInserts(book *vacated.Book, delta table.Delta) error {
+// noteEach hands a book the changes of each table that is still there.
+func noteEach(delta table.Delta, note func(*table.Layout, tree.Changes) error) error {
 	for _, t := range delta.Tables {
 		if t.To == nil {
 			continue
 		}
-		if err := book.NoteInserts(t.To, t.Rows); err != nil {
+		if err := note(t.To, t.Rows); err != nil {
 			return err
 		}
 	}
@@ -84,7 +86,7 @@ func (w *Work) undoVacated(ctx context.Context, steps []undoStep) error {
 		if err != nil {
 			return err
 		}
-		return noteInserts(book, delta)
+		return noteEach(delta, book.NoteUndoneInserts)
 	})
 }
 
@@ -105,5 +107,5 @@ func (w *Work) undoVacatedBy(ctx context.Context, book *vacated.Book, step undoS
 	if err != nil {
 		return err
 	}
-	return noteInserts(book, delta)
+	return noteEach(delta, book.NoteUndoneInserts)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/tree"
 )
@@ -35,6 +36,28 @@ func (b *Book) NoteInserts(l *table.Layout, changes tree.Changes) error {
 	return b.note(l, changes, func(c tree.Change) bool { return c.Old == nil })
 }
 
+// NoteUndoneInserts is NoteInserts for the changes of a commit, or those on top of one, that has been taken back. Those also
+// show a row that was reverted or moved back to its key as inserted. So one that comes just as it is committed is that row.
+func (b *Book) NoteUndoneInserts(l *table.Layout, changes tree.Changes) error {
+	committed := NewOriginal(tableIn(b.committed, l.ID), l)
+	if committed == nil {
+		return nil
+	}
+	for c, err := range changes {
+		found, equal := false, false
+		if err == nil && c.Old == nil {
+			found, equal, err = committed.Find(c.Key, c.New)
+		}
+		if err == nil && found && !equal {
+			err = b.lists.Note(b.committed.Env, b.facts, committed, c.Key)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // note lists the keys of the changes that are picked.
 func (b *Book) note(l *table.Layout, changes tree.Changes, picked func(tree.Change) bool) error {
 	committed := NewOriginal(tableIn(b.committed, l.ID), l)
@@ -53,14 +76,14 @@ func (b *Book) note(l *table.Layout, changes tree.Changes, picked func(tree.Chan
 }
 
 // NoteImport lists the keys under which an import has inserted rows. A file doesn't say which rows were deleted first. So
-// if it has shrunk a table and left no row as it was, all that are left count as inserted.
+// if it has shrunk a table and left no row with the values that it had, all that are left count as inserted.
 func (b *Book) NoteImport(before, after table.Snapshot) error {
 	for _, now := range after.Tables() {
 		was := tableIn(before, now.ID)
 		if was.Layout == nil || was.Rows.Root() == now.Rows.Root() {
 			continue
 		}
-		emptied, err := mayHaveEmptied(was.Rows, now.Rows)
+		emptied, err := mayHaveEmptied(was, now)
 		switch {
 		case emptied:
 			err = b.note(now.Layout, tree.Diff(was.Rows, now.Rows), func(c tree.Change) bool { return c.New != nil })
@@ -74,18 +97,24 @@ func (b *Book) NoteImport(before, after table.Snapshot) error {
 	return nil
 }
 
-// mayHaveEmptied reports whether a table has shrunk, and has no row left as it was.
-func mayHaveEmptied(was, now tree.Tree) (bool, error) {
-	had, err := was.Count()
+// mayHaveEmptied reports whether a table has shrunk, and has no row left with the values that it had.
+func mayHaveEmptied(was, now table.Table) (bool, error) {
+	had, err := was.Rows.Count()
 	if err != nil {
 		return false, err
 	}
-	left, err := now.Count()
+	left, err := now.Rows.Count()
 	if left >= had || err != nil {
 		return false, err
 	}
-	for c, err := range tree.Diff(was, now) {
-		if err != nil {
+	alike := table.SameSchema(was.Layout, now.Layout)
+	reader := rowops.NewChangeReader(now.Layout)
+	for c, err := range tree.Diff(was.Rows, now.Rows) {
+		var before, after *table.Row
+		if alike {
+			before, after, err = reader.Read(c, err)
+		}
+		if err != nil || isFilledIn(now.Layout, before, after) {
 			return false, err
 		}
 		if c.New != nil {
@@ -93,6 +122,24 @@ func mayHaveEmptied(was, now tree.Tree) (bool, error) {
 		}
 	}
 	return left == 0, nil
+}
+
+// isFilledIn reports whether a row had values outside its key, and still has them all.
+func isFilledIn(l *table.Layout, was, now *table.Row) bool {
+	if was == nil || now == nil {
+		return false
+	}
+	some := false
+	for _, i := range rowops.CellColumns(l) {
+		if was.Column(i).IsNull() {
+			continue
+		}
+		if rowops.Wrote(was, now, i) {
+			return false
+		}
+		some = true
+	}
+	return some
 }
 
 // Adopt takes in the lists that a working set had on top of a later commit, which has this catalog.
