@@ -27,8 +27,11 @@ def read(db, sql, at):
     return frame
 
 
-def write(db, table, frame, base):
-    """Apply the cells in which a frame differs from the commit base, and add its new rows. It needs the key's columns."""
+def write(db, table, frame, base, *answers):
+    """Apply the cells in which a frame differs from the commit base, and add its new rows. It needs the key's columns.
+
+    If the write stops with a question, give the answer that it names, as in write(..., "--same-as", "none").
+    """
     rows = frame.astype(object).where(frame.notna(), None).to_dict("records")
     lines = "".join(json.dumps(row, default=str) + "\n" for row in rows)
-    return run(db, "import", table, "-", "--format", "jsonl", "--update", "--base", base, stdin=lines)
+    return run(db, "import", table, "-", "--format", "jsonl", "--update", "--base", base, *answers, stdin=lines)

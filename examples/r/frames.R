@@ -46,7 +46,8 @@ in_utc <- function(x) {
 }
 
 # Applies the cells in which a frame differs from the commit base, and adds its new rows. It needs the key's columns.
-trail_write <- function(db, table, frame, base) {
+# If the write stops with a question, give the answer that it names, as in trail_write(..., "--same-as", "none").
+trail_write <- function(db, table, frame, base, ...) {
   if (any(rowSums(!is.na(frame)) == 0)) stop("a row has only NA, as frame[condition, ] gives where the condition is NA: use subset() or which()")
   lines <- rawConnection(raw(), "wb")
   on.exit(close(lines))
@@ -60,5 +61,5 @@ trail_write <- function(db, table, frame, base) {
   jsonlite::stream_out(frame, lines, na = "null", verbose = FALSE)
   text <- rawToChar(rawConnectionValue(lines))
   Encoding(text) <- "UTF-8"
-  trail_run(db, "import", table, "-", "--format", "jsonl", "--update", "--base", base, input = text)
+  trail_run(db, "import", table, "-", "--format", "jsonl", "--update", "--base", base, ..., input = text)
 }

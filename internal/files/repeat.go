@@ -105,8 +105,8 @@ func (im *importer) findOwnSave(ctx context.Context, d *draft, imports []repo.Im
 		if isSure {
 			return s, nil
 		}
-		if !isPossible && d.isKnown && s.IsCopy && (s.repeated > 0 || im.mayShareExport(s.Import)) {
-			lacked, err := d.lackedEdits(tree.Diff(s.before, s.after))
+		if !isPossible && d.isKnown && s.IsCopy {
+			lacked, err := im.lackedOfOwnSave(d, s)
 			if err != nil {
 				return nil, err
 			}

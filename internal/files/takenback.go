@@ -78,6 +78,37 @@ func (im *importer) mayShareExport(i repo.Import) bool {
 	return im.mayBeExport() && i.IsCopy && (i.Export == im.base.export || im.base.export == "")
 }
 
+// lackedOfOwnSave is lackedEdits for an import on this laptop. It returns none if the two files can't have begun as one.
+func (im *importer) lackedOfOwnSave(d *draft, s *earlierSave) ([]string, error) {
+	changes := tree.Diff(s.before, s.after)
+	switch {
+	case s.repeated > 0 || im.mayShareExport(s.Import):
+		return d.lackedEdits(changes)
+	case !im.sharesRevision(s.record):
+		return nil, nil
+	case d.deletes:
+		return d.lackedEdits(changes)
+	default: // a script may add its rows in batches
+		return d.lackedEdits(withoutNewRows(changes))
+	}
+}
+
+func withoutNewRows(changes tree.Changes) tree.Changes {
+	return func(yield func(tree.Change, error) bool) {
+		for change, err := range changes {
+			if (err != nil || change.Old != nil) && !yield(change, err) {
+				return
+			}
+		}
+	}
+}
+
+// sharesRevision reports whether an import on this laptop began as the same commit as the file, and as no export. So do
+// two writes of one script's data frame.
+func (im *importer) sharesRevision(r *origin.Record) bool {
+	return !r.Overwrote && r.Export == "" && im.base.export == "" && r.Commit == im.base.record.Commit
+}
+
 // askLackedEdits returns a Question if the file may take back edits of an import of which this laptop has only the commit.
 func (im *importer) askLackedEdits(ctx context.Context, d *draft, imports []repo.Import) error {
 	if !d.isKnown || slices.Contains(im.namedSaves(), SameAsNone) {
