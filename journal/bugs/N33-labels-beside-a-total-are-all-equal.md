@@ -6,7 +6,7 @@
 
 **Cause.** Every call got SQLite's `decimal` collation. That ignores letters, and passes up to the expressions around it.
 
-**Fix.** Only what is sorted or compared gets it. `min`, `max` and a comparison end it with `COLLATE BINARY`. `DISTINCT` and `GROUP BY` tell the totals 9 and 9.0 apart, as in 0.3.0. A comparison with an unquoted number is still exact to only 15 digits, so write a longer one in quotes.
+**Fix.** Only what is sorted or compared gets it. `min`, `max` and a comparison end it with `COLLATE BINARY`. `DISTINCT` and `GROUP BY` got it with N43. A comparison with an unquoted number is still exact to only 15 digits, so write a longer one in quotes.
 
 **Test.** `internal/query/testdata/exact_totals.txt` and `clients/label-beside-decimal-sum-equals-every-label`.
 

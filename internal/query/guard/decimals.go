@@ -43,29 +43,30 @@ func (p *guarding) collateExact(e *syntax.Expr) {
 
 func (p *guarding) endCollation(e *syntax.Expr) { p.rewrite.Wrap(e.Span, "((", ") COLLATE BINARY)") }
 
-// sortExactInCall is for a call's own order, its window, and the arguments of min, max and nullif.
+// sortExactInCall is for a call's own order, its window, and the arguments of min, max, nullif and DISTINCT.
 func (p *guarding) sortExactInCall(e *syntax.Expr, scope *syntax.Scope) {
 	if e.Call != nil {
 		p.sortExact(slices.Concat(e.Call.OrderBy, e.Call.Window), scope)
 	}
-	switch table.Fold(e.Name()) {
-	case "min", "max":
+	switch name := table.Fold(e.Name()); {
+	case name == "min", name == "max", e.Call != nil && e.Call.Distinct:
 		if p.sortExact(e.Args, scope) {
 			p.endCollation(e)
 		}
-	case "nullif":
-		if origins := p.origins(e.Args, scope); areExact(origins) && origins[0].isExact {
-			p.sortExact(e.Args, scope)
-			p.endCollation(e)
-			p.spellNumbers(e.Args, scope)
-		}
+	case name == "nullif" && len(e.Args) == 2 && areExact(p.origins(e.Args, scope)):
+		p.rewrite.Replace(syntax.Span{From: e.Token.Pos, To: e.Token.End()}, lite.ExactNullIf)
 	}
 }
 
-// sortExactInCore is for a core's windows, and for its query's ORDER BY.
+// sortExactInCore is for a core's windows and groups, and for its query's ORDER BY.
 func (p *guarding) sortExactInCore(q *syntax.Query, c *syntax.Core, scope *syntax.Scope) {
 	inner := &syntax.Scope{Outer: scope, Core: c}
 	p.sortExact(c.Windows, inner)
+	for _, term := range c.GroupBy {
+		if term.Kind != syntax.Collate && p.groupedOrigin(term, inner).isExact {
+			p.collateExact(term)
+		}
+	}
 	if c != q.Cores[0] {
 		return
 	}
@@ -76,12 +77,26 @@ func (p *guarding) sortExactInCore(q *syntax.Query, c *syntax.Core, scope *synta
 	}
 }
 
+// groupedOrigin is origin for a term of GROUP BY, which may be a result's number.
+func (p *guarding) groupedOrigin(term *syntax.Expr, scope *syntax.Scope) origin {
+	if term.Kind == syntax.Literal {
+		return numbered(term, p.coreResults(scope.Core, scope.Outer))
+	}
+	return p.origin(term, scope)
+}
+
+// numbered returns the result whose number a literal is, or zero.
+func numbered(literal *syntax.Expr, results []origin) origin {
+	if n, err := strconv.Atoi(literal.Token.Text); err == nil && 0 < n && n <= len(results) {
+		return results[n-1]
+	}
+	return origin{}
+}
+
 // sortedOrigin is origin for a term of ORDER BY, where a result's number or alias comes before any column.
 func (p *guarding) sortedOrigin(q *syntax.Query, term *syntax.Expr, scope *syntax.Scope) origin {
-	if n, err := strconv.Atoi(term.Token.Text); err == nil && term.Kind == syntax.Literal {
-		if results := p.results(q, scope.Outer); 0 < n && n <= len(results) {
-			return results[n-1]
-		}
+	if term.Kind == syntax.Literal {
+		return numbered(term, p.results(q, scope.Outer))
 	}
 	if len(q.Cores) > 1 && term.Kind == syntax.Column {
 		for _, o := range p.results(q, scope.Outer) {
@@ -101,7 +116,7 @@ func (p *guarding) sortedOrigin(q *syntax.Query, term *syntax.Expr, scope *synta
 // compareExact makes numbers of such results in a comparison, and of what they are compared with. Among each other and
 // numbers in quotes, they keep all their digits.
 func (p *guarding) compareExact(e *syntax.Expr, operands []*syntax.Expr, scope *syntax.Scope) {
-	if (e.Op == "IS" || e.Op == "IS NOT") && operands[1].Kind == syntax.Column && operands[1].Token.Is("TRUE", "FALSE") {
+	if (e.Op == "IS" || e.Op == "IS NOT") && isTruth(operands[1].Uncollated()) {
 		return // which is a test of truth, and no comparison
 	}
 	mayBeNumber := func(operand *syntax.Expr) bool { return !p.origin(operand, scope).isExact && !operand.IsString() }
@@ -117,6 +132,8 @@ func (p *guarding) compareExact(e *syntax.Expr, operands []*syntax.Expr, scope *
 		}
 	}
 }
+
+func isTruth(e *syntax.Expr) bool { return e.Kind == syntax.Column && e.Token.Is("TRUE", "FALSE") }
 
 // mayBeText is false for a column of numbers, which can then still be looked up in an index.
 func (o origin) mayBeText() bool { return !o.direct || o.isText() }

@@ -56,7 +56,9 @@ func (g *Guard) View(sql string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return g.apply(sql, view.Query)
+	guarded, err := g.apply(sql, view.Query)
+	g.views[guarded] = view // whose columns' origins the changes would hide
+	return guarded, err
 }
 
 // isPlainValues recognises rows of constants, which are most of a dump and name nothing.

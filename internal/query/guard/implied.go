@@ -12,14 +12,12 @@ import (
 
 // USING, NATURAL, INTERSECT and their like compare columns too, by the collation of the first. If that is text and a later
 // one is a date, a time or a UUID, the comparison is written out, so that it can be given that type's collation.
+// So is one of the results of decimal_sum.
 
 func (p *guarding) core(q *syntax.Query, c *syntax.Core, scope *syntax.Scope) {
 	p.sortExactInCore(q, c, scope)
 	p.spellNumbersInCore(q, c, scope)
-	var collations []lite.Collation
-	if c == q.Cores[0] && q.Compares {
-		collations = p.compound(q, scope)
-	}
+	collations := p.resultCollations(q, c, scope)
 	joinedAsText := p.joinedAsText(c.Sources, scope)
 	if collations == nil && joinedAsText == "" {
 		return
@@ -33,14 +31,16 @@ func (p *guarding) core(q *syntax.Query, c *syntax.Core, scope *syntax.Scope) {
 	case joinedAsText != "":
 		p.fail(fmt.Errorf("the join would compare %s as mere text: write its condition with ON", joinedAsText))
 		return
-	case hasStar:
+	case hasStar && (q.Compares || c.Distinct):
 		p.fail(errStarOfText)
+		return
+	case hasStar:
 		return
 	}
 	p.writeResults(c, from, collations)
 }
 
-var errStarOfText = errors.New("the query would compare a date, a time or a UUID as mere text: name the columns of its first SELECT in place of the star")
+var errStarOfText = errors.New("the query would compare a date, a time, a UUID or an exact total as mere text: name the columns of its first SELECT in place of the star")
 
 func isStar(r *syntax.Result) bool { return r.Expr == nil }
 
@@ -55,12 +55,20 @@ func (p *guarding) joinedAsText(sources []*syntax.Source, scope *syntax.Scope) s
 		}
 		left := p.known(sources[:at], scope)
 		for _, o := range p.known(sources[at:at+1], scope) {
-			if i := sharedWith(left, o.name, s); i >= 0 && (missingCollation(left[i], o) != "" || areBytesOf(left[i], o) || areBytesOf(o, left[i])) {
+			if i := sharedWith(left, o.name, s); i >= 0 && isMisjoined(left[i], o, s.Join) {
 				return o.name
 			}
 		}
 	}
 	return ""
+}
+
+// isMisjoined reports whether USING would compare two columns wrongly, or mix exact results with numbers.
+func isMisjoined(left, right origin, join syntax.Join) bool {
+	if left.isExact || right.isExact {
+		return join.Right || left.mayBeText() && right.mayBeText()
+	}
+	return missingCollation(left, right) != "" || areBytesOf(left, right) || areBytesOf(right, left)
 }
 
 // known returns as many of some sources' columns as are known.
@@ -91,6 +99,10 @@ func areBytesOf(bytes, id origin) bool {
 // equality returns the condition that USING stands for.
 func equality(left, right string, ofLeft, ofRight origin) string {
 	switch {
+	case ofLeft.isExact && ofRight.isExact:
+		return left + collate(lite.ExactOrder) + " = " + right
+	case ofLeft.isExact || ofRight.isExact:
+		return asNumber(left, ofLeft) + " = " + asNumber(right, ofRight)
 	case areBytesOf(ofLeft, ofRight):
 		left = lite.UUIDSpeller + "(" + left + ")"
 	case areBytesOf(ofRight, ofLeft):
@@ -99,21 +111,60 @@ func equality(left, right string, ofLeft, ofRight origin) string {
 	return left + collate(missingCollation(ofLeft, ofRight)) + " = " + right
 }
 
-// compound returns the collations for the columns of text in the first of a query's cores, or nil if none needs one.
-func (p *guarding) compound(q *syntax.Query, scope *syntax.Scope) (collations []lite.Collation) {
-	origins := p.coreResults(q.Cores[0], scope)
+func asNumber(sql string, o origin) string {
+	if o.mayBeText() {
+		return lite.NumberReader + "(" + sql + ")"
+	}
+	return sql
+}
+
+// resultCollations returns the collations for a core's results, or nil if none needs one. Those of a query's first core
+// hold for the whole query, and for any that reads it.
+func (p *guarding) resultCollations(q *syntax.Query, c *syntax.Core, scope *syntax.Scope) (collations []lite.Collation) {
+	isFirst := c == q.Cores[0] && len(q.Cores) > 1
+	if !isFirst && !c.Distinct {
+		return nil
+	}
+	origins := p.coreResults(c, scope)
+	collations = make([]lite.Collation, len(origins))
+	if isFirst && (q.Compares || !readsOwnResults(c)) {
+		p.compound(q, origins, collations, scope)
+	}
+	var compared []origin
+	switch {
+	case isFirst && q.Compares:
+		compared = p.results(q, scope)
+	case c.Distinct:
+		compared = origins
+	}
+	for i := range min(len(compared), len(collations)) {
+		if compared[i].isExact {
+			collations[i] = lite.ExactOrder
+		}
+	}
+	if !slices.ContainsFunc(collations, func(c lite.Collation) bool { return c != "" }) {
+		return nil
+	}
+	return collations
+}
+
+// readsOwnResults reports whether a collation on a core's results might change which rows it gives.
+func readsOwnResults(c *syntax.Core) (reads bool) {
+	syntax.Visitor{Expr: func(e *syntax.Expr, _ *syntax.Scope) {
+		reads = reads || e.Kind == syntax.Column && alias(c, e) != nil
+	}}.WalkQuery(&syntax.Query{Cores: []*syntax.Core{c}}, nil)
+	return reads || c.Distinct || c.GroupBy != nil
+}
+
+// compound fills in the collations for the columns of text in the first of a query's cores, whose origins are given.
+func (p *guarding) compound(q *syntax.Query, origins []origin, collations []lite.Collation, scope *syntax.Scope) {
 	for _, c := range q.Cores[1:] {
 		others := p.coreResults(c, scope)
 		for i := range min(len(origins), len(others)) {
-			if origins[i].kind != value.KindText || !others[i].collation.OfType() {
-				continue
+			isText := origins[i].isPlainText() || origins[i].kind == value.KindText && q.Compares
+			if isText && collations[i] == "" && others[i].collation.OfType() {
+				collations[i] = others[i].collation
 			}
-			if collations == nil {
-				collations = make([]lite.Collation, len(origins))
-			}
-			collations[i] = others[i].collation
-			origins[i] = others[i]
 		}
 	}
-	return collations
 }

@@ -35,6 +35,11 @@ type origin struct {
 
 func (o origin) isText() bool { return o.direct && value.Type{Kind: o.kind}.Class() == value.ClassText }
 
+// isPlainText is false for text with a collation, such as NOCASE or that of a type.
+func (o origin) isPlainText() bool {
+	return o.isQuoted || o.kind == value.KindText && o.collation == lite.Binary
+}
+
 // A resolver finds origins, by SQLite's rules for names.
 type resolver struct {
 	schema  Schema
@@ -61,6 +66,8 @@ func (r *resolver) origin(e *syntax.Expr, scope *syntax.Scope) (o origin) {
 		if results := r.results(e.Query, scope); len(results) == 1 {
 			o = results[0]
 		}
+	case syntax.Operation:
+		return origin{isExact: e.Op == "+" && len(e.Args) == 1 && r.origin(e.Args[0], scope).isExact}
 	case syntax.Literal:
 		return origin{isNull: e.Token.Is("NULL"), isQuoted: e.IsString()}
 	case syntax.Function, syntax.Case:
@@ -100,7 +107,12 @@ func passedThrough(call *syntax.Expr) []*syntax.Expr {
 		return call.Args
 	case "iif", "if":
 		return branches(call.Args)
-	case "likely", "unlikely", "likelihood", "nullif", "lag", "lead", "first_value", "last_value", "nth_value":
+	case "lag", "lead":
+		if len(call.Args) == 3 {
+			return []*syntax.Expr{call.Args[0], call.Args[2]}
+		}
+		fallthrough
+	case "likely", "unlikely", "likelihood", "nullif", "first_value", "last_value", "nth_value":
 		return call.Args[:min(1, len(call.Args))]
 	}
 	return nil
@@ -127,7 +139,7 @@ func (r *resolver) column(e *syntax.Expr, scope *syntax.Scope) origin {
 		})
 		// A name that a source of unknown columns had too would be ambiguous, but for USING.
 		if len(columns) > 0 && (complete || !slices.ContainsFunc(scope.Core.Sources, sharesColumns)) {
-			return common(columns)
+			return r.shared(columns, scope)
 		}
 		if !complete {
 			break
@@ -140,6 +152,17 @@ func (r *resolver) column(e *syntax.Expr, scope *syntax.Scope) origin {
 		}
 	}
 	return origin{}
+}
+
+// shared returns the origin of a name that some columns of a core's sources have. If they are several, a join has made one of them.
+func (r *resolver) shared(columns []origin, scope *syntax.Scope) origin {
+	if len(columns) > 1 && areExact(columns) {
+		joined, _ := r.starred(scope.Core.Sources, "", scope.Outer)
+		if at := indexOf(joined, columns[0].name); at >= 0 {
+			return joined[at]
+		}
+	}
+	return common(columns)
 }
 
 func sharesColumns(s *syntax.Source) bool { return s.Join.Natural || s.Using != nil || s.Nested != nil }
@@ -289,8 +312,11 @@ func (r *resolver) results(q *syntax.Query, scope *syntax.Scope) []origin {
 		}
 	}
 	for i := range columns {
+		typed := slices.IndexFunc(all[i], func(o origin) bool { return o.collation.OfType() })
 		if areExact(all[i]) {
 			columns[i] = origin{name: columns[i].name, isExact: true}
+		} else if typed > 0 && all[i][0].isPlainText() {
+			columns[i] = origin{name: columns[i].name, collation: all[i][typed].collation}
 		}
 	}
 	r.queries[q] = columns
@@ -403,6 +429,8 @@ func joinColumns(left, own []origin, s *syntax.Source) []origin {
 		switch at := sharedWith(left[:before], o.name, s); {
 		case at < 0:
 			left = append(left, o)
+		case s.Join.Right && (left[at].isExact || o.isExact): // a number is spelled as text then
+			left[at] = origin{name: left[at].name, isExact: true}
 		case s.Join.Right: // it has the values of either
 			left[at] = common([]origin{left[at], o})
 			left[at].direct = false
