@@ -93,7 +93,7 @@ func (c conn) Begin() (driver.Tx, error) { return c.BeginTx(context.Background()
 
 // BeginTx gives every isolation level as serializable: writers take turns, and a reader sees one moment.
 func (c conn) BeginTx(ctx context.Context, o driver.TxOptions) (driver.Tx, error) {
-	return c, c.session.Begin(ctx, o.ReadOnly)
+	return c, c.session.BeginOwned(ctx, o.ReadOnly)
 }
 
 // Commit ends the transaction even if it fails, as database/sql expects.

@@ -41,6 +41,25 @@ func TestADumpsPragmaDoesNotStayInThePool(t *testing.T) {
 	}
 }
 
+func TestAStatementDoesNotEndATx(t *testing.T) {
+	t.Parallel()
+	pool := newDB(t, "CREATE TABLE t (k INTEGER PRIMARY KEY)").SQL()
+	for _, end := range []string{"COMMIT", "END", "ROLLBACK", "COMMIT; BEGIN"} {
+		tx := must(pool.Begin())
+		must(tx.Exec("SAVEPOINT s; INSERT INTO t VALUES (1); ROLLBACK TO s; INSERT INTO t VALUES (1); RELEASE s"))
+		if _, err := tx.Exec(end); err == nil {
+			t.Errorf("%s was not refused", end)
+		}
+		must(tx.Exec("INSERT INTO t VALUES (2)"))
+		if err := tx.Rollback(); err != nil {
+			t.Fatal(err)
+		}
+		if got := one(pool, "SELECT count(*) FROM t"); got != int64(0) {
+			t.Fatalf("after %s, Rollback left %v rows", end, got)
+		}
+	}
+}
+
 func TestAnEmptyRevisionIsNotTheWorkingSet(t *testing.T) {
 	t.Parallel()
 	if _, err := sql.Open("tabletrail", newDB(t, "CREATE TABLE t (k INTEGER)").Dir()+"?at="); err == nil {

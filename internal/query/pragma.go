@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"strings"
 
 	"tabletrail/internal/base/remedy"
@@ -63,9 +64,12 @@ func (s *Session) setting(ctx context.Context, r *sqltext.Reader) (*Rows, error)
 	return s.read(ctx, "SELECT * FROM pragma_"+name+"(?)", []value.Value{value.Text(argument)})
 }
 
-// isSequence reports whether a write is one by which a dump restores SQLite's counters for AUTOINCREMENT. We have none.
-func isSequence(r *sqltext.Reader) bool {
-	return (r.Accept("DELETE", "FROM") || r.Accept("INSERT", "INTO")) && table.Fold(r.TableName()) == "sqlite_sequence"
+// ownTables hold SQLite's counters for AUTOINCREMENT, and the statistics of ANALYZE. We have neither.
+var ownTables = []string{"sqlite_sequence", "sqlite_stat1", "sqlite_stat2", "sqlite_stat3", "sqlite_stat4"}
+
+// restoresOwnTable reports whether a write is one by which a dump restores one of those.
+func restoresOwnTable(r *sqltext.Reader) bool {
+	return (r.Accept("DELETE", "FROM") || r.Accept("INSERT", "INTO")) && slices.Contains(ownTables, table.Fold(r.TableName()))
 }
 
 // toggle sets or shows a PRAGMA that is on when *flag equals on.

@@ -221,7 +221,7 @@ func (s *Session) statement(ctx context.Context, sql string, arguments *argument
 		return nil, fmt.Errorf("%w: a commit can't be changed, so leave out the revision to write", ErrReadOnly)
 	case s.txn.release == nil:
 		return nil, ErrReadOnly
-	case k == writes && isSequence(sqltext.NewReader(sql, tokens)):
+	case k == writes && restoresOwnTable(sqltext.NewReader(sql, tokens)):
 		return &Rows{}, nil
 	case k == defines && len(params) > 0:
 		return nil, errors.New("CREATE, ALTER and DROP take no parameters")

@@ -20,6 +20,7 @@ type transaction struct {
 	// savepoints are BEGIN and the savepoints. While there is any, the transaction outlives the call.
 	savepoints []savepoint
 	deferring  bool   // PRAGMA defer_foreign_keys is on
+	isOwned    bool   // no statement may end it
 	release    func() // gives up the writer's lock; nil if it is not held
 }
 
@@ -99,6 +100,8 @@ func (t *transaction) save(ctx context.Context, approve func(before, after *repo
 	return final.Work.Save(ctx)
 }
 
+var errEndedByStatement = errors.New("a statement can't end this transaction: call its Commit or Rollback, or use a SAVEPOINT")
+
 // control carries out BEGIN, COMMIT, ROLLBACK, SAVEPOINT or RELEASE. Saving waits for the end of the call.
 func (t *transaction) control(ctx context.Context, r *sqltext.Reader) error {
 	verb, name, err := parseControl(r)
@@ -112,10 +115,10 @@ func (t *transaction) control(ctx context.Context, r *sqltext.Reader) error {
 	case verb.Is("BEGIN", "SAVEPOINT"):
 		t.savepoints = append(t.savepoints, savepoint{name, t.state, t.deferred})
 		return nil
-	case at < 0 && name != "":
-		return fmt.Errorf("no such savepoint:%s", name)
 	case at < 0:
-		return errors.New("no transaction is active")
+		return nothingToEnd(name)
+	case name == "" && t.isOwned:
+		return errEndedByStatement
 	case verb.Is("ROLLBACK"):
 		t.state = t.savepoints[at].state
 		t.deferred = t.savepoints[at].deferred
@@ -133,6 +136,14 @@ func (t *transaction) control(ctx context.Context, r *sqltext.Reader) error {
 	return nil
 }
 
+// nothingToEnd returns the error for a savepoint that isn't there, or without a name for a transaction.
+func nothingToEnd(name string) error {
+	if name == "" {
+		return errors.New("no transaction is active")
+	}
+	return fmt.Errorf("no such savepoint:%s", name)
+}
+
 // Begin opens a transaction, as BEGIN does. A read-only one takes no lock, and sees the database as it is now.
 func (s *Session) Begin(ctx context.Context, readOnly bool) error {
 	begin := parseScript("BEGIN")
@@ -141,8 +152,20 @@ func (s *Session) Begin(ctx context.Context, readOnly bool) error {
 	return err
 }
 
+// BeginOwned is Begin for a transaction that only the methods Commit and Rollback may end.
+func (s *Session) BeginOwned(ctx context.Context, readOnly bool) error {
+	if err := s.Begin(ctx, readOnly); err != nil {
+		return err
+	}
+	s.txn.isOwned = true
+	return nil
+}
+
 // Commit saves the open transaction. If that fails, as for a deferred foreign key, the transaction stays open.
 func (s *Session) Commit(ctx context.Context) error {
+	if s.txn != nil {
+		s.txn.isOwned = false
+	}
 	_, err := s.Exec(ctx, "COMMIT")
 	return err
 }
