@@ -2,11 +2,9 @@ package remote
 
 import (
 	"context"
-	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/rules"
-	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
 )
 
@@ -14,12 +12,10 @@ import (
 // tell that work from what had landed before the move. So once the new home's rules are stricter, the old one's word
 // counts for nothing.
 
-// MustJudgeAgain reports whether a home with these refs must apply its rules to a lost main that a home had judged.
+// MustJudgeAgain reports whether a home with these refs must apply its rules to a lost branch that a home had judged.
 // seenUnder is the naming under which the laptop saw that there, or zero if it isn't known.
 func (client *Client) MustJudgeAgain(ctx context.Context, refs history.Refs, lost *history.Commit, seenUnder int) (bool, error) {
-	v := client.Current()
-	hasNoRival := v.Home.Naming() <= 1 || refs[forcedRef].IsZero() && (v.IsRecovered() || !v.endedDispute())
-	if hasNoRival || v.Home.Naming() == seenUnder || refs[repo.MainBranch].IsZero() {
+	if naming := client.Current().Home.Naming(); naming <= 1 || naming == seenUnder || refs[repo.MainBranch].IsZero() {
 		return false, nil
 	}
 	g := client.Repo.Graph
@@ -32,9 +28,4 @@ func (client *Client) MustJudgeAgain(ctx context.Context, refs history.Refs, los
 		return false, err
 	}
 	return rules.AreStricter(ctx, g, base, main)
-}
-
-// endedDispute reports whether a home may have been chosen over another. A move would have lent it that one's identity.
-func (v *View) endedDispute() bool {
-	return slices.ContainsFunc(v.Home.Earlier, func(earlier format.ID) bool { return !v.HasBorrowed(earlier) })
 }

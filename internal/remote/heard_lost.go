@@ -61,7 +61,7 @@ func (client *Client) LostAtHome(ctx context.Context, notes *repo.Metadata, refs
 // surelyLanded returns the last commit of such a head that a home has had, and this one lacks, or nil.
 func (client *Client) surelyLanded(refs history.Refs, heard *history.Commit) (*history.Commit, error) {
 	v := client.Current()
-	mayHaveRival := v.endedDispute() && refs[forcedRef].IsZero()
+	mayHaveRival := v.Home.Naming() > 1 && refs[forcedRef].IsZero()
 	if heard.IsStamped() && (!mayHaveRival || v.IsRecovered()) {
 		return heard, nil
 	}

@@ -1,10 +1,8 @@
-# G64: a restore after a plain move held rows that had landed
+# G64: a restore after a move holds rows that had landed (open for a stick)
 
 - **Found by** the second tester of the fixes of restores and carriers, a model.
-- **How it showed.** The home had been moved without force, and was later restored. Rows that had landed waited under a lock that came after them.
-- **Cause.** The fix of G51 asked only whether the home had ever moved, and not whether that could have left a second one. So did `surelyLanded`, for what a stick tells of. It was never released.
-- **Fix.** Only a forced move counts, or a naming that may have ended a dispute: the home never borrowed that other host's identity, and has not been recovered since. What a laptop saw under the home's present naming is always believed.
-- **Tests.** `restore-after-a-plain-move-holds-landed-rows`, with both cases.
-- **Cost.** None was measured.
-
-After a forced move, work that is known only from a stick is still judged again if the rules have become stricter.
+- **How it shows.** The home was moved without force, and is later restored. Rows that had landed, and that come back from a stick, wait under a lock that came after them.
+- **Cause.** `MustJudgeAgain` in `remote/former_home.go` can't tell such a `main` from a former home's. A stick doesn't say under which naming it was told of it.
+- **What is mended.** What a laptop itself saw under the home's present naming is believed: see `restore-after-a-plain-move-holds-landed-rows`.
+- **What failed.** One fix believed every lost `main` after a plain move. It let a revoked laptop's work in from an old home that had been restored (G72), so it was undone. Believing only on a home that has been recovered would leave that hole for when both are restored, and was not tried. A cure needs the naming on the stick.
+- **Test.** That script with `CASE=stick`, which fails.
