@@ -89,8 +89,8 @@ func (s *syncer) putBackRef(ctx context.Context, host remote.Fetched, ref string
 		return err
 	}
 	switch {
-	case ref == repo.MainBranch && judged:
-		return s.putBackMain(ctx, host, head, seenUnder)
+	case judged && isUnderMain(host.Refs, ref):
+		return s.putBackJudged(ctx, host, ref, head, seenUnder)
 	case isBranch && !reviewed:
 		return s.putBackBranch(ctx, host, remote.Work{Branch: ref, Tip: head, Judged: judged})
 	case !isBranch && !exists:
@@ -101,16 +101,21 @@ func (s *syncer) putBackRef(ctx context.Context, host remote.Fetched, ref string
 	return err
 }
 
-// putBackMain sends a main that a home had judged.
-func (s *syncer) putBackMain(ctx context.Context, host remote.Fetched, head *history.Commit, seenUnder int) error {
+// isUnderMain reports whether main's rules alone judge a ref: it is main, or a shared branch that the host lacks.
+func isUnderMain(refs history.Refs, ref string) bool {
+	return ref == repo.MainBranch || format.IsShared(ref) && refs[ref].IsZero()
+}
+
+// putBackJudged sends such a branch, which a home had judged.
+func (s *syncer) putBackJudged(ctx context.Context, host remote.Fetched, branch string, head *history.Commit, seenUnder int) error {
 	again, err := s.client.MustJudgeAgain(ctx, host.Refs, head, seenUnder)
-	if !again && err == nil {
+	if branch == repo.MainBranch && !again && err == nil {
 		head, err = s.attest(ctx, host, head)
 	}
 	if err != nil {
 		return err
 	}
-	return s.putBackBranch(ctx, host, remote.Work{Branch: repo.MainBranch, Tip: head, Judged: !again})
+	return s.putBackBranch(ctx, host, remote.Work{Branch: branch, Tip: head, Judged: !again})
 }
 
 func (s *syncer) putBackBranch(ctx context.Context, host remote.Fetched, work remote.Work) error {
