@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"tabletrail/internal/bucket/open"
@@ -184,6 +185,8 @@ func (db *DB) checkOtherHost(ctx context.Context, m *format.Manifest, old, store
 		return err
 	case old.Role == repo.Home && m.IsFromBefore(home): // a backup
 		return requireHomeGone(ctx, old, stored, home)
+	case !m.KnowsAsHome(home.Host) && m.NamesItself() && slices.ContainsFunc(home.Earlier, m.KnowsAsHome):
+		return fmt.Errorf("%s was named this survey's home by somebody who had missed a move: if it is the right one, add it as a remote of its own, and name that as the home", stored.URL)
 	case !home.IsNamed() || !m.KnowsAsHome(home.Host):
 		return otherSurveyError(stored.URL + " holds another survey than this one")
 	case m.NamesItself():
