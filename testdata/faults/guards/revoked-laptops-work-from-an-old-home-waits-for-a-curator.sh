@@ -3,6 +3,8 @@
 # takes a second row of hers, which Ana fetches before she moves to the new one. Only clocks could tell the two rows apart.
 # Right: both wait, nobody is warned, and a curator's word lands them. Control: there is no second row.
 . "$(dirname "$0")/../hosts/lib.sh"
+warnings() { on "$1" status --json | python3 -c 'import json, sys; print(json.load(sys.stdin).get("warnings") or [])'; }
+calm() { local n; for n in office ana; do want "warnings on $n" "$(warnings $n)" "[]"; done; }
 start "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT)"; curated
 joins mal; joins ana; save mal "INSERT INTO t VALUES (1, '')"; save ana "INSERT INTO t VALUES (2, '')"; must on office sync
 backup; save mal "INSERT INTO t VALUES (3, 'honest')"; mv host down
@@ -15,7 +17,9 @@ works ana remote set origin "$W/backup"; mend ana
 works office sync; runs office verify --merges; want "the exit code of verify" $code 0
 want "Mal's later rows on main" "$(ask office "SELECT count(*) FROM t WHERE id > 2")" 0
 want "her rows that wait" "$(ask office "SELECT count(*) FROM trail_held WHERE author LIKE 'mal%'")" $rows
+calm
 works office review --accept "$(waiting)"; works office sync
 runs ana sync; want "the exit code of Ana's sync" $code 0
 runs ana verify --merges; want "the exit code of verify" $code 0
 want "the honest row on main" "$(ask ana "SELECT v FROM t WHERE id = 3")" honest
+calm
