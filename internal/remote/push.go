@@ -75,6 +75,9 @@ func (client *Client) movesOfPush(ctx context.Context, v *View, refs history.Ref
 	if err := cmp.Or(client.requireRelatedAt(ctx, v, tip), client.requireNotEmptiedHome(v)); err != nil {
 		return nil, err
 	}
+	if err := client.requireNoLostLog(ctx, v); err != nil {
+		return nil, err
+	}
 	moves, err := client.advance(ctx, v, refs, ref, tip)
 	if len(moves) == 0 || v.Generation == 0 {
 		return moves, err
