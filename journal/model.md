@@ -169,6 +169,7 @@ None was run twice.
 | fa5fdc36 | 5,000 from 72,000,000 | plain | 0 | |
 | with the fixes of R90 and R91 | 1,500 from 73,000,000 | `actions`, `statements` | 0 | |
 | 3d332976 | 100,000 from 80,000,000 | plain | 5 | They are in the last table. |
+| with the fixes of M84, M85, M87, M88 and R98 | 2,000 from 81,000,000 | plain | 0 | |
 
 CI's own search and seeds were clean with the fixes of R79 to R88: 25,271 small stories, and 2,400 random ones.
 
