@@ -83,6 +83,9 @@ type Resolution struct {
 	DryRun bool
 	// Confirm, if it is set, sees the outcome before anything is saved. An error from it saves nothing.
 	Confirm func(before, after *repo.Work) error
+
+	// unseen is set for the rounds that settle what follows from the first, unless the side is ours.
+	unseen bool
 }
 
 // Resolved is what a Resolution did.
@@ -94,7 +97,7 @@ type Resolved struct {
 
 // Resolve settles the conflict rows that match, all or nothing. If it takes a side, a constraint that this breaks is
 // settled for the same side if it matches too. Decisions that differ over one cell are left as a new conflict row,
-// unless the side is ours. The session must not be in a transaction.
+// unless the side is ours. So is a constraint whose answer would undo that for another source. The session must not be in a transaction.
 func (s *Session) Resolve(ctx context.Context, r Resolution) (result Resolved, err error) {
 	if err := s.Begin(ctx, r.DryRun); err != nil {
 		return Resolved{}, err
@@ -152,7 +155,8 @@ func (s *Session) settleAll(ctx context.Context, r Resolution) (settled int, err
 	var states []string
 	for {
 		rows := without(passed, s.pickedRows(ctx, r, from, where))
-		if len(states) > 0 && table.Fold(r.Take) != merge.Ours.String() {
+		r.unseen = len(states) > 0 && table.Fold(r.Take) != merge.Ours.String()
+		if r.unseen {
 			rows = s.except(ctx, (*conflict.Open).ComesFromEdit, s.followers(ctx, rows))
 		}
 		rows = s.except(ctx, (*conflict.Open).WasOverturned, rows)
@@ -319,7 +323,7 @@ func (s *Session) settleRound(ctx context.Context, r Resolution, rows iter.Seq2[
 	catalog := s.txn.state.Editor.Catalog()
 	next := s.txn.state.clone()
 	for row, err := range rows {
-		answer := conflict.Answer{Take: r.Take}
+		answer := conflict.Answer{Take: r.Take, Unseen: r.unseen}
 		if err == nil && r.Take == "" {
 			answer.Value, err = r.Value(catalog, row)
 		}

@@ -37,6 +37,8 @@ type Answer struct {
 	Take string
 	// Value is a cell's, or for a delete conflict a JSON object or NULL. One that the row can't hold is refused.
 	Value value.Value
+	// Unseen says that nobody has looked at the row, which follows from other answers. It is not stored.
+	Unseen bool
 }
 
 // takes reports whether the answer is to take this side.

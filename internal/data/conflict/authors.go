@@ -219,19 +219,7 @@ func withSources(g *history.Graph, own []*history.Commit, sources []merge.Input)
 // relate notes that whoever changed the parent of a foreign key conflict's row has a part in it. It returns the
 // parent's key.
 func (f *authorFinder) relate(c *record.Conflict) ([]byte, error) {
-	if c.Kind != record.ForeignKey || c.Masked {
-		return nil, nil
-	}
-	rows, err := f.editor.Table(c.Table.Name)
-	if err != nil {
-		return nil, err
-	}
-	row, err := rowops.Read(rows, c.Key)
-	if row == nil && err == nil {
-		row, err = rowops.Decode(c.Table, c.Key, c.Sides[Theirs].Data)
-	}
-	link := record.LinkOf(f.editor.Catalog(), c)
-	key := parentKey(link, row)
+	link, key, err := f.missingParent(c)
 	if key != nil {
 		place := string(record.RowPlace(link.Target.Name, key))
 		f.related[place] = append(f.related[place], c.ID)
@@ -432,6 +420,24 @@ func (f *authorFinder) assign(place []byte, judge func(*record.Conflict, Side) (
 		}
 	}
 	return f.places.Err()
+}
+
+// missingParent returns the link of a foreign key conflict, and the key that its row names there. That is nil for any
+// other conflict.
+func (o *Open) missingParent(c *record.Conflict) (*table.Link, []byte, error) {
+	if c.Kind != record.ForeignKey || c.Masked {
+		return nil, nil, nil
+	}
+	rows, err := o.editor.Table(c.Table.Name)
+	if err != nil {
+		return nil, nil, err
+	}
+	row, err := rowops.Read(rows, c.Key)
+	if row == nil && err == nil {
+		row, err = rowops.Decode(c.Table, c.Key, c.Sides[Theirs].Data)
+	}
+	link := record.LinkOf(o.editor.Catalog(), c)
+	return link, parentKey(link, row), err
 }
 
 // parentKey returns the key of the parent that a row names, or nil unless the link refers to a table's key.

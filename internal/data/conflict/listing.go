@@ -121,7 +121,7 @@ func mayFollow(c *record.Conflict) bool {
 }
 
 // WasOverturned reports whether a conflict row had another answer than ours, and asks again because of the answers that
-// were given since the merge was loaded.
+// were given since the merge was loaded. So does one whose unseen answer would have undone another.
 func (o *Open) WasOverturned(id []byte) (bool, error) {
 	if len(o.overturned) == 0 {
 		return false, nil

@@ -47,10 +47,12 @@ type Open struct {
 	// waiting holds the answers that Finish has yet to carry out.
 	waiting []fit
 	// overturned are the conflicts that ask again since the merge was loaded, after an earlier statement gave them
-	// another answer than ours.
+	// another answer than ours, or because an unseen answer to them would have undone another.
 	overturned map[record.Identity]bool
 	// overtaking is nil, or the overtakers as the running statement first found them.
 	overtaking *overtakers
+	// unseen is set while the turns are played with fresh answers that are Unseen.
+	unseen bool
 	// answering is the conflict whose answer is being carried out.
 	answering *record.Conflict
 	// merger is nil, or one that has played turns. It spares the next play reading history again. Clones share it.

@@ -49,6 +49,8 @@ type series struct {
 	drops []*record.Conflict
 	// spent are the answers that were replaced, or no longer fit their conflict rows, which then ask again.
 	spent []storedAnswer
+	// heldBack are the conflicts whose unseen answers would have undone an earlier turn's.
+	heldBack map[record.Identity]bool
 }
 
 // A playedTurn is what the series keeps of one.
@@ -74,6 +76,7 @@ func newSeries(g *history.Graph, m *merge.Merger, ours *history.Commit, mode Mod
 		log:       rowops.EmptyTree(g.Env).Edit(),
 		effects:   newEffects(first),
 		first:     first,
+		heldBack:  map[record.Identity]bool{},
 	}
 }
 

@@ -35,6 +35,35 @@ func effectOf(ctx context.Context, before, after table.Snapshot) (effect, error)
 	return e, err
 }
 
+// upheldBy returns the rows that some answers about constraints are for, unless they keep ours. Such an answer often
+// changes only the rival of the row that it accepts, or the child of a parent whose deletion it accepts.
+func (o *Open) upheldBy(ctx context.Context, fits []fit) (rows []location, err error) {
+	for _, f := range fits {
+		if !f.kind.IsConstraint() || f.takes(Ours) {
+			continue
+		}
+		c, v, err := o.current(ctx, f.conflict)
+		if err != nil {
+			return nil, err
+		}
+		if v == nil {
+			continue
+		}
+		rows = append(rows, locationOf(c))
+		if v.Other != nil {
+			rows = append(rows, location{table: c.Table.ID, key: string(v.Other)})
+		}
+		link, parent, err := o.missingParent(c)
+		if err != nil {
+			return nil, err
+		}
+		if parent != nil {
+			rows = append(rows, location{table: link.Target.ID, key: string(parent)})
+		}
+	}
+	return rows, nil
+}
+
 // effects holds what the answers of the turns so far have changed, other than by keeping ours. Each map has the last
 // round in which they did, counted from 1.
 type effects struct {
@@ -76,9 +105,13 @@ func (s effects) mayHaveVoided(a storedAnswer) bool {
 }
 
 // add enters a round's answers, and their effect.
-func (s effects) add(fits []fit, e effect) {
-	round := fits[0].round + 1
-	for id, rows := range e {
+func (s effects) add(r *round) {
+	round := r.fits[0].round + 1
+	for _, row := range r.upheld {
+		row = s.first.at(row)
+		s.rows[row] = max(s.rows[row], round)
+	}
+	for id, rows := range r.effect {
 		id = s.first.of(id)
 		s.tables[id] = max(s.tables[id], round)
 		if rows == nil {
@@ -89,7 +122,7 @@ func (s effects) add(fits []fit, e effect) {
 			s.rows[row] = max(s.rows[row], round)
 		}
 	}
-	for _, f := range fits {
+	for _, f := range r.fits {
 		if f.kind.IsConstraint() {
 			s.locations[inConstraint] = true
 		}

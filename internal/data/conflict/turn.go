@@ -75,7 +75,7 @@ func (t *turn) settle(ctx context.Context) error {
 		}
 	}
 	for _, r := range t.carried {
-		t.series.effects.add(r.fits, r.effect)
+		t.series.effects.add(r)
 		if slices.ContainsFunc(r.fits, func(f fit) bool { return !f.staysInPlace() }) {
 			b.opened = &t.open.opened
 		}
@@ -195,7 +195,7 @@ func (t *turn) replayRound(ctx context.Context, answers []storedAnswer) error {
 	stands := false
 	if len(r.fits) == r.rows || len(r.fits) == len(answers) && answers[0].wasAsked(r.asked) {
 		if stands, err = t.try(ctx, r); stands && slices.ContainsFunc(r.fits, fit.mayUndo) {
-			stands = !t.series.effects.meetsUnseen(answers[0].round, r.effect)
+			stands = !t.holdsBack(r)
 		}
 	}
 	if !stands && err == nil {
@@ -214,6 +214,21 @@ func (t *turn) replayRound(ctx context.Context, answers []storedAnswer) error {
 	return err
 }
 
+// holdsBack reports whether a round must ask again, since it would undo an earlier turn's answer that the curator
+// didn't have in sight. With unseen answers that is any.
+func (t *turn) holdsBack(r *round) bool {
+	if !r.fits[0].Unseen {
+		return t.series.effects.meetsUnseen(r.fits[0].round, r.effect)
+	}
+	if !t.series.effects.meetsUnseen(0, r.effect) {
+		return false
+	}
+	for _, f := range r.fits {
+		t.series.heldBack[f.stamp.Identity] = true
+	}
+	return true
+}
+
 // A round is one statement's answers, beside the conflict rows that a turn has.
 type round struct {
 	// asked are those rows but for the rules', and rows counts them.
@@ -225,6 +240,8 @@ type round struct {
 	// outcome is the turn's merge after the fits, and effect what they changed, unless all keep ours.
 	outcome *Open
 	effect  effect
+	// upheld are the rows that its answers about constraints are for, whether or not they changed them.
+	upheld []location
 }
 
 func (t *turn) match(answers []storedAnswer) (*round, error) {
@@ -297,6 +314,9 @@ func (t *turn) try(ctx context.Context, r *round) (ok bool, err error) {
 	r.effect = nil
 	if err == nil && slices.ContainsFunc(r.fits, func(f fit) bool { return !f.takes(Ours) }) {
 		r.effect, err = effectOf(ctx, t.open.checked, r.outcome.checked)
+	}
+	if err == nil {
+		r.upheld, err = t.open.upheldBy(ctx, r.fits)
 	}
 	return err == nil, err
 }

@@ -247,6 +247,7 @@ func (o *Open) answersOf(source int) (answers []storedAnswer, err error) {
 		}
 		a.entry = bytes.Clone(cursor.Key())
 		a.fresh = a.round == o.Rounds
+		a.Unseen = a.fresh && o.unseen
 		if err := in.End("an answer to a conflict row"); err != nil {
 			return nil, err
 		}

@@ -27,6 +27,7 @@ func (o *Open) takeAnswers(ctx context.Context, answered []fit) error {
 
 // playAgain plays all turns with the answers so far, and makes the outcome the working set.
 func (o *Open) playAgain(ctx context.Context, answered []fit) error {
+	o.unseen = slices.ContainsFunc(answered, func(f fit) bool { return f.Unseen })
 	next, err := o.playTurns(ctx, anyAnswer)
 	if errors.Is(err, errInTheWay) && o.Edited {
 		advice := "take ours, and then make the branch's change with SQL"
@@ -143,7 +144,7 @@ func (o *Open) playTurns(ctx context.Context, counts func(storedAnswer) bool) (*
 	if err != nil {
 		return nil, err
 	}
-	next.overturned = map[record.Identity]bool{}
+	next.overturned = s.heldBack
 	maps.Copy(next.overturned, o.overturned)
 	for _, a := range s.spent {
 		if !a.fresh && !a.takes(Ours) {
