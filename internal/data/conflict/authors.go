@@ -49,7 +49,7 @@ func (o *Open) findAuthors(ctx context.Context, merged merge.Result) error {
 		f.relateMembers(c)
 		c.Authors[Ours] = cmp.Or(sole[ourCommits], merged.Ours.Author)
 		c.Authors[Theirs] = cmp.Or(sole[c.Source], merged.Inputs[c.Source].Theirs.Author)
-		if err := o.conflicts.Update(c); err != nil {
+		if err := o.conflicts.UpdateHeading(c); err != nil {
 			return err
 		}
 	}
@@ -348,7 +348,7 @@ func (f *authorFinder) readChange(l *table.Layout, key []byte, was, now *table.R
 // change, since its own source has no clash there.
 func (f *authorFinder) landedColumns(l *table.Layout, place []byte, was, now *table.Row) (landed map[int]bool, err error) {
 	for ok := f.source != ourCommits && f.places.Seek(place); ok && bytes.HasPrefix(f.places.Key(), place); ok = f.places.Next() {
-		c, err := f.conflicts.Get(f.places.Key())
+		c, err := f.conflicts.Heading(f.places.Key())
 		if err != nil {
 			return nil, err
 		}
@@ -402,7 +402,7 @@ func (f *authorFinder) readResolutions() error {
 // One that is sure wrote the very value that the side has, and only another such replaces it. A later source has no side.
 func (f *authorFinder) assign(place []byte, judge func(*record.Conflict, Side) (wrote, sure bool)) error {
 	for ok := f.places.Seek(place); ok && bytes.HasPrefix(f.places.Key(), place); ok = f.places.Next() {
-		c, err := f.conflicts.Get(f.places.Key())
+		c, err := f.conflicts.Heading(f.places.Key())
 		if err != nil {
 			return err
 		}
@@ -414,7 +414,7 @@ func (f *authorFinder) assign(place []byte, judge func(*record.Conflict, Side) (
 		if wrote && c.Kind != record.Rule && f.source <= c.Source && (sure || !c.SureAuthor[side]) {
 			c.Authors[side] = f.commit.Author
 			c.SureAuthor[side] = sure
-			if err := f.conflicts.Update(c); err != nil {
+			if err := f.conflicts.UpdateHeading(c); err != nil {
 				return err
 			}
 		}

@@ -20,6 +20,11 @@ func (l *Ledger) Update(c *Conflict) error {
 			return err
 		}
 	}
+	return l.UpdateHeading(c)
+}
+
+// UpdateHeading is Update, but leaves a tangle's members as they are stored.
+func (l *Ledger) UpdateHeading(c *Conflict) error {
 	w := make(wire.Writer, 0, 128)
 	for _, n := range [...]int{int(c.Kind) + int(c.Adding)*addingStep, l.positionOf(c.Table) + 1, c.Column + 1, int(c.Aspects), c.Source, c.Revision} {
 		w.Count(n)

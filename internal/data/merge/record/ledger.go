@@ -80,11 +80,20 @@ func (l *Ledger) Add(c *Conflict) error {
 
 // Get returns the conflict with this ID, or nil.
 func (l *Ledger) Get(id []byte) (*Conflict, error) {
+	c, err := l.Heading(id)
+	if c == nil {
+		return nil, err
+	}
+	return l.withMembers(c, err)
+}
+
+// Heading is Get without a tangle's members, of which there may be any number.
+func (l *Ledger) Heading(id []byte) (*Conflict, error) {
 	data, ok, err := l.find(id)
 	if !ok {
 		return nil, err
 	}
-	return l.withMembers(l.decode(id, bytes.Clone(data)))
+	return l.decode(id, bytes.Clone(data))
 }
 
 func (l *Ledger) find(id []byte) (data []byte, ok bool, err error) {
