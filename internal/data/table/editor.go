@@ -94,6 +94,7 @@ type Rows struct {
 	env    *Env
 	trees  []*tree.Editor // by position in Paths; nil for an index that is not open
 	probes []*tree.Cursor // likewise; dropped by each write
+	passed []int          // likewise; the deleted entries that searches have stepped over
 	writes int
 	// moved says, for each path, whether its entries may differ from those for the rows whose root is since.
 	moved []bool
@@ -102,7 +103,7 @@ type Rows struct {
 
 func newRows(l *Layout, env *Env) *Rows {
 	return &Rows{Layout: l, env: env, trees: make([]*tree.Editor, len(l.Paths)), probes: make([]*tree.Cursor, len(l.Paths)),
-		moved: make([]bool, len(l.Paths))}
+		passed: make([]int, len(l.Paths)), moved: make([]bool, len(l.Paths))}
 }
 
 // flush builds the tree of rows. An index whose entries no write has changed is stamped with the new rows, so it
@@ -254,24 +255,41 @@ func (r *Rows) Find(ctx context.Context, columns []int, values []value.Value) it
 			return
 		}
 		n := slices.Index(r.Paths, p)
-		cursor := r.probes[n]
-		if cursor == nil {
-			var err error
-			if cursor, err = r.Cursor(ctx, p); err != nil {
-				yield(nil, err)
-				return
-			}
+		cursor, err := r.probe(ctx, n)
+		if err != nil {
+			yield(nil, err)
+			return
 		}
 		// The cursor is taken out of the cache meanwhile, since the caller may search this path again, or write.
 		r.probes[n] = nil
 		writes := r.writes
+		passed := cursor.Passed()
 		p.yieldRowKeys(cursor, prefix, yield)
+		r.passed[n] += cursor.Passed() - passed
 		if cursor.Err() != nil {
 			yield(nil, cursor.Err())
 		} else if r.writes == writes {
 			r.probes[n] = cursor
 		}
 	}
+}
+
+// mostPassed is how many deleted entries the searches of an index step over before they are taken out of it. Without
+// that, to delete the entries of one value with a search after each would take the square of their number.
+const mostPassed = 1 << 18
+
+// probe returns a cursor with which to search the path at this position.
+func (r *Rows) probe(ctx context.Context, n int) (*tree.Cursor, error) {
+	if r.probes[n] != nil {
+		return r.probes[n], nil
+	}
+	if n > 0 && r.passed[n] > mostPassed {
+		r.passed[n] = 0
+		if err := r.trees[n].Fold(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return r.Cursor(ctx, r.Paths[n])
 }
 
 // appendPrefix appends the start of a path's entries for rows with these values, unless no row can have them.

@@ -98,3 +98,32 @@ func TestALaggingIndexSkipsAChangeOfOtherColumns(t *testing.T) {
 	sure(0, s.Env.Indexes.Refresh(t.Context(), s))
 	wantCurrent(t, s)
 }
+
+func TestSearchesDoNotStepOverEveryDeletedEntryAgain(t *testing.T) {
+	const count = 10_000
+	birds := Schema{Name: "birds", Key: []string{"id"}, Columns: []Column{column("id", "INTEGER"), column("ring", "TEXT")},
+		Indexes: []Index{{Name: "rings", Columns: []string{"ring"}}}}
+	rows := sure(snapshotOf(t, birds).Edit().Table("birds"))
+	var keys []string
+	for id := range int64(count) {
+		keys = append(keys, string(put(rows, value.Int(id), value.Text("none")).Key))
+	}
+	passed := 0
+	for _, key := range keys {
+		first := ""
+		for found, err := range rows.Find(t.Context(), []int{1}, []value.Value{value.Text("none")}) {
+			first = string(sure(found, err))
+			break
+		}
+		if first != key {
+			t.Fatalf("found %x, and not %x", first, key)
+		}
+		cursor := sure(rows.Cursor(t.Context(), rows.Paths[1]))
+		cursor.Next()
+		passed += cursor.Passed()
+		sure(0, rows.Set([]byte(key), nil))
+	}
+	if passed > 1000*count {
+		t.Errorf("%d searches stepped over %d deleted entries", count, passed)
+	}
+}

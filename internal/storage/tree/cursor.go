@@ -11,6 +11,7 @@ type Cursor struct {
 	stored   walker
 	onStored bool     // stored is on an entry: the cursor's, or the nearest in its direction
 	over     *overlay // nil if no edits lie over the tree
+	passed   int      // the deletions that it has stepped over
 
 	moved, valid, reverse bool
 	key, value            []byte
@@ -31,6 +32,9 @@ func (c *Cursor) Value() []byte { return c.value }
 
 // Err returns the error that stopped the cursor, for good.
 func (c *Cursor) Err() error { return c.stored.err }
+
+// Passed returns how many deletions the cursor has had to step over so far.
+func (c *Cursor) Passed() int { return c.passed }
 
 // Seek moves to the first entry whose key is at least key. It is cheapest a little after the present entry.
 func (c *Cursor) Seek(key []byte) bool {
@@ -135,6 +139,7 @@ func (c *Cursor) settle() bool {
 			c.valid = true
 			return true
 		}
+		c.passed++
 	}
 	c.key = nil
 	c.value = nil

@@ -150,6 +150,15 @@ func (e *Editor) Flush(ctx context.Context) (Tree, error) {
 	return written.Fold(ctx)
 }
 
+// Fold is Flush, and goes on from that tree. Later cursors then have none of the deletions so far to step over.
+func (e *Editor) Fold(ctx context.Context) error {
+	folded, err := e.Flush(ctx)
+	if err == nil {
+		e.base = folded.Layered()
+	}
+	return err
+}
+
 // edits is the pending edits as Edits.
 func (e *Editor) edits(yield func(Edit, error) bool) {
 	if e.pending != nil {
