@@ -18,6 +18,8 @@
 
 **What I rejected.** Listing whatever stands in the table would make `value = ours + theirs - base` count a later branch's addition twice, since that branch's turn adds it again.
 
+**What I tried.** A build listed the ours with a later `add` in it, and took that addition off a `value` before its turn. In the script's story `ours` then left the 25 that it listed, `value = 40` left 40, and `value = ours + theirs - base` left 45. But `value = theirs` and `value = max(ours, theirs)` left 30, where they now leave 35, as one branch at a time would. The accepted addition was gone, no row asked again, and the log still had it as added. That is worse than the bug, so I dropped it. A number doesn't tell whether it was worked out from ours.
+
 **What remains.** For that reason the turn's own ours is still listed after a later `add`, a later `value` for a count, or a later change that merged cleanly. So it is if a later answer was about the whole row.
 
 **Tests.** `resolve-ours-leaves-another-value-than-it-lists`, and the last story of `merge/testdata/reviews.story`.
