@@ -65,7 +65,24 @@ func (h holdings) sideTips(branches history.Refs, branch string) ([]*history.Com
 		return nil, err
 	}
 	lacking, err := known.Missing(heads[0])
-	return append(tipsAmong(lacking, nil), heads...), err
+	return append(tipsAmong(lacking, mergedOnTheWayTo(heads[0], lacking)), heads...), err
+}
+
+// mergedOnTheWayTo returns those of some commits, given oldest first, that landers merged along a head's first parents.
+// What they merged on a branch that somebody then merged by hand travels inside that merge.
+func mergedOnTheWayTo(head *history.Commit, commits []*history.Commit) []*history.Commit {
+	isMerged := map[chunk.Hash]bool{}
+	next := head.Hash
+	for _, c := range slices.Backward(commits) {
+		if c.Hash != next || len(c.Parents) == 0 {
+			continue
+		}
+		next = c.Parents[0]
+		for _, parent := range c.Parents {
+			isMerged[parent] = c.IsLanders() || isMerged[parent]
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(commits), func(c *history.Commit) bool { return !isMerged[c.Hash] })
 }
 
 // addUnlessEnded is addIfLacking, but leaves out a tip that has been merged into main or deleted, even if its branch's
