@@ -185,6 +185,9 @@ func inWork(ctx context.Context, r *repo.Repo, o *ImportOptions, run func(*repo.
 	if err != nil {
 		return nil, o.Spell.Reword(err)
 	}
+	if o.Mode != Insert {
+		w.NoteOverwritten(before)
+	}
 	if o.Preview != nil {
 		err = o.Preview(result, before, w.Data)
 	}

@@ -53,17 +53,27 @@ func (w *Work) noteDepartures() {
 	if err == nil && s.Working == s.Committed {
 		return
 	}
-	if err != nil || s.Committed != w.Head.Snapshot || !w.listDepartures(s) {
+	if err != nil || s.Committed != w.Head.Snapshot {
+		w.Departures.AddAll()
+		return
+	}
+	before, err := w.Repo.Env.Load(s.Working)
+	if err != nil || !w.listDepartures(before, func(c tree.Change) bool { return c.New == nil }) {
 		w.Departures.AddAll()
 	}
 }
 
-// listDepartures adds the saved keys that the working set has lost, and reports whether it could list them all.
-func (w *Work) listDepartures(s *State) bool {
-	before, err := w.Repo.Env.Load(s.Working)
-	if err != nil {
-		return false
+// NoteOverwritten adds a departure for each row that an import has changed since the working set had some tables. A file
+// doesn't say whether that is an edit, or another row under the same key.
+func (w *Work) NoteOverwritten(before table.Snapshot) {
+	if !w.listDepartures(before, func(c tree.Change) bool { return c.Old != nil && c.New != nil }) {
+		w.Departures.AddAll()
 	}
+}
+
+// listDepartures adds the keys of the picked changes since some tables, and reports whether it could list them all.
+func (w *Work) listDepartures(before table.Snapshot, picked func(tree.Change) bool) bool {
+	start := w.Departures.Count
 	rows := map[table.KeySpace]tree.Tree{}
 	for _, t := range w.Data.Tables() {
 		rows[t.KeySpace()] = t.Rows
@@ -74,10 +84,10 @@ func (w *Work) listDepartures(s *State) bool {
 			return false
 		}
 		for change, err := range tree.Diff(t.Rows, now) {
-			if err != nil || w.Departures.Count-s.Departures.Count > recentDepartures {
+			if err != nil || w.Departures.Count-start > recentDepartures {
 				return false
 			}
-			if change.New == nil {
+			if picked(change) {
 				w.Departures.Add(t.KeySpace(), change.Key)
 			}
 		}

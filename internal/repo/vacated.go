@@ -34,7 +34,7 @@ func (w *Work) noteVacated(ctx context.Context, head *history.Commit, note func(
 	if err != nil {
 		return err
 	}
-	book := vacated.OpenBook(committed, w.Facts)
+	book := vacated.OpenBook(committed, w.Facts, w.Departures.Add)
 	if err := note(book); err != nil {
 		return err
 	}

@@ -14,3 +14,5 @@ For a row that was never committed, each key that SQL deletes counts as a depart
 **What would not do.** Comparing cells can't tell a trade of keys from a note that was moved to the next row ([W30](W30-value-follows-a-note.md)).
 
 **What still counts as an edit.** An import that swaps two rows' keys changes their cells, and so does the revert of such a script. Releases up to 0.3.0 wrote no mark. The check of a `name` that goes to another key stays for those.
+`internal/ui/e2e/open.test.js` shows the import and the revert, marked as expected to fail. An import could set the mark too, but each one that edits rows would then have values for those rows refused. That was not tried.
+Rows that were never committed are safe from imports ([W85](W85-import-renumbered-new-rows.md)).

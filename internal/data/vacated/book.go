@@ -15,11 +15,13 @@ type Book struct {
 	committed table.Snapshot
 	facts     history.Fields
 	lists     Lists
+	// retyped is told of each committed key under which another row than the committed one is inserted.
+	retyped func(table.KeySpace, []byte)
 }
 
 // OpenBook returns the book of a working set that has these facts.
-func OpenBook(committed table.Snapshot, facts history.Fields) *Book {
-	return &Book{committed: committed, facts: facts, lists: Lists{}}
+func OpenBook(committed table.Snapshot, facts history.Fields, retyped func(table.KeySpace, []byte)) *Book {
+	return &Book{committed: committed, facts: facts, lists: Lists{}, retyped: retyped}
 }
 
 // tableIn returns the table with an identity, which is zero if there is none.
@@ -49,7 +51,7 @@ func (b *Book) NoteUndoneInserts(l *table.Layout, changes tree.Changes) error {
 			found, equal, err = committed.Find(c.Key, c.New)
 		}
 		if err == nil && found && !equal {
-			err = b.lists.Note(b.committed.Env, b.facts, committed, c.Key)
+			err = b.noteRow(l, committed, c)
 		}
 		if err != nil {
 			return err
@@ -66,13 +68,26 @@ func (b *Book) note(l *table.Layout, changes tree.Changes, picked func(tree.Chan
 	}
 	for c, err := range changes {
 		if err == nil && picked(c) {
-			err = b.lists.Note(b.committed.Env, b.facts, committed, c.Key)
+			err = b.noteRow(l, committed, c)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// noteRow lists the key of an inserted row, and marks the table if it was committed with another row there.
+func (b *Book) noteRow(l *table.Layout, committed *Original, c tree.Change) error {
+	found, equal, err := committed.Find(c.Key, c.New)
+	if !found {
+		return err
+	}
+	if !equal {
+		b.facts = b.facts.WithMark(history.TagRetyped, l.ID)
+		b.retyped(l.KeySpace(), c.Key)
+	}
+	return b.lists.Note(b.committed.Env, b.facts, committed, c.Key)
 }
 
 // NoteImport lists the keys under which an import has inserted rows. A file doesn't say which rows were deleted first. So
@@ -144,7 +159,6 @@ func isFilledIn(l *table.Layout, was, now *table.Row) bool {
 
 // Adopt takes in the lists that a working set had on top of a later commit, which has this catalog.
 func (b *Book) Adopt(facts history.Fields, catalog *table.Catalog) error {
-	env := b.committed.Env
 	for _, l := range catalog.Tables {
 		if Comparing(facts, l.ID) {
 			b.facts = WithComparing(b.facts, l.ID)
@@ -152,11 +166,25 @@ func (b *Book) Adopt(facts history.Fields, catalog *table.Catalog) error {
 		if !slices.ContainsFunc(facts, isListOf(l.ID)) {
 			continue
 		}
-		if err := b.NoteInserts(l, tree.Diff(savedIn(env, nil, l.ID), savedIn(env, facts, l.ID))); err != nil {
+		if err := b.adoptList(l, savedIn(b.committed.Env, facts, l.ID)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (b *Book) adoptList(l *table.Layout, list tree.Tree) error {
+	committed := NewOriginal(tableIn(b.committed, l.ID), l)
+	if committed == nil {
+		return nil
+	}
+	keys := list.Edit().Cursor()
+	for keys.Next() {
+		if err := b.lists.Note(b.committed.Env, b.facts, committed, keys.Key()); err != nil {
+			return err
+		}
+	}
+	return keys.Err()
 }
 
 // Close returns the working set's tables and facts. Where rows are being compared, it records the replaced ones.

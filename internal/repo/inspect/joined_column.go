@@ -17,15 +17,22 @@ const mostCommitsBack = 5000
 func (w *Witness) ColumnNow(id table.ID) (table.ID, error) {
 	for tried := []table.ID{}; columnWith(w.now.Layout, id) == nil && !slices.Contains(tried, id); {
 		tried = append(tried, id)
-		merge, parent, err := w.lastHad(id)
-		if merge == nil || err != nil {
+		next, err := w.joinedBy(w.at.Commit, id)
+		if err != nil {
 			return id, err
 		}
-		if id, err = w.joinedIn(merge, parent, id); err != nil {
-			return id, err
-		}
+		id = next
 	}
 	return id, nil
+}
+
+// joinedBy returns the column that took the place of one in a commit or its ancestors, or else id.
+func (w *Witness) joinedBy(tip *history.Commit, id table.ID) (table.ID, error) {
+	merge, parent, err := w.lastHad(tip, id)
+	if merge == nil || err != nil {
+		return id, err
+	}
+	return w.joinedIn(merge, parent, id)
 }
 
 func columnWith(l *table.Layout, id table.ID) *table.Column {
@@ -49,10 +56,10 @@ func (w *Witness) layoutIn(c *history.Commit) (*table.Layout, error) {
 	return history.RefTo(w.now.Layout).In(catalog), nil
 }
 
-// lastHad returns the newest commit that has a column, and a child of it. The child is nil if either isn't found.
-func (w *Witness) lastHad(id table.ID) (child, parent *history.Commit, _ error) {
+// lastHad returns the newest commit up to a tip that has a column, and a child of it. The child is nil if either isn't found.
+func (w *Witness) lastHad(tip *history.Commit, id table.ID) (child, parent *history.Commit, _ error) {
 	children := map[chunk.Hash]*history.Commit{}
-	for c, err := range w.graph.Ancestry().Outside(nil, w.at.Commit) {
+	for c, err := range w.graph.Ancestry().Outside(nil, tip) {
 		if err != nil || len(children) > mostCommitsBack {
 			return nil, nil, err
 		}
@@ -66,13 +73,17 @@ func (w *Witness) lastHad(id table.ID) (child, parent *history.Commit, _ error) 
 	return nil, nil, nil
 }
 
-// joinedIn returns the column that a merge has in the place of one that only this parent's side added, or else id.
+// joinedIn returns the column that a merge has in the place of one that this parent has, or else id.
 func (w *Witness) joinedIn(merge, parent *history.Commit, id table.ID) (table.ID, error) {
 	if len(merge.Parents) < 2 || !merge.Resolutions.IsZero() || merge.Holding() != nil {
 		return id, nil
 	}
-	if shared, err := w.isShared(merge, parent, id); shared || err != nil {
+	other, err := w.sideThatLost(merge, parent, id)
+	if err != nil {
 		return id, err
+	}
+	if other != nil {
+		return w.joinedBy(other, id)
 	}
 	before, err := w.layoutIn(parent)
 	if err != nil {
@@ -90,23 +101,23 @@ func (w *Witness) joinedIn(merge, parent *history.Commit, id table.ID) (table.ID
 	return after.Columns[at].ID, nil
 }
 
-// isShared reports whether another parent of a merge once had a column too, and so has dropped it.
-func (w *Witness) isShared(merge, parent *history.Commit, id table.ID) (bool, error) {
+// sideThatLost returns another parent of a merge that once had a column too, or nil.
+func (w *Witness) sideThatLost(merge, parent *history.Commit, id table.ID) (*history.Commit, error) {
 	for _, h := range merge.Parents {
 		if h == parent.Hash {
 			continue
 		}
 		other, err := w.graph.Load(h)
 		if err != nil {
-			return false, err
+			return nil, err
 		}
 		base, err := w.graph.Ancestry(parent).FirstBase(other)
 		if err != nil {
-			return false, err
+			return nil, err
 		}
 		if l, err := w.layoutIn(base); err != nil || columnWith(l, id) != nil {
-			return true, err
+			return other, err
 		}
 	}
-	return false, nil
+	return nil, nil
 }

@@ -1,6 +1,8 @@
 // Faults that are known and not mended. Each test says what should happen, and is expected to fail.
-// CONTROL=1 leaves the trigger out of the second.
+// CONTROL=1 leaves the trigger out of all but the first.
 import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { test } from "node:test";
 import { commit, numbered, query, rig, run } from "./rig.js";
 
@@ -35,3 +37,32 @@ test("Ctrl+Z puts a site back after a new site gets its km and is committed", kn
   await kept();
   assert.deepEqual(query(dir, "SELECT site FROM samples"), ["2"]);
 });
+
+const retype = "DELETE FROM t; INSERT INTO t (id, depth) VALUES (1, 20), (2, 10)";
+
+/** @type {Record<string, { before?: string, trade: (dir: string, root: string) => void }>} */
+const trades = {
+  "an import": {
+    trade(dir, root) {
+      writeFileSync(join(root, "plots.csv"), "id,depth,n\n1,20,\n2,10,\n");
+      run(dir, "import", "--replace", "t", join(root, "plots.csv"));
+    },
+  },
+  "a revert": { before: retype, trade: (dir) => void run(dir, "revert", "HEAD") },
+};
+
+for (const [what, { before, trade }] of Object.entries(trades)) {
+  test(`a half-typed value is refused after ${what} has made two committed rows trade keys`, known, async (t) => {
+    const { root, database, open } = await rig(t);
+    const dir = database("ana", "CREATE TABLE t (id INTEGER PRIMARY KEY, depth INTEGER, n INTEGER); INSERT INTO t (id, depth) VALUES (1, 10), (2, 20)");
+    if (before) commit(dir, before);
+    const [seen] = query(dir, "SELECT depth FROM t WHERE id = 1");
+    const { cell, type, kept } = await open(dir);
+    await cell(0, 2).click();
+    await type("5");
+    if (!control) trade(dir, root);
+    await type("{Enter}");
+    await kept();
+    assert.deepEqual(query(dir, `SELECT depth FROM t WHERE n NOT NULL AND depth <> ${seen}`), []);
+  });
+}

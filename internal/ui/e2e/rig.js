@@ -182,7 +182,7 @@ export async function rig(t, browserOptions) {
     page.on("console", (message) => message.type() === "error" && !message.text().startsWith("Failed to load resource") && faults.push(message.text()));
     const opened = await addressOf(url);
     await page.goto(opened);
-    return Object.assign(helpers(page), { stop, ended, opened });
+    return Object.assign(helpers(page), { stop, ended, opened, pid: server.pid });
   }
   /** @param {() => Promise<unknown>} stop is called when the test ends */
   const atEnd = (stop) => void servers.push(stop);

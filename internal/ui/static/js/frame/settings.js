@@ -8,7 +8,7 @@ import { icon } from "../icons.js";
 import { invitationPicker } from "../start/invitation.js";
 import { changing, mainPlace, now } from "../state.js";
 import { allSent, refused } from "../table/edits.js";
-import { keepDrafts } from "../table/kept.js";
+import { hasUnkept, keepDrafts } from "../table/kept.js";
 
 export function remoteFields(url = mainPlace()?.url, server = mainPlace()?.endpoint) {
   const remote = h("input", { required: true, spellcheck: false, value: url, placeholder: "s3://surveys/rivers" });
@@ -89,11 +89,17 @@ export function quitButton() {
     await allSent();
     await keepDrafts();
     await call("quit", {});
+    if (hasUnkept()) return; // the list stays in view, and offers to take them to the next run
     fill(document.body, placeholder("tabletrail has stopped", h("p", {}, "Your work is on this laptop. You can close this tab.")));
   }
-  const danger = () => (now.sync ? "The sync that is under way will stop." : refused.length > 0 && "Some of what you typed isn't saved in the tables. It will be listed again the next time.");
+  function danger() {
+    if (hasUnkept()) return "Some of what you typed couldn't be kept on this laptop, so only this tab has it. Leave the tab open, and take it to the next run from the list.";
+    if (now.sync) return "The sync that is under way will stop.";
+    return refused.length > 0 && "Some of what you typed isn't saved in the tables. It will be listed again the next time.";
+  }
   async function action() {
     await allSent(); // the last thing that was typed may yet be refused
+    await keepDrafts();
     return danger() ? ask({ title: "Quit?", body: h("p", {}, danger()), confirm: "Quit", action: quit, look: "danger" }) : quit();
   }
   return button([icon("close"), h("span", {}, "Quit")], action, "quiet");
