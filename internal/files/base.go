@@ -344,8 +344,8 @@ func (im *importer) hasLeft() bool {
 
 // askRespelled returns a Question if cells were kept as respelled, though the file may be no export.
 func (im *importer) askRespelled(_ context.Context, d *draft) error {
-	isLoneEdit := d.overlay.mayBeTyped && d.overlay.respelled == 1
-	isSettled := im.Base != "" || im.base.record != nil && !d.loneKeyInDoubt() && !d.missing.isInDoubt && !isLoneEdit
+	mayBeEdit := d.overlay.mayBeTyped || d.overlay.isRounded && d.overlay.respelled == 1
+	isSettled := im.Base != "" || im.base.record != nil && !d.loneKeyInDoubt() && !d.missing.isInDoubt && !mayBeEdit
 	if d.overlay.respelled == 0 || isSettled {
 		return nil
 	}

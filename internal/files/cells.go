@@ -21,6 +21,8 @@ type conventions struct {
 	mark       spelling.Mark  // zero until it is known; a point is then read as programs write it
 	order      spelling.Order // likewise; then only dates that need none are read
 	shortYears bool
+	// hasOffsets means that the user has said that 03:00-05 is a time with its offset, and no span.
+	hasOffsets bool
 	// settled means that mark and order are all that the user and a survey of the file can say.
 	settled bool
 }
@@ -212,17 +214,37 @@ func (c *conventions) markOrPoint() spelling.Mark {
 	return c.mark
 }
 
+// refuseSpan leaves it to the user whether an end without a colon is an offset.
+func (c *conventions) refuseSpan(text []byte) error {
+	err := value.RefuseSpan(text)
+	switch {
+	case err == nil || bytes.Count(text, []byte(":")) > 1:
+		return err
+	case c.hasOffsets:
+		return nil
+	}
+	return setting.Errorf("%w, or take it for an offset with %v", err, setting.Verbatim)
+}
+
+// keepsTime is KeepsTime, but for the spans that refuseSpan allows.
+func (c *conventions) keepsTime(t value.Type, text []byte, v value.Value) error {
+	if t.Kind == value.KindTimestamp {
+		return c.refuseSpan(text)
+	}
+	return t.KeepsTime(text, v)
+}
+
 func (c *conventions) readDate(text []byte, t value.Type) (value.Value, error) {
-	if err := value.RefuseSpan(text); err != nil {
+	if err := c.refuseSpan(text); err != nil {
 		return value.Value{}, err
 	}
 	v, err := t.Parse(text)
 	if err == nil {
-		return v, t.KeepsTime(text, v)
+		return v, c.keepsTime(t, text, v)
 	}
 	if iso, ok := spelling.AppendDate(make([]byte, 0, 40), text, c.order, c.shortYears); ok {
 		if v, err = t.Parse(iso); err == nil {
-			err = t.KeepsTime(iso, v)
+			err = c.keepsTime(t, iso, v)
 		}
 		if err != nil && !bytes.Equal(iso, text) {
 			err = fmt.Errorf("%s, read as %w", grid.Show(text), err)

@@ -75,7 +75,14 @@ func isAlmost(a, b float64) bool { return math.Abs(a-b) <= 1e-6*max(math.Abs(a),
 // A rewriting counts the texts of a column by the formula that would give them.
 type rewriting struct {
 	texts    int
-	formulas map[string]int
+	formulas map[string]*formulaUse
+}
+
+// A formulaUse counts the texts that one formula would give. isVaried says that they were not all made from the first.
+type formulaUse struct {
+	count    int
+	first    string
+	isVaried bool
 }
 
 func (r *rewriting) add(was, is value.Value, isKept bool) {
@@ -85,19 +92,23 @@ func (r *rewriting) add(was, is value.Value, isKept bool) {
 		return
 	}
 	if r.formulas == nil {
-		r.formulas = map[string]int{}
+		r.formulas = map[string]*formulaUse{}
 	}
-	for _, formula := range formulasOf(string(was.Bytes()), string(is.Bytes())) {
-		if r.formulas[formula] > 0 || len(r.formulas) < mostFormulas {
-			r.formulas[formula]++
+	old := string(was.Bytes())
+	for _, formula := range formulasOf(old, string(is.Bytes())) {
+		if use := r.formulas[formula]; use != nil {
+			use.count++
+			use.isVaried = use.isVaried || old != use.first
+		} else if len(r.formulas) < mostFormulas {
+			r.formulas[formula] = &formulaUse{count: 1, first: old}
 		}
 	}
 }
 
-// isFound takes most of the texts, since somebody may have edited the rest.
+// isFound takes most of the texts, since somebody may have edited the rest. One word that is replaced in many rows is no formula.
 func (r rewriting) isFound() bool {
-	for _, count := range r.formulas {
-		if count > 1 && 2*count > r.texts {
+	for _, use := range r.formulas {
+		if use.isVaried && 2*use.count > r.texts {
 			return true
 		}
 	}

@@ -35,7 +35,7 @@ func TestOneCorrectedCellMergesWithAColleaguesEdit(t *testing.T) {
 }
 
 func TestARowWithAnotherDateMayBeAnother(t *testing.T) {
-	for column, conflicts := range map[string]int64{"year": 1, "Visit_Day": 1, "eventYear": 1, "yearlings": 0, "days_open": 0} {
+	for column, conflicts := range map[string]int64{"year": 1, "Visit_Day": 1, "eventYear": 1, "yearlings": 0, "days_open": 0, "catch_per_day": 0} {
 		d := exported(t, "CREATE TABLE t (site TEXT, "+column+" INTEGER, note TEXT); INSERT INTO t VALUES ('weir', 1, NULL), ('mill', 2, NULL), ('ford', 3, NULL)")
 		d.colleague("UPDATE t SET note = 'x' WHERE site = 'mill'")
 		if done := d.load("t", d.save("t.csv", "t.csv", "mill,2", "mill,9"), replace); done.Conflicts != conflicts {

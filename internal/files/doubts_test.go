@@ -163,7 +163,43 @@ func TestALoneCodeThatBecomesANumberIsAskedAbout(t *testing.T) {
 	for was, is := range map[string]string{"10L": "10", "12e": "12", "1,2": "12"} {
 		d := exported(t, "CREATE TABLE t (id INTEGER PRIMARY KEY, code TEXT); INSERT INTO t VALUES (1, '"+was+"'), (2, '007')")
 		d.ask("t", d.write("t.csv", lines("id,code|1,"+is+"|2,007")), update, AskRespelled)
-		d.load("t", d.write("t.csv", lines("id,code|1,"+is+"|2,7")), update)
+		d.answer("t", d.write("t.csv", lines("id,code|1,"+is+"|2,7")), update, AskRespelled, "a program has saved")
 		d.expect("SELECT code FROM t", "'"+was+"' '007'")
 	}
+}
+
+func TestSeveralCodesThatBecomeNumbersAreAskedAbout(t *testing.T) {
+	for _, columns := range []string{"plot TEXT PRIMARY KEY, n INTEGER", "plot TEXT, n INTEGER PRIMARY KEY", "plot TEXT, n INTEGER"} {
+		t.Run(columns, func(t *testing.T) {
+			d := exported(t, "CREATE TABLE t ("+columns+"); INSERT INTO t VALUES ('12E', 1), ('13E', 2), ('14E', 3), ('gate', 4)")
+			d.answer("t", d.write("t.csv", lines("plot,n|12,1|13,2|14E,3|gate,4")), replace, AskRespelled, "as it stands")
+			d.expect("SELECT plot FROM t ORDER BY n", "'12' '13' '14E' 'gate'")
+		})
+	}
+}
+
+func TestAnOlderFileThatCameBackOnceKeepsAnUnlikeRow(t *testing.T) {
+	d := exported(t, "CREATE TABLE t (id INTEGER PRIMARY KEY, day INTEGER, site TEXT, who TEXT); INSERT INTO t VALUES (1, 7, 'weir', 'ana')")
+	d.share()
+	d.load("t", d.save("t.csv", "t.csv", "weir", "ford"), update)
+	d.commit()
+	d.colleague("INSERT INTO t VALUES (3, 8, 'mill', 'ana')")
+	d.export("t", "t.csv")
+	d.ask("t", d.write("t.csv", lines("id,day,site,who|1,7,ford,ana|3,8,pool,ben")), update, AskBase, "new row")
+}
+
+func TestVerbatimTakesAnEndWithoutAColonForAnOffset(t *testing.T) {
+	d := newDB(t, "CREATE TABLE t (id INTEGER PRIMARY KEY, taken TIMESTAMP)")
+	var verbatim ImportOptions
+	verbatim.Verbatim = true
+	d.load("t", d.write("t.csv", lines("id,taken|1,2026-05-01 03:00-05|2,2026-05-01 04:00-0500")), verbatim)
+	d.expect("SELECT taken FROM t", "'2026-05-01 08:00:00' '2026-05-01 09:00:00'")
+}
+
+func TestAnExportsOwnSpanIsNoEditAfterAChangeOfType(t *testing.T) {
+	d := exported(t, "CREATE TABLE t (id INTEGER PRIMARY KEY, began TEXT, site TEXT); INSERT INTO t VALUES (1, '2026-05-01 10:30-11:30', 'weir')")
+	d.colleague("UPDATE t SET began = '2026-05-01 10:30'")
+	d.colleague("ALTER TABLE t ALTER COLUMN began TYPE TIMESTAMP")
+	d.load("t", d.save("t.csv", "t.csv", "weir", "ford"), update)
+	d.expect("SELECT began FROM t WHERE site = 'ford'", "'2026-05-01 10:30:00'")
 }

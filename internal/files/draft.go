@@ -52,6 +52,7 @@ func (im *importer) draft(ctx context.Context, earlier *earlierSave) (*draft, er
 	s := im.sheet
 	s.exported = im.base.rows
 	s.respells = im.mayBeExport() && !im.Verbatim
+	s.hasOffsets = im.Verbatim
 	s.isExport = s.respells && (im.base.record != nil || im.Base != "")
 	if err := s.noteDecimals(ctx); err != nil {
 		return nil, err

@@ -211,3 +211,8 @@ func (s *sheet) readAsExported(cell *grid.Cell, column int) (v value.Value, ok b
 	v, err = t.Coerce(v)
 	return v, err == nil
 }
+
+// misreadsTime reports whether readAsExported has made a moment of a span, or another day of a time with an offset.
+func (s *sheet) misreadsTime(cell *grid.Cell, column int, v value.Value) bool {
+	return s.formerTypes[column].Kind == value.KindText && s.layout.Columns[column].Type.KeepsTime(cell.Bytes(), v) != nil
+}

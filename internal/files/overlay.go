@@ -25,8 +25,10 @@ type overlay struct {
 	// sawNA says that one of those was NA for no value, and lost counts those in which a word such as None has gone.
 	sawNA bool
 	lost  map[word]int
-	// mayBeTyped says that one may as well be an edit, such as a real that had been rounded as jsonlite does it.
+	// mayBeTyped says that one may as well be an edit, such as 12 for 12E, and example then describes that one.
 	mayBeTyped bool
+	// isRounded says that one is a real that has been rounded as jsonlite does it.
+	isRounded bool
 	// spellings has the texts that have come back as others, by those.
 	spellings map[word]value.Value
 	// widths has, by column, the length of the longest code that has lost its leading zeros.
@@ -82,7 +84,11 @@ func (o *overlay) isAsExported(was, is value.Value, column int) bool {
 func (o *overlay) noteRespelled(line int64, column int, was, is value.Value) {
 	o.respelled++
 	o.noteSpelling(column, was, is)
-	o.mayBeTyped = o.mayBeTyped || o.format == JSONL && respell.HasLostDecimals(was, is) || respell.MayBeTyped(was, is)
+	o.isRounded = o.isRounded || o.format == JSONL && respell.HasLostDecimals(was, is)
+	if !o.mayBeTyped && respell.MayBeTyped(was, is) {
+		o.mayBeTyped = true
+		o.example = ""
+	}
 	if !respell.IsWordForMissing(was) {
 		o.sawNA = o.sawNA || string(is.Bytes()) == respell.NA
 	} else if isEmpty(is) {

@@ -265,7 +265,7 @@ func (d *draft) hasLabelOf(row []value.Value) bool {
 	hashes := x.hash(row)
 	hasOtherDate := func(at int32) bool {
 		for c, i := range x.columns {
-			if hashes[c] != noValue && hashes[c] != x.cells[at][c] && tellsWhen(&d.layout.Columns[i]) {
+			if hashes[c] != noValue && hashes[c] != x.cells[at][c] && (tellsWhen(&d.layout.Columns[i]) || isWrittenDate(row[i])) {
 				return true
 			}
 		}

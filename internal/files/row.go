@@ -84,7 +84,7 @@ func (r *rowReader) readRow(line int64, cells []grid.Cell) (err error) {
 		if isNA(cell) && r.readsNAAsNull(i) {
 			continue
 		}
-		if v, isFormer := r.readAsExported(cell, i); isFormer {
+		if v, isFormer := r.readAsExported(cell, i); isFormer && !r.misreadsTime(cell, i, v) {
 			r.row[i] = v
 			continue
 		}
@@ -166,6 +166,10 @@ func (r *rowReader) restore(line int64, cells []grid.Cell, at int) error {
 	was, err := r.exportedValue(i)
 	if err != nil {
 		return err
+	}
+	if v, isFormer := r.readAsExported(&cells[at], i); isFormer && v.Equal(was) { // the export had this span itself
+		r.row[i] = was
+		return nil
 	}
 	becameFormula := cells[at].Form == grid.Broken && was.Class() == value.ClassText && bytes.IndexAny(was.Bytes(), "=+-@") == 0
 	if becameFormula || !isDated(column.Type.Kind) && r.medium().Spoils(was, string(cells[at].AppendText(nil))) {

@@ -8,4 +8,4 @@
 
 **Test.** `sheets/span-that-ends-in-an-hour-is-imported-as-a-moment`.
 
-**Cost.** A true offset of that form needs seconds before it, or a `T`. The time was not measured.
+**Cost.** A true offset of that form needs seconds before it, or a `T`, but see [S76](S76-offset-is-refused-at-night.md). The time was not measured.

@@ -4,8 +4,8 @@
 
 **Cause.** `internal/files/respell` knew none of those spellings.
 
-**Fix.** It knows them. A person may also type 1.5 or 12, so the import asks if that is the file's only respelled cell.
+**Fix.** It knows them. A person may also type 1.5 or 12, so the import asks.
 
 **Tests.** `sheets/fraction-in-a-workbook-overwrites-its-text`, `sheets/pyarrow-overwrites-times-with-an-offset`, `TestTexts` and `TestTextsInAWorkbook`. They write the spellings that the tester saw, and don't run those programs.
 
-**Cost.** Somebody who makes several such changes on purpose gets a note, and needs `--verbatim`.
+**Cost.** One more question. Asking only about a lone cell gave [S71](S71-code-gets-its-letter-back.md).

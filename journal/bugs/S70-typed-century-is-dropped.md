@@ -4,8 +4,8 @@
 
 **Cause.** Any century from 1900 on passed for a program's. The other two are what some programs write, and nothing asked whether one had.
 
-**Fix.** A year before 1930 is an edit. For the other two, the import asks if the file has no other respelled cell. `12/05/1935` for `12/05/35` is still kept with a note, since spreadsheets write just that.
+**Fix.** A year before 1930 is an edit. For the other two, the import asks. At first it did so only if the file had no other respelled cell, which gave [S71](S71-code-gets-its-letter-back.md). `12/05/1935` for `12/05/35` is still kept with a note, since spreadsheets write just that.
 
 **Tests.** `sheets/century-that-is-typed-in-is-dropped` and `TestALoneCodeThatBecomesANumberIsAskedAbout`.
 
-**Cost.** One more question, for a file in which a program has respelled only one such cell.
+**Cost.** One more question, for a file in which a program has respelled such a cell.

@@ -7,7 +7,10 @@ import (
 )
 
 // timeAndOffset matches the end of a timestamp that has no seconds, and whose offset is behind UTC.
-var timeAndOffset = regexp.MustCompile(`(?:^|\s)(\d\d?:\d\d)\s*-\s*(\d\d?):?(\d\d)?\s*$`)
+var timeAndOffset = regexp.MustCompile(`(?:^|\s)(\d\d?:\d\d)\s*-\s*(\d\d?):?(\d\d)?$`)
+
+// loggedOffset matches an offset as programs write it, and as nobody writes the end of a span: 03:00 -0500.
+var loggedOffset = regexp.MustCompile(` -\d{4}$`)
 
 // EndOfSpan returns 15:30 for a text such as 2026-05-01 14:30-15:30, whose offset is more likely the time at which
 // something ended. For any other text it returns "".
@@ -16,8 +19,9 @@ func EndOfSpan(text []byte) string {
 	if colon := bytes.IndexByte(text, ':'); colon < 0 || bytes.LastIndexByte(text, '-') < colon {
 		return ""
 	}
+	text = bytes.Join(bytes.Fields(text), []byte(" ")) // which knows every kind of space
 	times := timeAndOffset.FindSubmatch(text)
-	if times == nil {
+	if times == nil || loggedOffset.Match(text) {
 		return ""
 	}
 	start := fmt.Sprintf("%05s", times[1])

@@ -124,6 +124,7 @@ func (r *Record) Remember(notes *repo.Metadata) error {
 	if err != nil {
 		return err
 	}
+	all := slices.Clone(records)
 	records = slices.DeleteFunc(records, func(old *Record) bool {
 		if !r.Imported || !old.Imported || old.Table != r.Table || old.Path != r.Path && !samePath(old.Path, r.Path) {
 			return false
@@ -131,9 +132,19 @@ func (r *Record) Remember(notes *repo.Metadata) error {
 		if slices.Contains(r.Earlier, old.Edits) {
 			old.Held, old.HeldIn = chunk.Hash{}, chunk.Hash{}
 		}
-		return old.Edits == "" || old.Edits == r.Edits
+		isNeedless := old.Edits == "" || old.Edits == r.Edits
+		if isNeedless {
+			all.noteReturn(old.Export)
+		}
+		return isNeedless
 	})
 	return append(records, r).save(notes)
+}
+
+func (records Records) noteReturn(id string) {
+	if export := records.Export(id); export != nil {
+		export.CameBack = true
+	}
 }
 
 // Rename notes that the file at one FullPath has gone to another.
@@ -222,5 +233,14 @@ func (records Records) isInEffect(r *Record, w *repo.Work) (bool, error) {
 
 // isAway reports whether an export of the table's own rows has yet to come back.
 func (records Records) isAway(export *Record) bool {
-	return export.Result == "" && !slices.ContainsFunc(records, func(r *Record) bool { return !r.IsExport() && r.Export == export.Export })
+	return export.Result == "" && !export.CameBack &&
+		!slices.ContainsFunc(records, func(r *Record) bool { return !r.IsExport() && r.Export == export.Export })
+}
+
+// mayBeSavedOver reports whether an export may have taken the place of another's file. A spreadsheet saves a workbook as
+// CSV, but a map, a database or a Parquet file keeps its format.
+func (r *Record) mayBeSavedOver(other *Record) bool {
+	ending := strings.ToLower(filepath.Ext(r.Path))
+	keepsFormat := slices.Contains([]string{".gpkg", ".sqlite", ".sqlite3", ".db", ".parquet"}, ending)
+	return !keepsFormat || other == nil || strings.EqualFold(ending, filepath.Ext(other.Path))
 }

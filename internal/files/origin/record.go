@@ -52,6 +52,8 @@ type Record struct {
 	Copied []string `json:"copied,omitempty"`
 	// Guarded says that an export put an apostrophe wherever an import takes one off. Those of 0.3.0 did not.
 	Guarded bool `json:"guarded,omitempty"`
+	// CameBack says that an export has been imported, though the record of that import is gone.
+	CameBack bool `json:"came_back,omitempty"`
 	// Imported marks the record of an import. Overwrote says that the file was not merged, so that Rows say nothing.
 	Imported  bool `json:"imported,omitempty"`
 	Overwrote bool `json:"overwrote,omitempty"`

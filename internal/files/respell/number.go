@@ -93,7 +93,7 @@ func (m Medium) withoutOddForm(text string) string {
 // oddNumber matches the texts that only an eager program takes for numbers: 10L, 12e, 1 1/2, and 1,2 with its comma for thousands.
 var oddNumber = regexp.MustCompile(`^(\d+[LeE]|\d+ \d+/\d+)$|,(\d\d?|\d{4,})(,|$)`)
 
-// MayBeTyped reports whether a respelling is as likely to be a person's correction, if it is the only one in a file.
+// MayBeTyped reports whether a respelling is as likely to be a person's correction.
 func MayBeTyped(was, is value.Value) bool {
 	if was.Class() != value.ClassText || !oddNumber.Match(was.Bytes()) {
 		return false

@@ -25,6 +25,8 @@ func Fits(v value.Value, from, to value.Type, exact bool) bool {
 		return err == nil && back.Equal(v)
 	case v.Class() == value.ClassText && (fitted.Class() == value.ClassInt || fitted.Class() == value.ClassReal):
 		return to.Kind == value.KindBoolean || plainNumber(v.Bytes(), fitted)
+	case v.Class() == value.ClassText && (to.Kind == value.KindTimestamp || to.Kind == value.KindDate):
+		return to.KeepsTime(v.Bytes(), fitted) == nil
 	case v.Class() == value.ClassReal && to.Kind == value.KindDecimal:
 		back, err := from.Coerce(fitted)
 		return err == nil && math.Abs(back.Real()-v.Real()) <= realNoise*math.Abs(v.Real())
@@ -36,7 +38,8 @@ func Fits(v value.Value, from, to value.Type, exact bool) bool {
 // realNoise is the share of a real that lies beyond its 15th digit.
 const realNoise = 1e-15
 
-// LosesMeaning reports whether a value is text that a type would read as a number which says less, as 7 does for 007.
+// LosesMeaning reports whether a value is text that a type would read as a number which says less, as 7 does for 007,
+// or as another time.
 func LosesMeaning(v value.Value, t value.Type) bool {
 	return v.Class() == value.ClassText && !Fits(v, value.Type{Kind: value.KindText}, t, false)
 }
