@@ -231,9 +231,9 @@ func (records Records) isInEffect(r *Record, w *repo.Work) (bool, error) {
 	return false, nil
 }
 
-// isAway reports whether an export of the table's own rows has yet to come back.
-func (records Records) isAway(export *Record) bool {
-	return export.Result == "" && !export.CameBack &&
+// isAway reports whether an export of the table's own rows has yet to come back, and may do so in the place of base.
+func (records Records) isAway(export, base *Record) bool {
+	return export.Result == "" && !export.CameBack && export.mayBeSavedOver(base) &&
 		!slices.ContainsFunc(records, func(r *Record) bool { return !r.IsExport() && r.Export == export.Export })
 }
 

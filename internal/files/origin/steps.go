@@ -114,7 +114,7 @@ func (t *timeline) addExports(ctx context.Context, records Records) error {
 			t.lowest = min(t.lowest, c.Height)
 			t.highest = max(t.highest, c.Height)
 		}
-		if onBranch && records.isAway(r) && r.mayBeSavedOver(t.base) {
+		if onBranch && records.isAway(r, t.base) {
 			t.lowestAway = min(t.lowestAway, c.Height)
 		}
 		known := slices.ContainsFunc(t.loose, func(s looseStep) bool { return s.export.Rows == r.Rows })

@@ -23,16 +23,22 @@ func Fits(v value.Value, from, to value.Type, exact bool) bool {
 	case exact:
 		back, err := from.Coerce(fitted)
 		return err == nil && back.Equal(v)
-	case v.Class() == value.ClassText && (fitted.Class() == value.ClassInt || fitted.Class() == value.ClassReal):
-		return to.Kind == value.KindBoolean || plainNumber(v.Bytes(), fitted)
-	case v.Class() == value.ClassText && (to.Kind == value.KindTimestamp || to.Kind == value.KindDate):
-		return to.KeepsTime(v.Bytes(), fitted) == nil
+	case v.Class() == value.ClassText:
+		return keepsText(v.Bytes(), to, fitted)
 	case v.Class() == value.ClassReal && to.Kind == value.KindDecimal:
 		back, err := from.Coerce(fitted)
 		return err == nil && math.Abs(back.Real()-v.Real()) <= realNoise*math.Abs(v.Real())
 	default:
 		return true
 	}
+}
+
+// keepsText reports whether a text says no more than the number or the time that a type has read it as.
+func keepsText(text []byte, t value.Type, fitted value.Value) bool {
+	if fitted.Class() == value.ClassInt || fitted.Class() == value.ClassReal {
+		return t.Kind == value.KindBoolean || plainNumber(text, fitted)
+	}
+	return t.KeepsTime(text, fitted) == nil
 }
 
 // realNoise is the share of a real that lies beyond its 15th digit.
