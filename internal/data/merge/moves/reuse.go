@@ -266,6 +266,8 @@ type keyUses struct {
 	coming map[string]bool
 	// inserted has the last commit that inserted each key.
 	inserted map[string]*history.Commit
+	// insertedAs has the hash of the cells that it gave that row.
+	insertedAs map[string]chunk.Hash
 	// fillers has the commits that brought a row to each key while it was free.
 	fillers map[string][]*history.Commit
 	// fresh has the keys that were inserted before any row had left them.
@@ -288,6 +290,7 @@ func mayUse(editing history.Filter) history.Filter { return editing.Or(history.D
 // usesIn reads the edits and the answers of some commits, which are given oldest first.
 func usesIn(ctx context.Context, g *history.Graph, commits []*history.Commit, l *table.Layout) (_ *keyUses, err error) {
 	uses := &keyUses{graph: g, commits: commits, Reuses: newReuses(), inserted: map[string]*history.Commit{}, fresh: map[string]bool{}}
+	uses.insertedAs = map[string]chunk.Hash{}
 	uses.left = map[string][]chunk.Hash{}
 	uses.deleters = map[string][]*history.Commit{}
 	uses.restored = map[string]chunk.Hash{}
@@ -358,6 +361,7 @@ func (u *keyUses) read(c *history.Commit, edit tree.Change, moves *table.Moves) 
 	case edit.Old != nil || len(c.Parents) > 1 || !stays && move.Came != nil: // no row is inserted
 	case !slices.Contains(deleted, chunk.Sum(edit.New)):
 		u.inserted[key] = c
+		u.insertedAs[key] = chunk.Sum(edit.New)
 		u.fresh[key] = u.fresh[key] || !left
 		if len(deleted) > 0 {
 			u.reused[key] = true
