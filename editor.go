@@ -171,7 +171,7 @@ func (e *Editor) write(ctx context.Context, table string, cells map[int]Value, c
 	defer e.begin()()
 	editor := e.work.Data.Edit()
 	writer := write.New(ctx, editor, write.Rules{Merging: !e.work.Merge.IsZero()})
-	writer.Orphaned = e.work.WatchCascades(ctx)
+	writer.Orphaned = e.work.WatchCascades(ctx, editor)
 	t, err := writer.Table(table)
 	if err != nil {
 		return nil, err

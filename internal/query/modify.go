@@ -91,7 +91,7 @@ func (s *Session) modify(ctx context.Context, sql string, tokens []sqltext.Token
 	next := s.txn.state.clone()
 	m := &modification{Statement: statement, engine: e, params: params, next: next, returned: &Rows{}}
 	w := write.New(ctx, next.Editor, s.rules())
-	w.Orphaned = next.Work.WatchCascades(ctx)
+	w.Orphaned = next.Work.WatchCascades(ctx, next.Editor)
 	w.Removed = next.Work.Departures.Add
 	if err := m.run(next, w); err != nil {
 		return nil, err

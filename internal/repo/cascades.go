@@ -14,9 +14,15 @@ import (
 
 // WatchCascades returns a function for each child that the deletion of its parent reaches. If the child has been given that
 // parent since the last commit, the next one won't show the cause. So it marks the table, for a split to hold the two together.
-func (w *Work) WatchCascades(ctx context.Context) func(link *table.Link, key, cells []byte) error {
+// It also records the foreign key, which may be gone by then.
+func (w *Work) WatchCascades(ctx context.Context, editor *table.Editor) func(link *table.Link, key, cells []byte) error {
 	committed := sync.OnceValues(func() (table.Snapshot, error) { return w.Repo.Graph.Snapshot(ctx, w.Head) })
+	var noted *table.Link
 	return func(link *table.Link, key, cells []byte) error {
+		if link != noted {
+			w.Facts = w.Facts.WithCascade(link)
+			noted = link
+		}
 		if w.Facts.Marks(history.TagReassigned, link.Child.ID) {
 			return nil
 		}
@@ -24,7 +30,11 @@ func (w *Work) WatchCascades(ctx context.Context) func(link *table.Link, key, ce
 		if err != nil {
 			return err
 		}
-		same, err := hasSameParent(head, link, key, cells)
+		move, _, err := editor.MoveAt(link.Child, key)
+		if err != nil {
+			return err
+		}
+		same, err := showsCause(head, w.Facts, link, move, cells)
 		if !same && err == nil {
 			w.Facts = w.Facts.WithMark(history.TagReassigned, link.Child.ID)
 		}
@@ -32,67 +42,39 @@ func (w *Work) WatchCascades(ctx context.Context) func(link *table.Link, key, ce
 	}
 }
 
-// undoCascades makes those marks for changes that were made on top of commits which have been taken back, and that will now
-// share a commit with them. The head is already the oldest one's parent, and was the newest.
-func (w *Work) undoCascades(ctx context.Context, undone []*history.Commit) error {
-	newest, err := w.Repo.Graph.Snapshot(ctx, undone[0])
-	if err != nil {
-		return err
-	}
-	delta, err := table.Diff(ctx, newest, w.Data)
-	if err != nil {
-		return err
-	}
-	watch := w.WatchCascades(ctx)
-	for _, c := range undone[:len(undone)-1] {
-		own, err := w.Repo.Graph.OwnDelta(ctx, c)
-		if err != nil {
-			return err
-		}
-		if err := replayCascades(own, watch); err != nil {
-			return err
-		}
-	}
-	return replayCascades(delta, watch)
-}
-
-// replayCascades calls watch for each row that some changes may have reached by deleting its parent.
-func replayCascades(delta table.Delta, watch func(link *table.Link, key, cells []byte) error) error {
-	placeOf := func(l *table.Layout) int {
-		return slices.IndexFunc(delta.Tables, func(t table.TableDelta) bool { return t.To != nil && t.To.ID == l.ID })
-	}
-	for _, link := range delta.To.Links() {
-		acts := link.Broken == nil && link.OnDelete != "" && link.OnDelete != "RESTRICT"
-		if !acts || placeOf(link.Target) < 0 || placeOf(link.Child) < 0 {
-			continue
-		}
-		for change, err := range delta.Tables[placeOf(link.Child)].Rows {
-			if err == nil && change.Old != nil {
-				err = watch(link, change.Key, change.Old)
-			}
-			if err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// hasSameParent reports whether some tables have a row under a child's key, with the child's reference.
-func hasSameParent(tables table.Snapshot, link *table.Link, key, cells []byte) (bool, error) {
-	l := history.RefTo(link.Child).In(tables.Catalog)
+// showsCause reports whether a commit on top of some tables, with these facts, would show all that a child loses with its
+// parent. It would if the child had that parent before, or if it is new and leaves nothing behind. move is at its key.
+func showsCause(before table.Snapshot, facts history.Fields, link *table.Link, move table.Move, cells []byte) (bool, error) {
+	l := history.RefTo(link.Child).In(before.Catalog)
 	if l == nil {
 		return false, nil
 	}
-	old, found, err := tables.At(tables.Catalog.Position(l.Name)).Rows.Get(key)
-	if !found || bytes.Equal(old, cells) && table.SameSchema(l, link.Child) {
-		return found, err
+	traced := l.KeySpace() == link.Child.KeySpace() && !link.Child.MayRenumber(l) && !facts.Refilled(link.Child.ID) && !facts.WentBack()
+	vanishes := traced && link.OnDelete == "CASCADE"
+	if !vanishes && !bytes.Equal(move.Came, move.Key) {
+		return false, nil
+	}
+	origin := move.Came
+	if origin == nil {
+		origin = move.Key // a new row has the children of one whose place it took
+	}
+	old, found, err := before.At(before.Catalog.Position(l.Name)).Rows.Get(origin)
+	if !found {
+		return vanishes, err
+	}
+	return hasSameParent(l, origin, old, link, move.Key, cells)
+}
+
+// hasSameParent reports whether a row of an earlier layout had a child's reference.
+func hasSameParent(l *table.Layout, origin, old []byte, link *table.Link, key, cells []byte) (bool, error) {
+	if bytes.Equal(origin, key) && bytes.Equal(old, cells) && table.SameSchema(l, link.Child) {
+		return true, nil
 	}
 	columns := rowops.Pick(table.MatchColumns(l, link.Child), link.ChildColumns)
 	if slices.Contains(columns, -1) {
 		return false, nil
 	}
-	was, errWas := rowops.Decode(l, key, old)
+	was, errWas := rowops.Decode(l, origin, old)
 	now, err := rowops.Decode(link.Child, key, cells)
 	if err := errors.Join(errWas, err); err != nil || was == nil || now == nil {
 		return false, err

@@ -4,7 +4,7 @@
 
 **Cause.** The sample had always had its site, so only the rows above it in the base were looked at. The site showed no deletion.
 
-**Fix.** Once a commit has given a row above another parent, a child that a later commit may have deleted by cascade waits whenever anything waits in a table where that cascade may have begun (`split/passed.go`).
+**Fix.** Once a commit has given a row above another parent, a child that a later commit may have deleted by cascade waits whenever anything waits in a table where that cascade may have begun (`split/passed.go`). [R104](R104-deletion-waits-after-another-row-changes-parent.md) narrowed that to the children below that row.
 
 **Test.** `merges/cascade-through-a-reassigned-row-lands-without-its-cause`.
 

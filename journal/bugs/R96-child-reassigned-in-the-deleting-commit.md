@@ -9,7 +9,7 @@ In a marked table and those below it, each of that commit's changes that looks l
 
 **What I rejected.** Holding those rows without a mark would hold every deletion by hand beside a site that clashes.
 
-A commit that joined two undone commits, of which the first moved the child and the second deleted the parent, had no mark at first. `undo` now makes the same comparison for each child that the later changes touched beside its parents' table.
+[R102](R102-deletion-waits-for-an-uncommitted-child.md) narrowed the mark, and [R99](R99-cascade-lands-after-undo-joins-commits.md) has `undo` make it too.
 
 **What remains.** Commits of earlier releases have no mark, and nothing else in them shows the cause. `merges/cascade-of-a-child-that-an-old-release-reassigned-lands` is its open test.
 

@@ -53,6 +53,7 @@ const (
 	TagRetyped  Tag = 71 // a row of a table was deleted, and one was typed in under its key
 
 	TagReassigned Tag = 70 // a parent's deletion reached a row of a table, which had another parent before the commit, or none
+	TagCascaded   Tag = 75 // a parent's deletion reached a row of a table, and by what action from which table
 
 	TagRules Tag = 40 // the format under whose rules of merging it was made
 )

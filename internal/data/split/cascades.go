@@ -252,10 +252,11 @@ func (p *part) doubtAlongMoves() {
 
 // mayCascade reports whether a tie acts on the deletion of a parent, and the backlog changed the parent's table or one above it.
 func (s *selection) mayCascade(t tie) bool {
-	return changesChildren(t.onDelete) && s.changesAnyOf(tablesAbove(s.change.To.Links(), t.index.Target))
+	return ChangesChildren(t.onDelete) && s.changesAnyOf(tablesAbove(s.change.To.Links(), t.index.Target))
 }
 
-func changesChildren(action string) bool {
+// ChangesChildren reports whether a foreign key's action writes to the children.
+func ChangesChildren(action string) bool {
 	return action == "CASCADE" || action == "SET NULL" || action == "SET DEFAULT"
 }
 
@@ -264,12 +265,16 @@ func placeIn(own table.Delta, l *table.Layout) int {
 	return slices.IndexFunc(own.Tables, func(t table.TableDelta) bool { return t.Layout().ID == l.ID })
 }
 
-// changesParentOf reports whether a commit changed a table in which a cascade to a child may have begun.
-func changesParentOf(own table.Delta, child *table.Layout) bool {
+// ChangesParentOf reports whether a commit changed a table in which a cascade to a child may have begun.
+func ChangesParentOf(own table.Delta, child *table.Layout) bool {
 	links := slices.Concat(own.From.Links(), own.To.Links())
-	isChanged := func(l *table.Layout) bool { return placeIn(own, l) >= 0 }
+	return slices.ContainsFunc(own.Tables, func(t table.TableDelta) bool { return IsBelow(links, child, t.Layout()) })
+}
+
+// IsBelow reports whether a child's parents are in a table, or may be deleted by a cascade that begins there.
+func IsBelow(links []*table.Link, child, l *table.Layout) bool {
 	return slices.ContainsFunc(links, func(link *table.Link) bool {
-		return link.Broken == nil && link.Child.ID == child.ID && slices.ContainsFunc(tablesAbove(links, link.Target), isChanged)
+		return link.Broken == nil && link.Child.ID == child.ID && slices.ContainsFunc(tablesAbove(links, link.Target), isVersionOf(l))
 	})
 }
 
@@ -279,7 +284,7 @@ func (p *part) noteEdits(own table.Delta) error {
 	if at < 0 {
 		return nil
 	}
-	changesParent := changesParentOf(own, p.To)
+	changesParent := ChangesParentOf(own, p.To)
 	spared := sparedBy(own)
 	for change, err := range own.Tables[at].Rows {
 		if err != nil {

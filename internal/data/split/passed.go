@@ -25,8 +25,11 @@ type passage struct {
 	// adopted has those to which they gave a parent, and stirred says that they changed a table above.
 	adopted map[string]bool
 	stirred bool
-	// rerouted says that they gave a row above another parent, from which a cascade would reach its children too.
-	rerouted bool
+	// rerouted has the links by which they gave rows above another parent, from which a cascade would reach their children
+	// too. Each is under the claim that the replacing of its row lays.
+	rerouted map[claim][]*table.Link
+	// unfollowed has those of the links for which an altered table hides what is below the row.
+	unfollowed []*table.Link
 	// reassigned says that a cascade of the commit that is being read came from a parent which that commit doesn't show.
 	reassigned bool
 }
@@ -39,7 +42,9 @@ func (b *backlog) findPassedParents(ctx context.Context, children []*part, work 
 	var passages []*passage
 	for _, p := range children {
 		ties := slices.DeleteFunc(b.held.tiesOf(p), func(t tie) bool { return !b.held.mayCascade(t) })
-		passages = append(passages, &passage{selection: b.held, part: p, ties: ties, changed: map[string]bool{}, adopted: map[string]bool{}})
+		w := &passage{selection: b.held, part: p, ties: ties, changed: map[string]bool{}, adopted: map[string]bool{}}
+		w.rerouted = map[claim][]*table.Link{}
+		passages = append(passages, w)
 	}
 	for _, c := range work {
 		own, err := b.graph.OwnDelta(ctx, c)
@@ -64,41 +69,85 @@ func (b *backlog) findPassedParents(ctx context.Context, children []*part, work 
 // read is given what one commit changed.
 func (w *passage) read(ctx context.Context, c *history.Commit, own table.Delta) error {
 	isMarked := func(l *table.Layout) bool { return c.Fields.Marks(history.TagReassigned, l.ID) }
-	w.reassigned = isMarked(w.part.Layout()) || slices.ContainsFunc(w.ties, func(t tie) bool {
-		return slices.ContainsFunc(tablesAbove(w.change.To.Links(), t.link.Target), isMarked)
-	})
-	mayCascade := changesParentOf(own, w.part.Layout())
+	above := w.tablesAbove()
+	w.reassigned = isMarked(w.part.Layout()) || slices.ContainsFunc(above, isMarked)
+	mayCascade := ChangesParentOf(own, w.part.Layout())
 	err := w.readRows(ctx, own, mayCascade)
 	w.stirred = w.stirred || mayCascade
-	for _, t := range w.ties {
-		for _, l := range tablesAbove(w.change.To.Links(), t.link.Target) {
-			if err == nil && !w.rerouted {
-				w.rerouted, err = changesCascadingParent(own, l)
-			}
-		}
+	for i := 0; i < len(above) && err == nil; i++ {
+		err = w.noteRerouted(own, above[i])
 	}
 	return err
 }
 
-// changesCascadingParent reports whether a commit gave one of a table's rows another parent, with which it would be deleted.
-func changesCascadingParent(own table.Delta, l *table.Layout) (bool, error) {
-	at := placeIn(own, l)
-	links := cascadesTo(own.To.Links(), l)
-	if at < 0 || len(links) == 0 {
-		return false, nil
+// tablesAbove returns the tables in which a cascade to the child may begin.
+func (w *passage) tablesAbove() (tables []*table.Layout) {
+	for _, t := range w.ties {
+		for _, l := range tablesAbove(w.change.To.Links(), t.link.Target) {
+			tables = withOnce(tables, l)
+		}
 	}
-	reader := rowops.NewChangeReader(links[0].Child)
-	for change, err := range own.Tables[at].Rows {
+	return tables
+}
+
+func withOnce[T comparable](list []T, item T) []T {
+	if slices.Contains(list, item) {
+		return list
+	}
+	return append(list, item)
+}
+
+// noteRerouted notes the rows of a table above to which a commit gave a parent, with which they would be deleted.
+func (w *passage) noteRerouted(own table.Delta, l *table.Layout) error {
+	at := placeIn(own, l)
+	ups := cascadesTo(w.change.To.Links(), l)
+	if at < 0 || len(ups) == 0 {
+		return nil
+	}
+	altered := slices.ContainsFunc(w.tablesAbove(), func(l *table.Layout) bool { return slices.ContainsFunc(w.partsOf(l), (*part).redefined) })
+	referred := w.referredTies(l)
+	reader := rowops.NewChangeReader(l)
+	for change, err := range rowops.ConvertChanges(table.NewLenientConverter(own.Tables[at].Layout(), l), own.Tables[at].Rows) {
+		if errors.Is(err, table.ErrRekey) {
+			w.unfollowed = append(w.unfollowed, ups...)
+			return nil
+		}
 		was, now, err := reader.Read(change, err)
 		if err != nil {
-			return false, err
+			return err
 		}
-		isChanged := func(i int) bool { return !was.Column(i).Equal(now.Column(i)) }
-		if was != nil && now != nil && slices.ContainsFunc(links, func(link *table.Link) bool { return slices.ContainsFunc(link.ChildColumns, isChanged) }) {
-			return true, nil
+		for _, up := range ups {
+			if gainsParent(up, was, now) {
+				w.reroute(up, referred, now, altered && was != nil)
+			}
 		}
 	}
-	return false, nil
+	return nil
+}
+
+// referredTies returns a table's own ties for the columns that others refer to.
+func (w *passage) referredTies(l *table.Layout) (ties []tie) {
+	for _, link := range w.change.To.Links() {
+		if link.Broken == nil && link.Target.ID == l.ID {
+			ties = append(ties, newTie(l, link.TargetColumns, link.TargetColumns, false))
+		}
+	}
+	return ties
+}
+
+func gainsParent(link *table.Link, was, now *table.Row) bool {
+	isChanged := func(i int) bool { return was == nil || !was.Column(i).Equal(now.Column(i)) }
+	return now != nil && slices.ContainsFunc(link.ChildColumns, isChanged)
+}
+
+func (w *passage) reroute(up *table.Link, referred []tie, row *table.Row, unfollowed bool) {
+	if unfollowed {
+		w.unfollowed = withOnce(w.unfollowed, up)
+	}
+	for _, t := range referred {
+		c := t.claimOfRow(row).ofReplaced()
+		w.rerouted[c] = withOnce(w.rerouted[c], up)
+	}
 }
 
 func (w *passage) readRows(ctx context.Context, own table.Delta, mayCascade bool) error {
@@ -118,7 +167,7 @@ func (w *passage) readRows(ctx context.Context, own table.Delta, mayCascade bool
 			return err
 		}
 		key := string(change.Key)
-		if mayCascade && (w.changed[key] || w.rerouted) {
+		if mayCascade && (w.changed[key] || len(w.rerouted)+len(w.unfollowed) > 0) {
 			if err := w.noteLostParents(ctx, key, was, now, spared); err != nil {
 				return err
 			}
@@ -135,22 +184,31 @@ func (w *passage) readRows(ctx context.Context, own table.Delta, mayCascade bool
 func (w *passage) noteLostParents(ctx context.Context, key string, was, now *table.Row, spared []table.ID) error {
 	var direct []claim
 	above := map[claim]bool{}
+	// Any row beyond these may be the cause.
+	unknown := slices.Clone(w.unfollowed)
 	for _, t := range w.ties {
 		lost := t.claimOfRow(was)
 		if lost == (claim{}) || lost == t.claimOfRow(now) || !t.mayHaveCascaded(now, nil, w.part.moved[key]) {
 			continue
 		}
 		direct = append(direct, lost.unsettled(), lost.ofReplaced())
-		if w.stirred && w.adopted[key] || w.rerouted { // that parent may be new, or have had another key or parent than in the base
-			maps.Copy(above, w.claimsToAnyRowAbove(w.change.To.Links(), t.link))
+		if w.stirred && w.adopted[key] { // that parent may be new, or have had another key or parent than in the base
+			unknown = append(unknown, t.link)
 		}
 		if err := w.addClaimsAbove(ctx, t.link, was, above); err != nil {
 			return err
 		}
 	}
-	if direct != nil {
-		w.part.passed[key] = slices.Concat(w.part.passed[key], direct, claimsOutside(above, spared))
+	for _, c := range slices.AppendSeq(slices.Clone(direct), maps.Keys(above)) {
+		unknown = append(unknown, w.rerouted[c]...)
 	}
+	if direct == nil || !w.changed[key] && len(unknown) == 0 {
+		return nil
+	}
+	for _, link := range unknown {
+		maps.Copy(above, w.claimsToAnyRowAbove(w.change.To.Links(), link))
+	}
+	w.part.passed[key] = slices.Concat(w.part.passed[key], direct, claimsOutside(above, spared))
 	return nil
 }
 

@@ -243,7 +243,7 @@ func (b *backlog) readCommits(ctx context.Context) error {
 	if err := b.held.findSteps(b.graph, b.input.Brought); err != nil {
 		return err
 	}
-	if err := b.held.findUnlinkedChildren(); err != nil {
+	if err := b.held.findUnlinkedChildren(b.graph, b.input.Brought); err != nil {
 		return err
 	}
 	return b.findCascades(ctx)

@@ -3,18 +3,58 @@ package split
 import (
 	"slices"
 
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
 )
 
 // A backlog may delete a parent, and then drop the foreign key or the parent's table. No tie is then left between the
 // cascade and its cause, so whatever looks like the cascade waits with anything that waits in the tables above.
 
-// findUnlinkedChildren adds such rows to passed.
-func (s *selection) findUnlinkedChildren() error {
-	links := s.change.From.Links()
+// findUnlinkedChildren adds such rows to passed. The foreign key may be the base's, or one that came and went.
+func (s *selection) findUnlinkedChildren(g *history.Graph, brought []*history.Commit) error {
+	work, err := g.WorkIn(brought)
+	if err != nil {
+		return err
+	}
+	links := slices.Clone(s.change.From.Links())
+	seen := map[chunk.Hash]bool{s.change.From.Hash(): true, s.change.To.Hash(): true}
+	for _, c := range work {
+		if !seen[c.Catalog] {
+			seen[c.Catalog] = true
+			catalog, err := g.Catalog(c)
+			if err != nil {
+				return err
+			}
+			links = withNewLinks(links, catalog.Links())
+		}
+	}
+	tables := slices.Concat(s.change.To.Tables, s.change.From.Tables)
+	for _, c := range work {
+		links = withNewLinks(links, c.Fields.Cascades(tables))
+	}
+	return s.findUnlinkedIn(links)
+}
+
+// withNewLinks adds to some links those of others that join other tables, or have another action.
+func withNewLinks(links, others []*table.Link) []*table.Link {
+	known := links
+	for _, link := range others {
+		isSame := func(old *table.Link) bool {
+			return old.Broken == nil && old.OnDelete == link.OnDelete && old.Child.ID == link.Child.ID && old.Target.ID == link.Target.ID
+		}
+		if link.Broken == nil && !slices.ContainsFunc(known, isSame) {
+			links = append(links, link)
+		}
+	}
+	return links
+}
+
+// findUnlinkedIn is findUnlinkedChildren, given all those foreign keys.
+func (s *selection) findUnlinkedIn(links []*table.Link) error {
 	for _, link := range links {
-		if link.Broken != nil || !changesChildren(link.OnDelete) || s.keepsAction(link) {
+		if link.Broken != nil || !ChangesChildren(link.OnDelete) || s.keepsAction(link) {
 			continue
 		}
 		above := claimsOutside(s.claimsToAnyRowAbove(links, link), nil)
@@ -28,7 +68,7 @@ func (s *selection) findUnlinkedChildren() error {
 	return nil
 }
 
-// keepsAction reports whether the backlog still has a foreign key of the base, with its action on a deletion.
+// keepsAction reports whether the backlog still has an earlier foreign key, with its action on a deletion.
 func (s *selection) keepsAction(old *table.Link) bool {
 	isOne := func(was, now *table.Layout) bool { return isVersionOf(was)(now) || named(was.Name)(now) }
 	return slices.ContainsFunc(s.change.To.Links(), func(link *table.Link) bool {
@@ -36,7 +76,7 @@ func (s *selection) keepsAction(old *table.Link) bool {
 	})
 }
 
-// noteUnlinked gives some claims to the rows that are as the action of one of the base's foreign keys may have left them.
+// noteUnlinked gives some claims to the rows that are as the action of an earlier foreign key may have left them.
 func (p *part) noteUnlinked(link *table.Link, claims []claim) error {
 	if p.To == nil || len(claims) == 0 {
 		return nil

@@ -182,23 +182,30 @@ func (e *Editor) RecordMoves(l *Layout, changes ...KeyChange) error {
 
 // RecordDelete is for a row that is deleted. If it had moved to its key, a row that is inserted there later is a new one.
 func (e *Editor) RecordDelete(l *Layout, key []byte) error {
-	// Replacements need not be written first, so that one statement can delete many such rows.
-	if n := len(e.moves.waiting); n > 0 && !e.moves.waiting[n-1].Replaced {
-		if err := e.moves.flush(context.Background()); err != nil {
-			return err
-		}
-	}
-	if e.moves.built.Root().IsZero() {
-		return nil
-	}
-	data, moved, err := e.moves.built.Get(l.keySpace.entry(key))
-	if !moved {
-		return err
-	}
-	if move, err := decodeMove(key, data); move.Came == nil || err != nil {
+	move, moved, err := e.MoveAt(l, key)
+	if !moved || move.Came == nil {
 		return err
 	}
 	return e.RecordMoves(l, Replacement(key))
+}
+
+// MoveAt returns the move that has been recorded at the key of a row, and whether there is one.
+func (e *Editor) MoveAt(l *Layout, key []byte) (Move, bool, error) {
+	// Replacements need not be written first, so that one statement can delete many rows that had moved.
+	if n := len(e.moves.waiting); n > 0 && !e.moves.waiting[n-1].Replaced {
+		if err := e.moves.flush(context.Background()); err != nil {
+			return Move{}, false, err
+		}
+	}
+	if e.moves.built.Root().IsZero() {
+		return stays(key), false, nil
+	}
+	data, moved, err := e.moves.built.Get(l.keySpace.entry(key))
+	if !moved {
+		return stays(key), false, err
+	}
+	move, err := decodeMove(key, data)
+	return move, err == nil, err
 }
 
 // Moves builds the tree of moves as it now stands, and returns its root.
