@@ -31,7 +31,7 @@ func (w *Work) Redo(ctx context.Context, earlier *Work) (clashed bool, err error
 	}
 	w.Data = result.Data
 	w.Facts = facts
-	return false, nil
+	return false, w.respellVacated(ctx, earlier.Head)
 }
 
 // hasRivalImport reports whether the branch has gained an import into a table for which an earlier state had one uncommitted.

@@ -59,6 +59,20 @@ func noteEach(delta table.Delta, note func(*table.Layout, tree.Changes) error) e
 	return nil
 }
 
+// respellVacated spells the keys in the lists as the head does. They were listed on top of another commit.
+func (w *Work) respellVacated(ctx context.Context, listedOn *history.Commit) error {
+	lists := w.Facts.Tagged(history.TagVacated)
+	if len(lists) == 0 {
+		return nil
+	}
+	catalog, err := w.Repo.Graph.Catalog(listedOn)
+	if err != nil {
+		return err
+	}
+	w.Facts = w.Facts.Without(func(f history.Field) bool { return f.Tag == history.TagVacated })
+	return w.noteVacated(ctx, w.Head, func(book *vacated.Book) error { return book.Adopt(lists, catalog) })
+}
+
 // undoVacated gives the working set the lists that it would have if some of the newest commits had not been made. Those
 // are the lists that each had, and the keys that one deleted and later work used again.
 func (w *Work) undoVacated(ctx context.Context, steps []undoStep) error {

@@ -157,7 +157,7 @@ func isFilledIn(l *table.Layout, was, now *table.Row) bool {
 	return some
 }
 
-// Adopt takes in the lists that a working set had on top of a later commit, which has this catalog.
+// Adopt takes in the lists that a working set had on top of another commit, which has this catalog.
 func (b *Book) Adopt(facts history.Fields, catalog *table.Catalog) error {
 	for _, l := range catalog.Tables {
 		if Comparing(facts, l.ID) {
