@@ -9,4 +9,4 @@
 
 A first fix only stopped the rejection from being passed over, and both rows still landed. Having Ana land the whole rejection was weighed: she can't know that the second commit was made on `main`, and a merge of its side branch would drop its rows, as in H64.
 
-If colleagues put back two parts of which neither has the other, no rejection fits. The whole one then waits for a curator, and the rest lands. This was read from the code.
+If colleagues put back two parts of which neither has the other, no rejection fits. The whole one then waits for a curator, and the rest lands. That is [H71](H71-rejected-rescued-work-lands-after-two-parts.md).

@@ -11,4 +11,4 @@ A first version let a count's sides be explained by either the real base or the 
 
 The first fix left out any table in which the held work changed a key, since keys were followed from the real base. The changed base now records the moves that both holds made too. `accepted-new-key-leaves-main-after-restore` shows it. An edit of such a row on the other side clashes with the new key, as it does without a restore.
 
-The base's row is changed only if it is as the sync left it. A row that others had also edited before the backup was not tried.
+The base's row is changed only if it is as the sync left it. A row that others had also edited before the backup was not tried. Holds that give a row different keys are [O79](O79-accepted-key-leaves-main-where-holds-differ.md).

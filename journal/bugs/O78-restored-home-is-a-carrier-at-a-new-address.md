@@ -1,0 +1,11 @@
+# O78: a restored home is called a carrier at a new address
+
+This is open. It was a known issue without a test, and its finder is not recorded here.
+
+**How it shows.** The home is restored from a backup that lacks nothing, so nobody runs `remote recover`. Ben then clones the same folder by another path. His syncs give `home: false`, though his work goes to the home.
+
+**Cause.** At a new address, `isHome` (`remote/home.go`) compares the facts of the home's marker with the recorded ones. A restore changes them just as copying does, and a sync at the old address does not record them anew.
+
+**Way round.** Run `remote home origin` on a laptop that knows the host as its home.
+
+**Test.** `operator/restored-home-is-a-carrier-at-a-new-address`, which is expected to fail. No fix was tried when it was written.
