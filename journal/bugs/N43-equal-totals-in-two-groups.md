@@ -10,4 +10,4 @@
 
 **Test.** `clients/equal-totals-fall-into-two-groups`, `clients/except-keeps-a-total-that-was-paid` and `internal/query/testdata/equal_totals.txt`.
 
-**Cost.** Such a query is refused if it has a star that can't be written out, as over two columns of one name. The time was not measured.
+**Cost.** Such a query is refused if it has a star that can't be written out, which N50 has made rare. The time was not measured.

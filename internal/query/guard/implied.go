@@ -32,8 +32,10 @@ func (p *guarding) core(q *syntax.Query, c *syntax.Core, scope *syntax.Scope) {
 		p.fail(fmt.Errorf("the join would compare %s as mere text: write its condition with ON", joinedAsText))
 		return
 	case hasStar && (q.Compares || c.Distinct):
-		p.fail(errStarOfText)
-		return
+		if from = p.spellStars(c, scope); from == nil {
+			p.fail(errStarOfText)
+			return
+		}
 	case hasStar:
 		return
 	}

@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -31,13 +32,15 @@ type origin struct {
 	isExact bool
 	// isQuoted says that it is text in quotes.
 	isQuoted bool
+	// isComputed says that a function or an operator gives it, with no collation.
+	isComputed bool
 }
 
 func (o origin) isText() bool { return o.direct && value.Type{Kind: o.kind}.Class() == value.ClassText }
 
 // isPlainText is false for text with a collation, such as NOCASE or that of a type.
 func (o origin) isPlainText() bool {
-	return o.isQuoted || o.kind == value.KindText && o.collation == lite.Binary
+	return o.isQuoted || o.isComputed || o.kind == value.KindText && o.collation == lite.Binary
 }
 
 // A resolver finds origins, by SQLite's rules for names.
@@ -67,23 +70,41 @@ func (r *resolver) origin(e *syntax.Expr, scope *syntax.Scope) (o origin) {
 			o = results[0]
 		}
 	case syntax.Operation:
-		return origin{isExact: e.Op == "+" && len(e.Args) == 1 && r.origin(e.Args[0], scope).isExact}
+		return r.operated(e, scope)
+	case syntax.Cast: // which keeps its operand's collation
+		operand := r.origin(e.Args[0], scope)
+		return origin{isComputed: operand.isPlainText() || operand.collation.OfType()}
 	case syntax.Literal:
 		return origin{isNull: e.Token.Is("NULL"), isQuoted: e.IsString()}
 	case syntax.Function, syntax.Case:
-		origins := r.origins(passedThrough(e), scope)
-		if areExact(origins) {
-			return origin{isExact: true}
-		}
-		for _, passed := range origins {
-			if o.kind == 0 {
-				o = passed
-			}
-		}
+		o = r.returned(e, scope)
 	}
 	o.direct = false
 	o.isNull = false
 	o.isQuoted = false
+	return o
+}
+
+// operated is origin for an operation.
+func (r *resolver) operated(e *syntax.Expr, scope *syntax.Scope) origin {
+	if e.Op == "+" && len(e.Args) == 1 {
+		return origin{isExact: r.origin(e.Args[0], scope).isExact}
+	}
+	return origin{isComputed: (e.Op == "||" || e.Op == "->>") && !hasCollate(e)}
+}
+
+// returned is origin for a function or a CASE.
+func (r *resolver) returned(e *syntax.Expr, scope *syntax.Scope) (o origin) {
+	origins := r.origins(passedThrough(e), scope)
+	if areExact(origins) {
+		return origin{isExact: true}
+	}
+	for _, passed := range origins {
+		if o.kind == 0 {
+			o = passed
+		}
+	}
+	o.isComputed = o.collation == "" && !hasCollate(e)
 	return o
 }
 
@@ -183,6 +204,7 @@ func common(origins []origin) origin {
 		}
 		first.direct = first.direct && o.direct
 		first.isExact = first.isExact && o.isExact
+		first.isComputed = (first.isComputed || first.isQuoted) && (o.isComputed || o.isQuoted)
 		first.isQuoted = first.isQuoted && o.isQuoted
 	}
 	return first
@@ -289,7 +311,29 @@ func (r *resolver) renamed(q *syntax.Query, scope *syntax.Scope, names []string)
 	for i, name := range names {
 		columns[i].name = name
 	}
+	nameApart(columns)
 	return columns
+}
+
+// nameApart gives a subquery's columns the names that SQLite does. TRUE and FALSE become columnN, and a repeated name
+// gets a number. SQLite draws those above 4 at random, so such a name stays repeated.
+func nameApart(columns []origin) {
+	const lastNumber = 4
+	taken := map[string]bool{}
+	for i := range columns {
+		name := columns[i].name
+		if syntax.SameName(name, "true") || syntax.SameName(name, "false") {
+			name = fmt.Sprint("column", i+1)
+		}
+		for n := 1; n <= lastNumber && taken[table.Fold(name)]; n++ {
+			if stem, isNumbered := strings.CutSuffix(strings.TrimRight(name, "0123456789"), ":"); isNumbered {
+				name = stem
+			}
+			name = fmt.Sprint(name, ":", n)
+		}
+		taken[table.Fold(name)] = true
+		columns[i].name = name
+	}
 }
 
 // results returns a query's columns, or nil if they aren't known.
@@ -319,8 +363,23 @@ func (r *resolver) results(q *syntax.Query, scope *syntax.Scope) []origin {
 			columns[i] = origin{name: columns[i].name, collation: all[i][typed].collation}
 		}
 	}
+	if !hasStarInBrackets(q.Cores[0]) {
+		nameApart(columns)
+	}
 	r.queries[q] = columns
 	return columns
+}
+
+// hasStarInBrackets reports whether a core has the star of a table within later brackets. SQLite has then numbered the
+// repeated names already, by their order in those.
+func hasStarInBrackets(c *syntax.Core) bool {
+	for _, s := range unbracketed(c.Sources) {
+		tables, _ := flattened(s.Nested)
+		if slices.ContainsFunc(tables, func(t *syntax.Source) bool { return t.Alias != "" && hasStarOf(c, t.Alias) }) {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *resolver) coreResults(c *syntax.Core, scope *syntax.Scope) (columns []origin) {

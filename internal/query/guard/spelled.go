@@ -42,22 +42,92 @@ func (s spelledSource) value(o origin) string {
 func (p *guarding) spell(sources []*syntax.Source, scope *syntax.Scope) (from *spelledFrom, ok bool) {
 	from = &spelledFrom{shared: map[int]bool{}}
 	for at, s := range unbracketed(sources) {
-		// A later join in brackets is left as it is, and needs a name.
-		if s.Nested != nil && (!s.Aliased || p.joinedAsText(s.Nested, scope) != "") {
+		if s.Nested != nil && !p.isSpellable(s, sources, scope) {
 			return nil, false
 		}
-		own := spelledSource{alias: s.Alias, columns: p.source(s, scope)}
-		if s.Query != nil && !s.Aliased {
-			own.alias = fmt.Sprint("trail_from_", at)
-		}
-		isTaken := slices.ContainsFunc(from.sources, func(other spelledSource) bool { return syntax.SameName(other.alias, own.alias) })
+		own := p.spellSource(s, at, scope)
 		from.hasBrackets = from.hasBrackets || s.Nested != nil
 		from.isPartial = from.isPartial || own.columns == nil
-		if from.isPartial && sharesColumns(s) || isTaken || !from.join(own, s) {
+		if from.isPartial && sharesColumns(s) || from.has(own.alias) || !from.join(own, s) {
 			return nil, false
 		}
 	}
 	return from, true
+}
+
+// isSpellable is for a later join in brackets among some sources. It is left as it is, and needs a name. It is given one
+// only for the sake of a star.
+func (p *guarding) isSpellable(s *syntax.Source, sources []*syntax.Source, scope *syntax.Scope) bool {
+	if s.Aliased {
+		return p.joinedAsText(s.Nested, scope) == ""
+	}
+	return len(s.Nested) > 1 && p.joinedAsText(sources, scope) == ""
+}
+
+// spellStars is for a core whose joins stay as they are. It spells only the tables that its stars read, even within
+// brackets, and returns nil if it can't.
+func (p *guarding) spellStars(c *syntax.Core, scope *syntax.Scope) *spelledFrom {
+	tables, joins := flattened(c.Sources)
+	// USING and NATURAL change what a bare star gives. Beside a right join they change a table's star too.
+	isShared := slices.ContainsFunc(joins, func(s *syntax.Source) bool { return s.Join.Natural || s.Using != nil })
+	isRight := slices.ContainsFunc(joins, func(s *syntax.Source) bool { return s.Join.Right })
+	isBare := hasStarOf(c, "")
+	if isShared && (isBare || isRight) {
+		return nil
+	}
+	from := &spelledFrom{hasBrackets: true}
+	for at, s := range tables {
+		if !isBare && !hasStarOf(c, s.Alias) {
+			continue
+		}
+		own := p.spellSource(s, at, scope)
+		if own.columns == nil || from.has(own.alias) || !from.join(own, &syntax.Source{}) {
+			return nil
+		}
+		p.rewrite.Wrap(s.Span, "", own.naming(s))
+	}
+	if slices.ContainsFunc(c.Results, from.missesStar) {
+		return nil
+	}
+	return from
+}
+
+// flattened returns the tables among some sources at any depth of brackets, and then those with the brackets.
+func flattened(sources []*syntax.Source) (tables, all []*syntax.Source) {
+	for _, s := range sources {
+		innerTables, inner := flattened(s.Nested)
+		if s.Nested == nil || s.Aliased && len(s.Nested) == 1 { // whose name hides that of its table
+			innerTables = []*syntax.Source{s}
+		}
+		tables = append(tables, innerTables...)
+		all = append(append(all, s), inner...)
+	}
+	return tables, all
+}
+
+func hasStarOf(c *syntax.Core, qualifier string) bool {
+	return slices.ContainsFunc(c.Results, func(r *syntax.Result) bool { return isStar(r) && syntax.SameName(r.Table, qualifier) })
+}
+
+// spellSource gives a subquery or a join without a name one by its place.
+func (p *guarding) spellSource(s *syntax.Source, at int, scope *syntax.Scope) spelledSource {
+	own := spelledSource{alias: s.Alias, columns: p.source(s, scope)}
+	if (s.Query != nil || s.Nested != nil) && !s.Aliased {
+		own.alias = fmt.Sprint("trail_from_", at)
+	}
+	return own
+}
+
+// naming returns the clause that gives a source its new name, or "" if it keeps its own.
+func (s spelledSource) naming(written *syntax.Source) string {
+	if s.alias == written.Alias {
+		return ""
+	}
+	return " AS " + sqltext.Quote(s.alias)
+}
+
+func (f *spelledFrom) has(alias string) bool {
+	return slices.ContainsFunc(f.sources, func(s spelledSource) bool { return syntax.SameName(s.alias, alias) })
 }
 
 func (f *spelledFrom) join(own spelledSource, s *syntax.Source) (ok bool) {
@@ -99,10 +169,7 @@ func collate(c lite.Collation) string {
 func (p *guarding) writeOut(q *syntax.Query, c *syntax.Core, from *spelledFrom) {
 	for at, s := range unbracketed(c.Sources) {
 		own := from.sources[at]
-		var end string
-		if own.alias != s.Alias {
-			end = " AS " + sqltext.Quote(own.alias)
-		}
+		end := own.naming(s)
 		if own.conditions != nil {
 			end += " ON " + strings.Join(own.conditions, " AND ")
 		}
