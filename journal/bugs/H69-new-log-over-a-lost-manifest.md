@@ -5,7 +5,7 @@
 - **Cause.** Only a laptop that knew the host could tell that it was not empty. Any other went by the missing manifest alone.
 - **Fix.** The push that founds a host first lists it. It is refused if the host has a list of photos, or a pack with commits of which the laptop has none. That also covers a laptop of the same survey that has never seen the host, and a forced move.
 - **Why not refuse any file.** A first sync that is killed leaves packs, and its owner or a colleague must be able to try again. Such a pack has the start of the history, which both know, or no commit at all.
-- **What is left.** A laptop of the same survey passes if it has some commit of each pack, and the host has no photos. A pack of a first sync looks the same whether its swap was made or not.
+- **What is left.** A laptop of the same survey passes if it has some commit of each pack, and the host has no photos. A pack of a first sync looks the same whether its swap was made or not. That laptop's cleanup then deletes the saved work that it lacks, and one that knew the host is told that it holds a different database. `hosts/colleague-takes-stick-that-lost-its-manifest` shows it, and is open.
 - **Tests.** `hosts/new-survey-takes-host-that-lost-its-manifest`, and `hosts/first-sync-that-was-cut-short-is-tried-again` for what must still work.
 - **Cost.** Two listings for a host's first sync. One that is tried again downloads what the earlier try left. If that was another survey's, the host must be emptied first.
 

@@ -8,7 +8,7 @@
 
 **Fix.** It passes over a row that comes just as it is committed (`Book.NoteUndoneInserts`).
 
-**What remains.** From the code, a row that was edited before it came back is still listed, and so gives a tangle beside a refill. I did not pass over every key that a move leads to, since another row may have moved there.
+**What remains.** A row that was edited before it came back is still listed, and so gives a tangle beside a refill. I did not pass over every key that a move leads to, since another row may have moved there. `merges/row-that-was-edited-and-came-back-in-undone-commits-is-tangled` shows it, and is open. 0.3.0 passes it.
 
 **Test.** `merges/row-that-came-back-in-undone-commits-is-taken-for-a-new-one`.
 

@@ -8,7 +8,7 @@
 
 **Fix.** It now looks at those of each commit too. A key that comes and goes within one commit is in no catalog, so a commit records each foreign key that acted on a deletion, with tag 75 (`history/cascades.go`).
 
-**What remains.** A commit of an earlier release has no such record. If it adds the key, deletes and drops the key, nothing in it shows the cause.
+**What remains.** A commit of an earlier release has no such record. If it adds the key, deletes and drops the key, nothing in it shows the cause, and the children stay deleted after a rejection. `merges/cascade-of-a-passing-foreign-key-of-an-old-release-lands` shows it, and is open.
 
 **Tests.** `merges/cascade-of-a-passing-foreign-key-lands-without-its-cause` and `merges/cascade-waits-though-its-foreign-key-came-and-went`.
 

@@ -8,7 +8,7 @@
 
 **Fix.** `showsCause` in `repo/cascades.go` follows the working set's moves back to the committed key. A new child that the cascade deletes leaves nothing to lose, and needs no mark.
 
-**What still marks.** A new or relabelled child under `SET NULL` or `SET DEFAULT` stays, with a reference that the commit doesn't explain. After a refill, a restore or a change of the table's key, a child that looks new may be an old one. A child that followed its parent to a new key has another reference. Other deletions of such a commit can wait without need.
+**What still marks.** A new or relabelled child under `SET NULL` or `SET DEFAULT` stays, with a reference that the commit doesn't explain. After a refill, a restore or a change of the table's key, a child that looks new may be an old one. A child that followed its parent to a new key has another reference. Other deletions of such a commit can wait without need. `merges/deletion-waits-beside-a-clash-after-uncommitted-work-on-its-rows` shows it for `SET NULL`, `SET DEFAULT` and a renumbered parent, and is open. 0.3.0 passes it.
 
 **Tests.** `merges/deletion-of-a-site-with-a-new-sample-waits-beside-a-clash` and `merges/unrelated-deletion-lands-after-work-on-children`.
 

@@ -13,4 +13,4 @@
 
 **Cost.** `resolve --theirs` or `--base` may stop short more often, and take another call. The test is by row, or by table if the earlier answer was about a definition or a rule, so it also asks where two answers change different cells of one row. Each such answer checks its constraint once more when its turn is played. That was not measured.
 
-**Not covered.** An earlier branch's row that merged cleanly has no answer, and counts as ours. A later branch's `theirs` deletes it as it would a row that had landed, and `resolve` names it.
+**Not covered.** An earlier branch's row that merged cleanly has no answer, and counts as ours. A later branch's `theirs` deletes it as it would a row that had landed, and `resolve` names it. If the later answer brings back a row with the same unique value, no conflict row has shown the row that goes, while the other order of names asks. `reviews/waiting-row-is-deleted-unasked-by-a-later-branch` shows it, and is open.

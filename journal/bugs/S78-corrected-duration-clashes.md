@@ -8,4 +8,4 @@
 
 **Test.** `sheets/corrected-duration-clashes-with-another-cell` and `TestARowWithAnotherDateMayBeAnother`.
 
-**Cost.** A `REAL` called `decimal_year` counts as a measurement. An `INTEGER` called `soak_time` still counts as a date, and clashes.
+**Cost.** A `REAL` called `decimal_year` counts as a measurement. An `INTEGER` called `soak_time` still counts as a date, and clashes. `sheets/corrected-whole-duration-clashes-with-another-cell` shows it, and is open. 0.3.0 passes it.
