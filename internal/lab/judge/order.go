@@ -35,7 +35,10 @@ func (t *timeline[S]) check(start S, equal func(a, b S) bool) (porcupine.CheckRe
 		Equal: func(a, b any) bool { return equal(a.(S), b.(S)) },
 		Step: func(state, input, _ any) (bool, any) {
 			next, ok := input.(step[S])(state.(S))
-			return ok, next
+			if !ok {
+				return false, state // most steps fail, and next would be copied to the heap
+			}
+			return true, next
 		},
 	}
 	return porcupine.CheckOperationsTimeout(model, t.operations, searchLimit), len(t.operations)
