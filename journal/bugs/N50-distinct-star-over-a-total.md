@@ -8,7 +8,7 @@
 
 **What failed.** Numbering every subquery's repeated names swapped two columns of `SELECT s.*, b.* FROM o JOIN (b JOIN s ...)`, which SQLite numbers by their order in the brackets. Those stay unnumbered, so a star over them is refused or fails with "no such column".
 
-**What is left.** The star is still refused over six columns of one name, since SQLite names the sixth at random. So it is over brackets that repeat a name in a query with `USING` or `NATURAL`. A star over one renamed table in later brackets, as in `JOIN (bills b)`, fails with "no such column". Views of these kinds that 0.3.0 stored can't be read.
+**What is left.** The star is still refused over six columns of one name, since SQLite names the sixth at random. So it is over brackets that repeat a name in a query with `USING` or `NATURAL`. A star over one renamed table in later brackets, as in `JOIN (bills b)`, fails with "no such column". Views of these kinds that 0.3.0 stored can't be read. `clients/distinct-star-over-a-renamed-table-in-brackets-is-refused` is the open test.
 
 **Test.** `clients/distinct-star-over-a-total-is-refused` and `internal/query/testdata/equal_totals.txt`.
 

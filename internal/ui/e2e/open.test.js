@@ -66,3 +66,27 @@ for (const [what, { before, trade }] of Object.entries(trades)) {
     assert.deepEqual(query(dir, `SELECT depth FROM t WHERE n NOT NULL AND depth <> ${seen}`), []);
   });
 }
+
+test("a half-typed value is saved after a colleague has taken back the deletion of another, edited row", known, async (t) => {
+  const { database, share, open } = await rig(t);
+  const dir = database("ana", "CREATE TABLE t (id INTEGER PRIMARY KEY, depth INTEGER, n INTEGER); INSERT INTO t (id, depth) VALUES (1, 10), (2, 20)");
+  const [ben] = share(dir, "ben");
+  const his = await open(ben);
+  if (!control) await his.edit(0, 1, "11");
+  await his.edit(1, 1, "21");
+  await his.cell(0, 0).click();
+  await his.type("{Control+Delete}");
+  await his.confirm("Delete 1 row");
+  await his.caughtUp();
+  await his.type("{Control+z}");
+  await his.caughtUp();
+  assert.deepEqual(query(ben, "SELECT id FROM t"), ["1", "2"]);
+  run(ben, "sync", "-m", "Deeper");
+  const { cell, type, kept } = await open(dir);
+  await cell(1, 2).click();
+  await type("5");
+  run(dir, "sync");
+  await type("{Enter}");
+  await kept();
+  assert.deepEqual(query(dir, "SELECT * FROM t WHERE id = 2"), ["2,21,5"]);
+});
