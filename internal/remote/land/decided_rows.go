@@ -9,6 +9,7 @@ import (
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/rules"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
 )
 
 // A place is a row or, with no key, the definition of a table or a view.
@@ -61,24 +62,80 @@ func editedIn(ctx context.Context, g *history.Graph, c *history.Commit) (map[pla
 	if len(c.Parents) == 0 {
 		return nil, nil
 	}
-	parent, err := g.Load(c.FirstParent())
-	if err != nil {
-		return nil, err
-	}
-	delta, err := g.Delta(ctx, parent, c)
-	if err != nil {
-		return nil, err
-	}
-	changed, err := placesIn(delta)
+	changed, err := changedSince(ctx, g, c.FirstParent(), c)
 	if len(c.Parents) == 1 || err != nil {
 		return changed, err
 	}
-	if delta, _, err = rules.Reopen(ctx, g, c); err != nil {
+	delta, _, err := rules.Reopen(ctx, g, c)
+	if err != nil {
 		return nil, err
 	}
 	edited, err := placesIn(delta)
-	maps.DeleteFunc(edited, func(p place, _ bool) bool { return !changed[p] })
+	if err != nil {
+		return nil, err
+	}
+	restored, err := restoredIn(ctx, g, c, delta)
+	maps.DeleteFunc(edited, func(p place, _ bool) bool { return !changed[p] || restored[p] })
 	return edited, err
+}
+
+// restoredIn returns the rows that a merge's answers about references may have brought back: those that its edits add,
+// just as a branch that it merged has them.
+func restoredIn(ctx context.Context, g *history.Graph, c *history.Commit, edits table.Delta) (map[place]bool, error) {
+	if answers, err := answersReference(g, c); !answers {
+		return nil, err
+	}
+	added, err := addedIn(edits)
+	if len(added) == 0 || err != nil {
+		return nil, err
+	}
+	restored := map[place]bool{}
+	for _, hash := range c.Parents[1:] {
+		differs, err := changedSince(ctx, g, hash, c)
+		if err != nil {
+			return nil, err
+		}
+		for _, p := range added {
+			restored[p] = restored[p] || !differs[p]
+		}
+	}
+	return restored, nil
+}
+
+func answersReference(g *history.Graph, c *history.Commit) (bool, error) {
+	for r, err := range record.Resolutions(g, c) {
+		if err != nil || rowops.TextOf(r.Values[record.KindColumn]) == record.ForeignKey.String() {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+func addedIn(delta table.Delta) (added []place, err error) {
+	for _, t := range delta.Tables {
+		for change, err := range t.Rows {
+			if err != nil {
+				return nil, err
+			}
+			if change.Old == nil {
+				added = append(added, place{table.Fold(t.Layout().Name), string(change.Key)})
+			}
+		}
+	}
+	return added, nil
+}
+
+// changedSince returns the places in which a commit differs from one of its parents.
+func changedSince(ctx context.Context, g *history.Graph, parent chunk.Hash, c *history.Commit) (map[place]bool, error) {
+	from, err := g.Load(parent)
+	if err != nil {
+		return nil, err
+	}
+	delta, err := g.Delta(ctx, from, c)
+	if err != nil {
+		return nil, err
+	}
+	return placesIn(delta)
 }
 
 func placesIn(delta table.Delta) (map[place]bool, error) {
