@@ -109,13 +109,38 @@ func isUnderMain(refs history.Refs, ref string) bool {
 // putBackJudged sends such a branch, which a home had judged.
 func (s *syncer) putBackJudged(ctx context.Context, host remote.Fetched, branch string, head *history.Commit, seenUnder int) error {
 	again, err := s.client.MustJudgeAgain(ctx, host.Refs, head, seenUnder)
-	if branch == repo.MainBranch && !again && err == nil {
+	switch {
+	case err != nil:
+	case branch == repo.MainBranch && !again:
 		head, err = s.attest(ctx, host, head)
+	case branch != repo.MainBranch && again:
+		host, err = s.startAtFork(ctx, host, branch, head)
 	}
 	if err != nil {
 		return err
 	}
 	return s.putBackBranch(ctx, host, remote.Work{Branch: branch, Tip: head, Judged: !again})
+}
+
+// startAtFork makes a lost branch at the commit where it left main, if its work is going to wait. Work that waits for a
+// branch which the host lacks would be accepted into main. It returns the host as it is afterwards.
+func (s *syncer) startAtFork(ctx context.Context, host remote.Fetched, branch string, head *history.Commit) (remote.Fetched, error) {
+	g := s.client.Repo.Graph
+	if waits, err := remote.DoubtsFounding(ctx, g, host.Refs, head); !waits || err != nil {
+		return host, err
+	}
+	main, err := g.Load(host.Refs[repo.MainBranch])
+	if err != nil {
+		return host, err
+	}
+	fork, err := g.Ancestry(main).FirstBase(head)
+	if fork == nil || err != nil {
+		return host, err
+	}
+	if err := s.sendWork(ctx, host, remote.Work{Branch: branch, Tip: fork, Judged: true}, func(format.Verdict) {}); err != nil {
+		return host, err
+	}
+	return s.client.CatchUpUntil(ctx, s.client.Current(), nil)
 }
 
 func (s *syncer) putBackBranch(ctx context.Context, host remote.Fetched, work remote.Work) error {
