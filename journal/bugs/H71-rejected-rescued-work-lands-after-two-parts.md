@@ -6,4 +6,8 @@ This is open. It is what the fix of [H65](H65-rejected-rescued-work-lands-after-
 
 **Cause.** The curator's laptop writes a rejection of what follows each earlier head of the work. Here no such head has both parts, so each rejection would take back a row that `main` has. If a head has both, as when row 3 comes after the merge, that row stays out.
 
-**Test.** `hosts/rejected-rescued-work-lands-after-two-parts-of-it`, which is expected to fail. No fix was tried when it was written.
+**Test.** `hosts/rejected-rescued-work-lands-after-two-parts-of-it`, which is expected to fail.
+
+**Tried.** `fitting` (`remote/dismiss.go`) refused the sync when each rejection would take something back. Ben's sync then stops with an error while it puts back `main`, so his other work can't land either. The script fails on that, and the change was undone.
+
+**Weighed, and not tried.** A rejection for each set of parts that `main` might have needs a number of commits that grows exponentially. Making Ben's work wait for review in place of the refusal looks right. But the sender would have to send it as a review branch, and his later syncs of `main` would have to wait behind that.

@@ -8,4 +8,8 @@ This is open. It was a known issue without a test, and its finder is not recorde
 
 **Way round.** Run `remote home origin` on a laptop that knows the host as its home.
 
-**Test.** `operator/restored-home-is-a-carrier-at-a-new-address`, which is expected to fail. No fix was tried when it was written.
+**Test.** `operator/restored-home-is-a-carrier-at-a-new-address`, which is expected to fail.
+
+**Tried.** `writeHome` recorded the marker's facts anew at each swap at the home's recorded address. The script then passed, but the change caused a worse bug. If a copy stands at that address for one sync, it records its own facts. Once the real home is back and the copy is elsewhere, a new clone of the copy is told `home: true`. Without the change it is told `home: false`. The change also costs a listing for each swap, and was undone.
+
+A sync can't tell a restore from such a copy, because both are the same files with new facts at the old address. So the choice stays with a person, through `remote home` or `remote recover`.
