@@ -214,11 +214,11 @@ func (c *conventions) markOrPoint() spelling.Mark {
 	return c.mark
 }
 
-// refuseSpan leaves it to the user whether an end without a colon is an offset.
+// refuseSpan leaves it to the user whether an end without a colon is an offset, if some place has that offset.
 func (c *conventions) refuseSpan(text []byte) error {
 	err := value.RefuseSpan(text)
 	switch {
-	case err == nil || bytes.Count(text, []byte(":")) > 1:
+	case err == nil || bytes.Count(text, []byte(":")) > 1 || value.EndOfSpan(text) > value.FurthestBehind:
 		return err
 	case c.hasOffsets:
 		return nil

@@ -12,21 +12,23 @@ var timeAndOffset = regexp.MustCompile(`(?:^|\s)(\d\d?:\d\d)\s*-\s*(\d\d?):?(\d\
 // loggedOffset matches an offset as programs write it, and as nobody writes the end of a span: 03:00 -0500.
 var loggedOffset = regexp.MustCompile(` -\d{4}$`)
 
+// FurthestBehind is the most that any place is behind UTC.
+const FurthestBehind = "12:00"
+
 // EndOfSpan returns 15:30 for a text such as 2026-05-01 14:30-15:30, whose offset is more likely the time at which
 // something ended. For any other text it returns "".
 func EndOfSpan(text []byte) string {
-	const furthestBehind = "12:00"
 	if colon := bytes.IndexByte(text, ':'); colon < 0 || bytes.LastIndexByte(text, '-') < colon {
 		return ""
 	}
 	text = bytes.Join(bytes.Fields(text), []byte(" ")) // which knows every kind of space
 	times := timeAndOffset.FindSubmatch(text)
-	if times == nil || loggedOffset.Match(text) {
+	if times == nil {
 		return ""
 	}
 	start := fmt.Sprintf("%05s", times[1])
 	end := fmt.Sprintf("%02s:%02s", times[2], times[3])
-	if end <= min(start, furthestBehind) {
+	if end <= FurthestBehind && (end <= start || loggedOffset.Match(text)) {
 		return ""
 	}
 	return end
