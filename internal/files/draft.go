@@ -5,6 +5,7 @@ import (
 	"errors"
 	"hash/maphash"
 	"slices"
+	"sync"
 
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
@@ -51,6 +52,7 @@ type draft struct {
 func (im *importer) draft(ctx context.Context, earlier *earlierSave) (*draft, error) {
 	s := im.sheet
 	s.exported = im.base.rows
+	s.wordColumns = sync.OnceValue(s.findWordColumns)
 	s.respells = im.mayBeExport() && !im.Verbatim
 	s.hasOffsets = im.Verbatim
 	s.isExport = s.respells && (im.base.record != nil || im.Base != "")
