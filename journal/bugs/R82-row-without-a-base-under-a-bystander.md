@@ -8,7 +8,7 @@ The tester of the core, a model, met it in two runs of the check of the promises
 
 **The fix.** For such rows `lineage.LastWriters` finds who last wrote the value that waits, in all of the branch's history. The work on the branch still comes first.
 
-**What remains.** A count's `their_author` is found as before, since a count's base is also unknown where the side has only added up to the old number. That is [R106](R106-count-without-a-base-under-a-bystander.md).
+**What it left.** A count's `their_author` was found as before, since a count's base is also unknown where the side has only added up to the old number. That is [R106](R106-count-without-a-base-under-a-bystander.md).
 
 **Test.** `reviews/row-without-a-base-is-listed-under-a-bystander`.
 

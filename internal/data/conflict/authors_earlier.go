@@ -1,6 +1,7 @@
 package conflict
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -23,10 +24,43 @@ type earlierSearch struct {
 	table  *table.Layout
 }
 
-// hasUnknownBase leaves out counts. Their base is also unknown if a side has only added up to the old number.
 func hasUnknownBase(c *record.Conflict) bool {
-	isCount := c.Kind == record.Cell && c.Table.Columns[c.Column].Type.Kind == value.KindCounter
-	return (c.Kind == record.Cell || c.Kind == record.Delete) && !isCount && rowops.HasUnknown(c.Sides[Base].Data)
+	return (c.Kind == record.Cell || c.Kind == record.Delete) && rowops.HasUnknown(c.Sides[Base].Data)
+}
+
+func isCount(c *record.Conflict) bool {
+	return c.Kind == record.Cell && c.Table.Columns[c.Column].Type.Kind == value.KindCounter
+}
+
+// withoutCancelled leaves out, of one table's conflicts, the counts whose base is unknown only because a side has come back
+// to the old number. Whoever first wrote that number has no part in those.
+func (f *authorFinder) withoutCancelled(ctx context.Context, in merge.Input, conflicts []*record.Conflict) ([]*record.Conflict, error) {
+	if !slices.ContainsFunc(conflicts, isCount) {
+		return conflicts, nil
+	}
+	data, err := in.Unexposed.Snapshot(ctx, f.graph)
+	if err != nil {
+		return nil, err
+	}
+	own := conflicts[0].Table
+	l := history.RefTo(own).In(data.Catalog)
+	if l == nil || !table.NewConverter(own, l).SameKeys() {
+		return slices.DeleteFunc(conflicts, isCount), nil
+	}
+	base, err := data.Edit().Table(l.Name)
+	if err != nil {
+		return nil, err
+	}
+	columns := table.MatchColumns(l, own)
+	conflicts = slices.DeleteFunc(conflicts, func(c *record.Conflict) bool {
+		if !isCount(c) {
+			return false
+		}
+		row, failure := rowops.Read(base, c.Key)
+		err = cmp.Or(err, failure)
+		return row == nil || columns[c.Column] < 0 || !rowops.IsUnknown(row[columns[c.Column]])
+	})
+	return conflicts, err
 }
 
 // assignEarlier gives their side of each conflict with an unknown base to whoever last wrote it. It reports whether there is any.
@@ -42,11 +76,17 @@ func (f *authorFinder) assignEarlier(ctx context.Context, merged merge.Result) (
 		}
 	}
 	for search, conflicts := range searches {
-		if err := f.assignLastWriters(ctx, merged.Inputs[search.source].Theirs.Commit, conflicts); err != nil {
+		in := merged.Inputs[search.source]
+		conflicts, err := f.withoutCancelled(ctx, in, conflicts)
+		if err == nil && len(conflicts) > 0 {
+			some = true
+			err = f.assignLastWriters(ctx, in.Theirs.Commit, conflicts)
+		}
+		if err != nil {
 			return false, err
 		}
 	}
-	return len(searches) > 0, nil
+	return some, nil
 }
 
 func (f *authorFinder) assignLastWriters(ctx context.Context, theirs *history.Commit, conflicts []*record.Conflict) (err error) {

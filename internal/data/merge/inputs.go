@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -14,6 +15,8 @@ import (
 type Input struct {
 	Name         string
 	Base, Theirs Version
+	// Unexposed is Base, but has the old number in the counts that are unknown only since a side has come back to it.
+	Unexposed Version
 	// Before is ours with the earlier sources in it. Its Data is set only where conflicts need it.
 	Before Version
 	// Bases are the nearest ancestors, and Brought the commits that only this source had. Apply has neither.
@@ -23,7 +26,9 @@ type Input struct {
 }
 
 func (src source) input() Input {
-	return Input{Name: src.name, Base: src.base, Theirs: src.theirs, Before: src.before, Bases: src.bases, Brought: src.brought, Asked: src.asked}
+	in := Input{Name: src.name, Base: src.base, Theirs: src.theirs, Before: src.before, Bases: src.bases, Brought: src.brought, Asked: src.asked}
+	in.Unexposed = *cmp.Or(src.unexposed, &src.base)
+	return in
 }
 
 // Has reports whether a commit is merged already.

@@ -56,6 +56,8 @@ type Merger struct {
 type source struct {
 	name         string
 	base, theirs Version
+	// unexposed is the base as it was before exposeCancelledCounts, or nil if that changed nothing.
+	unexposed *Version
 	// before is ours with the earlier sources in it. It is kept only where the step gave that a new key.
 	before Version
 	// bases are the nearest ancestors, and brought the commits that only this source had.

@@ -95,6 +95,8 @@ func (s *step) exposeCancelledCounts(ctx context.Context) error {
 	if base == nil || err != nil {
 		return err
 	}
+	unexposed := s.base
+	s.unexposed = &unexposed
 	s.base.Data = base
 	return s.compare(ctx)
 }
