@@ -24,6 +24,8 @@ type placement struct {
 	follows bool
 	// orphaned says that its parent goes.
 	orphaned bool
+	// unrelated says that Was and Now may be two rows, so that no move is recorded from one to the other.
+	unrelated bool
 }
 
 // A rowName finds a placement.
@@ -163,7 +165,7 @@ func (p *placer) vacate() error {
 	for _, row := range p.all {
 		switch {
 		case row.Now.Data == nil || bytes.Equal(row.Was.Key, row.Now.Key):
-		case row.Was.Key != nil:
+		case row.Was.Key != nil && !row.unrelated:
 			move := table.KeyChange{From: row.Was.Key, To: row.Now.Key}
 			moves[row.table] = append(moves[row.table], move)
 			if err := p.moveEntries(listed, row.table, move); err != nil {

@@ -30,6 +30,7 @@ func (o *Open) putRows(ctx context.Context, stored *record.Conflict, chosen choi
 	if err != nil {
 		return err
 	}
+	placements[0].unrelated = mayBeAnotherRow(c, chosen)
 	if row := placements[0].Now; chosen.how == record.ByValue && row.Data != nil {
 		if err := o.refuseValue(c, row); err != nil {
 			return err
@@ -45,10 +46,15 @@ func (o *Open) putRows(ctx context.Context, stored *record.Conflict, chosen choi
 	return refuseGuessedParent(c, chosen, placed[len(placements):])
 }
 
-// refuseGuessedParent refuses a side that would hand children from one row to another that is hardly like it. A value is
-// the user's word that the two are one row.
+// mayBeAnotherRow reports whether a choice replaces our row with one that is hardly like it. A value is the user's word
+// that the two are one row.
+func mayBeAnotherRow(c *record.Conflict, chosen choice) bool {
+	return c.Subject == record.UnlikeRows && chosen.how != record.ByValue
+}
+
+// refuseGuessedParent refuses a side that would hand children from one row to what may be another.
 func refuseGuessedParent(c *record.Conflict, chosen choice, followers []*placement) error {
-	if c.Subject != record.UnlikeRows || chosen.how == record.ByValue || len(followers) == 0 {
+	if !mayBeAnotherRow(c, chosen) || len(followers) == 0 {
 		return nil
 	}
 	return fmt.Errorf("%s may be over two different rows, and one would get the other's rows of %s. "+
