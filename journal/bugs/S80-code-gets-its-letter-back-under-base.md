@@ -10,4 +10,4 @@
 
 **Cost.** One more pass over the base, for a file that has such a cell. If a file was cut down to its numbers and codes before R read it, the codes that R respelled are taken for edits, as in 0.3.0.
 
-**What is left.** In a column that has only numbers and such codes, `--base` still answers the question, and the old codes are kept with a note. So it is for `1,2` and `1 1/2`, which a spreadsheet converts cell by cell. To mend that, the question needs a flag of its own.
+**What is left.** In a column that has only numbers and such codes, `--base` still answers the question, and the old codes are kept with a note. So it is for `1,2` and `1 1/2`, which a spreadsheet converts cell by cell. To mend that, the question needs a flag of its own. `sheets/code-among-numbers-keeps-its-letter-under-base` is the open test.

@@ -1,0 +1,14 @@
+#!/usr/bin/env bash
+# S80. A column has only numbers and codes. Ana corrects the plots 12E and 13E to 12 and 13 in a mailed export, and answers the question about its base.
+# Expected: her edits are taken, or asked about. With CONTROL=1 the plots end in W.
+. "$(dirname "$0")/lib.sh"
+e=$(pick E W)
+start "CREATE TABLE t (id INTEGER PRIMARY KEY, plot TEXT); INSERT INTO t VALUES (1, '12$e'), (2, '13$e'), (3, '14$e'), (4, '15')" ana
+must on office export t "$W/t.csv"
+edit office "UPDATE t SET plot = '16' WHERE id = 4"; must on ana sync
+sed -i "s/12$e/12/; s/13$e/13/" t.csv
+exits 1 on ana import --update t "$W/t.csv"
+base=$(sed -n 's/^ *--base \([0-9a-f]\{12\}\) .*/\1/p' <<<"$said" | head -n 1)
+[ -n "$base" ] || broke "no question about the base: $said"
+imports "may be an edit" ana --update --base "$base" t "$W/t.csv"
+want plots "$(ask ana "SELECT plot FROM t ORDER BY id")" "12 13 14$e 16"
