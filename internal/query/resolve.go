@@ -97,7 +97,8 @@ type Resolved struct {
 
 // Resolve settles the conflict rows that match, all or nothing. If it takes a side, a constraint that this breaks is
 // settled for the same side if it matches too. Decisions that differ over one cell are left as a new conflict row,
-// unless the side is ours. So is a constraint whose answer would undo that for another source. The session must not be in a transaction.
+// unless the side is ours. So is a constraint whose answer would undo another source's answer or work.
+// The session must not be in a transaction.
 func (s *Session) Resolve(ctx context.Context, r Resolution) (result Resolved, err error) {
 	if err := s.Begin(ctx, r.DryRun); err != nil {
 		return Resolved{}, err

@@ -13,4 +13,10 @@
 
 **Cost.** `resolve --theirs` or `--base` may stop short more often, and take another call. The test is by row, or by table if the earlier answer was about a definition or a rule, so it also asks where two answers change different cells of one row. Each such answer checks its constraint once more when its turn is played. That was not measured.
 
-**Not covered.** An earlier branch's row that merged cleanly has no answer, and counts as ours. A later branch's `theirs` deletes it as it would a row that had landed, and `resolve` names it. If the later answer brings back a row with the same unique value, no conflict row has shown the row that goes, while the other order of names asks. `reviews/waiting-row-is-deleted-unasked-by-a-later-branch` shows it, and is open.
+**What the first fix left.** An earlier branch's row that merged cleanly has no answer, so it counted as ours. If a later branch's `theirs` brought back a row with the same unique value, or deleted its parent, the next round deleted it though no conflict row had shown it. The other order of names asked.
+
+An `Unseen` answer is now also held back if it changes a row in which the earlier turns' tables differ from ours (`series.mergedSoFar`). The first round of a call is never `Unseen`, so the next call answers the row. `reviews/waiting-row-is-deleted-unasked-by-a-later-branch` shows it, and so does `reviews/resolve-undoes-work-of-another-branch`, with a unique value and a foreign key in both orders.
+
+This test too is by row. It is by table if the earlier branches changed the table's definition or more than 4,000 of its rows. Each turn with such an answer compares the two versions once more, which was not measured. The turns' footprints would have spared that, but were not used: one change to any definition makes a footprint cover every table.
+
+**Not covered.** If the conflict row was there when `resolve` was called, its answer counts as seen. It then deletes an earlier branch's row as it would one that had landed, and `resolve` names it.

@@ -49,7 +49,7 @@ type series struct {
 	drops []*record.Conflict
 	// spent are the answers that were replaced, or no longer fit their conflict rows, which then ask again.
 	spent []storedAnswer
-	// heldBack are the conflicts whose unseen answers would have undone an earlier turn's.
+	// heldBack are the conflicts whose unseen answers would have undone an earlier turn's answer or work.
 	heldBack map[record.Identity]bool
 }
 

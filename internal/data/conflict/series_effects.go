@@ -111,17 +111,7 @@ func (s effects) add(r *round) {
 		row = s.first.at(row)
 		s.rows[row] = max(s.rows[row], round)
 	}
-	for id, rows := range r.effect {
-		id = s.first.of(id)
-		s.tables[id] = max(s.tables[id], round)
-		if rows == nil {
-			s.wholes[id] = max(s.wholes[id], round)
-		}
-		for _, key := range rows {
-			row := location{table: id, key: key}
-			s.rows[row] = max(s.rows[row], round)
-		}
-	}
+	s.addEffect(round, r.effect)
 	for _, f := range r.fits {
 		if f.kind.IsConstraint() {
 			s.locations[inConstraint] = true
@@ -140,6 +130,41 @@ func (s effects) add(r *round) {
 			s.locations[anywhere] = true
 		}
 	}
+}
+
+func (s effects) addEffect(round int, e effect) {
+	for id, rows := range e {
+		id = s.first.of(id)
+		s.tables[id] = max(s.tables[id], round)
+		if rows == nil {
+			s.wholes[id] = max(s.wholes[id], round)
+		}
+		for _, key := range rows {
+			row := location{table: id, key: key}
+			s.rows[row] = max(s.rows[row], round)
+		}
+	}
+}
+
+// mergedSoFar returns all that the turns before the running one have changed in ours, as if in the first round.
+func (s *series) mergedSoFar(ctx context.Context) (effects, error) {
+	merged := newEffects(s.first)
+	ours, err := s.graph.Snapshot(ctx, s.ours)
+	if err != nil {
+		return merged, err
+	}
+	var now table.Snapshot
+	if len(s.batch.sources) == 0 {
+		now, err = s.graph.Snapshot(ctx, s.batch.parents[0])
+	} else {
+		now, err = s.batch.tables.Snapshot(ctx)
+	}
+	if err != nil {
+		return merged, err
+	}
+	e, err := effectOf(ctx, ours, now)
+	merged.addEffect(1, e)
+	return merged, err
 }
 
 // meetsUnseen reports whether a round's effect is in a place that was changed in that round or later.

@@ -195,7 +195,9 @@ func (t *turn) replayRound(ctx context.Context, answers []storedAnswer) error {
 	stands := false
 	if len(r.fits) == r.rows || len(r.fits) == len(answers) && answers[0].wasAsked(r.asked) {
 		if stands, err = t.try(ctx, r); stands && slices.ContainsFunc(r.fits, fit.mayUndo) {
-			stands = !t.holdsBack(r)
+			var held bool
+			held, err = t.holdsBack(ctx, r)
+			stands = !held && err == nil
 		}
 	}
 	if !stands && err == nil {
@@ -215,18 +217,22 @@ func (t *turn) replayRound(ctx context.Context, answers []storedAnswer) error {
 }
 
 // holdsBack reports whether a round must ask again, since it would undo an earlier turn's answer that the curator
-// didn't have in sight. With unseen answers that is any.
-func (t *turn) holdsBack(r *round) bool {
+// didn't have in sight. With unseen answers that is any, and also what an earlier turn merged without a conflict.
+func (t *turn) holdsBack(ctx context.Context, r *round) (bool, error) {
 	if !r.fits[0].Unseen {
-		return t.series.effects.meetsUnseen(r.fits[0].round, r.effect)
+		return t.series.effects.meetsUnseen(r.fits[0].round, r.effect), nil
 	}
-	if !t.series.effects.meetsUnseen(0, r.effect) {
-		return false
+	merged, err := t.series.mergedSoFar(ctx)
+	if err != nil {
+		return false, err
+	}
+	if !t.series.effects.meetsUnseen(0, r.effect) && !merged.meetsUnseen(0, r.effect) {
+		return false, nil
 	}
 	for _, f := range r.fits {
 		t.series.heldBack[f.stamp.Identity] = true
 	}
-	return true
+	return true, nil
 }
 
 // A round is one statement's answers, beside the conflict rows that a turn has.
