@@ -171,24 +171,10 @@ func TestALoneCodeThatBecomesANumberIsAskedAbout(t *testing.T) {
 func TestSeveralCodesThatBecomeNumbersAreAskedAbout(t *testing.T) {
 	for _, columns := range []string{"plot TEXT PRIMARY KEY, n INTEGER", "plot TEXT, n INTEGER PRIMARY KEY", "plot TEXT, n INTEGER"} {
 		t.Run(columns, func(t *testing.T) {
-			d := exported(t, "CREATE TABLE t ("+columns+"); INSERT INTO t VALUES ('12E', 1), ('13E', 2), ('14E', 3), ('15', 4)")
-			d.answer("t", d.write("t.csv", lines("plot,n|12,1|13,2|14E,3|15,4")), replace, AskRespelled, "as it stands")
-			d.expect("SELECT plot FROM t ORDER BY n", "'12' '13' '14E' '15'")
+			d := exported(t, "CREATE TABLE t ("+columns+"); INSERT INTO t VALUES ('12E', 1), ('13E', 2), ('14E', 3), ('gate', 4)")
+			d.answer("t", d.write("t.csv", lines("plot,n|12,1|13,2|14E,3|gate,4")), replace, AskRespelled, "as it stands")
+			d.expect("SELECT plot FROM t ORDER BY n", "'12' '13' '14E' 'gate'")
 		})
-	}
-}
-
-func TestACodeThatLosesItsLetterAmongWordsIsAnEdit(t *testing.T) {
-	for _, columns := range []string{"plot TEXT PRIMARY KEY, n INTEGER", "plot TEXT, n INTEGER PRIMARY KEY", "plot TEXT, n INTEGER"} {
-		for _, base := range []string{"", BaseNow} {
-			t.Run(columns+" "+base, func(t *testing.T) {
-				d := exported(t, "CREATE TABLE t ("+columns+"); INSERT INTO t VALUES ('12E', 1), ('13E', 2), ('14E', 3), ('gate', 4)")
-				options := replace
-				options.Base = base
-				d.load("t", d.write("t.csv", lines("plot,n|12,1|13,2|14E,3|gate,4")), options)
-				d.expect("SELECT plot FROM t ORDER BY n", "'12' '13' '14E' 'gate'")
-			})
-		}
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"hash/maphash"
 	"slices"
-	"sync"
 
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
@@ -52,7 +51,6 @@ type draft struct {
 func (im *importer) draft(ctx context.Context, earlier *earlierSave) (*draft, error) {
 	s := im.sheet
 	s.exported = im.base.rows
-	s.wordColumns = sync.OnceValue(s.findWordColumns)
 	s.respells = im.mayBeExport() && !im.Verbatim
 	s.hasOffsets = im.Verbatim
 	s.isExport = s.respells && (im.base.record != nil || im.Base != "")

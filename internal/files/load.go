@@ -35,8 +35,6 @@ type sheet struct {
 	// tallies are those of the last scan, for refuseTotals.
 	tallies []*tally
 	bad     badRows
-	// wordColumns returns the columns in which the base has a text that is no number. R converts a whole column, or none of it.
-	wordColumns func() map[int]bool
 }
 
 // given returns the positions of the columns that the file has, in the table's order.

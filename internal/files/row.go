@@ -231,9 +231,6 @@ func (s *sheet) isRespelled(was, is value.Value, column int, retyped bool) bool 
 	if s.missing.isEdit(was, is, column) || respell.IsRoundedByHand(was, is, s.keptDecimals) {
 		return false
 	}
-	if respell.HasLostLetter(was, is) && s.wordColumns != nil && s.wordColumns()[column] {
-		return false
-	}
 	kind := s.layout.Columns[column].Type.Kind
 	if s.medium().Is(was, is, kind, retyped) || s.Separator != 0 && !s.isGuarded && respell.IsUnguarded(was, is) {
 		return true

@@ -8,4 +8,4 @@
 
 **Test.** `sheets/compass-letter-that-is-taken-off-comes-back` and `TestSeveralCodesThatBecomeNumbersAreAskedAbout`. `TestALoneCodeThatBecomesANumberIsAskedAbout` had demanded silence beside a respelled `007`, and now demands the question.
 
-**Cost.** One question for a file in which a program did respell such codes. As for other respellings, `--base` answers it, so with that flag the old codes are kept with a note. [S80](S80-code-gets-its-letter-back-under-base.md) narrows both to columns that R could have converted.
+**Cost.** One question for a file in which a program did respell such codes. As for other respellings, `--base` answers it, so with that flag the old codes are kept with a note. That is [S80](S80-code-gets-its-letter-back-under-base.md).

@@ -103,24 +103,6 @@ func MayBeTyped(was, is value.Value) bool {
 	return err == nil && (!strings.Contains(before, ",") || after == strings.ReplaceAll(before, ",", ""))
 }
 
-// letteredNumber matches the codes that R alone takes for numbers.
-var letteredNumber = regexp.MustCompile(`^\d+[LeE]$`)
-
-// HasLostLetter reports whether a code such as 12E or 10L has become a number.
-func HasLostLetter(was, is value.Value) bool {
-	return MayBeTyped(was, is) && letteredNumber.Match(was.Bytes())
-}
-
-// IsNoNumber reports whether a value is a text that no program takes for a number, or for no value.
-func IsNoNumber(v value.Value) bool {
-	if v.Class() != value.ClassText || isMissing(v) {
-		return false
-	}
-	text := strings.TrimSpace(string(v.Bytes()))
-	_, isNumber := readNumber(Delimited.withoutOddForm(text))
-	return !isNumber
-}
-
 func (m Medium) isSameNumber(was, is string) bool {
 	was = m.withoutOddForm(was)
 	if m == Typed && unitOf(was) != "" && unitOf(is) == "" {
