@@ -170,6 +170,7 @@ None was run twice.
 | with the fixes of R90 and R91 | 1,500 from 73,000,000 | `actions`, `statements` | 0 | |
 | 3d332976 | 100,000 from 80,000,000 | plain | 5 | They are in the last table. |
 | with the fixes of M84, M85, M87, M88 and R98 | 2,000 from 81,000,000 | plain | 0 | |
+| 1ceb6784 | 100,000 from 82,000,000 | plain | 1 | Seed 82021350 is in `open.txt`. See [release.md](release.md). |
 
 CI's own search and seeds were clean with the fixes of R79 to R88: 25,271 small stories, and 2,400 random ones.
 
