@@ -240,6 +240,9 @@ func (e event) empties(old Fact) bool {
 	if _, said := e.says[old]; !said || e.kind != Edit || old.Column == Key || old.Column == Code || isDefinition(old) {
 		return false
 	}
+	if slices.Contains(e.Withdrawn, old) {
+		return false
+	}
 	if old.Column == Parent && !slices.Contains(e.Cleared, old) {
 		return false // the child may only have followed its parent
 	}

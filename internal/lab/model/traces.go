@@ -11,6 +11,8 @@ type Traces struct {
 	Cleared []Fact
 	// Cascaded has the parents of children that a foreign key's action deleted, or left without one.
 	Cascaded []Fact
+	// Withdrawn has the values that a revert took out of work that waits. Their cells held something else all the while.
+	Withdrawn []Fact
 }
 
 // Trace adds to the newest event what its statements have done.

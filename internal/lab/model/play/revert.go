@@ -66,10 +66,14 @@ func (l *laptop) revertOne(all []tabletrail.Hash, number string, mainline int) b
 		return !isUndone && l.model.Said(l.model.PutBack(l.viewpoint(was), f.Row)&^undone, f, truth)
 	})
 	// What waits is not in the tables, so its undoing need not show there.
+	var traces model.Traces
 	for f, truth := range undoing {
 		switch {
 		case l.model.PutBack(l.viewpoint(was), f.Row)&undone == 0:
 		case l.model.Has(got.Version, f) == truth:
+			if _, shows := says[f]; !shows && !truth {
+				traces.Withdrawn = append(traces.Withdrawn, f)
+			}
 			says[f] = truth
 		default:
 			delete(undoing, f)
@@ -78,6 +82,7 @@ func (l *laptop) revertOne(all []tabletrail.Hash, number string, mainline int) b
 	l.judgeSupposed(l.seen(target), undoing, got, answers)
 	if l.head() != was {
 		l.record(says)
+		l.model.Trace(traces)
 		l.checkHead()
 	}
 	return l.head() != was

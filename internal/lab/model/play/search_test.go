@@ -43,17 +43,6 @@ func TestStoriesThatOnceFailed(t *testing.T) {
 	})
 }
 
-// Each line of the file is a story that is expected to fail. Some pass by chance, since the order of branches is not fixed.
-func TestStoriesThatStillFail(t *testing.T) {
-	for i, text := range linesOf("testdata/open.txt") {
-		if failure := Play(t.Context(), t.TempDir(), parse(text), false).Failure; failure != nil {
-			t.Logf("line %d fails, as expected: %s: %s", i+1, failure.Kind, failure.Detail)
-		} else {
-			t.Logf("line %d has passed. If it is mended, move it to found.txt", i+1)
-		}
-	}
-}
-
 func linesOf(path string) []string {
 	return slices.Collect(strings.Lines(string(must.Get(os.ReadFile(path)))))
 }
