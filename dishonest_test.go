@@ -339,22 +339,24 @@ func TestALanderThatIsNoMemberMayOnlyPutRowsBack(t *testing.T) {
 }
 
 func TestAFalseMergeIsFoundThoughItClaimsEarlierRules(t *testing.T) {
-	g := newGuild(t, nil)
-	ana := g.member(anaName)
-	f := g.member(malloryName).turnsForger()
-	main, work := f.ownWork()
-	data := withRow(f.tables(work), "sites", "weir", "Exe")
-	stamped := f.write(malloryName, data, history.Fields{history.LandedField(false)}, main, work)
-	const stamp, unknown = "\x28\x00\x00\x01\x04", "\x29\x00\x00\x01\x04"
-	altered := strings.Replace(string(must(f.repo.Store.Get(stamped.Hash))), stamp, unknown, 1)
-	bare := must(f.repo.Graph.Load(must(f.repo.Store.Put([]byte(altered)))))
-	if bare.IsStamped() {
-		t.Fatal("the merge still has its stamp")
-	}
-	check(f.repo.Graph.Sign(f.repo.Graph, bare, data))
-	f.put(bare)
-	ana.lands("")
-	if warnings := fmt.Sprint(must(ana.db.VerifyNames(t.Context(), true))); !strings.Contains(warnings, "other rows than its parents give") {
-		t.Errorf("warnings %s", warnings)
+	const stamp = "\x28\x00\x00\x01\x05"
+	for claimed, field := range map[int]string{0: "\x29\x00\x00\x01\x05", 4: "\x28\x00\x00\x01\x04"} {
+		g := newGuild(t, nil)
+		ana := g.member(anaName)
+		f := g.member(malloryName).turnsForger()
+		main, work := f.ownWork()
+		data := withRow(f.tables(work), "sites", "weir", "Exe")
+		stamped := f.write(malloryName, data, history.Fields{history.LandedField(false)}, main, work)
+		altered := strings.Replace(string(must(f.repo.Store.Get(stamped.Hash))), stamp, field, 1)
+		forged := must(f.repo.Graph.Load(must(f.repo.Store.Put([]byte(altered)))))
+		if forged.Stamp() != claimed {
+			t.Fatalf("the merge has the stamp %d, want %d", forged.Stamp(), claimed)
+		}
+		check(f.repo.Graph.Sign(f.repo.Graph, forged, data))
+		f.put(forged)
+		ana.lands("")
+		if warnings := fmt.Sprint(must(ana.db.VerifyNames(t.Context(), true))); !strings.Contains(warnings, "other rows than its parents give") {
+			t.Errorf("with the stamp %d: warnings %s", claimed, warnings)
+		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"tabletrail/internal/storage/chunk"
 )
 
-const stateFormat = 4
+const stateFormat = 5
 
 // State is the chunk at the store's root. Its payload is this as JSON, and its header repeats every hash in it, so
 // that cleanup keeps them.
@@ -87,7 +87,8 @@ type Remote struct {
 	// Rewound is set while the host is known to have lost some of that, so that none of it counts as saved.
 	Rewound bool `json:"rewound,omitempty"`
 	// Upgraded is set once it has been seen in this release's format. A restore doesn't take that back.
-	Upgraded bool `json:"upgraded,omitempty"`
+	// Each format has another name for it, so that what an earlier release noted doesn't count.
+	Upgraded bool `json:"upgraded_to_5,omitempty"`
 	// Role is what it was last found to be, under that Naming of the survey's home. Naming is 0 until that is at this address.
 	Role   Role `json:"role,omitempty"`
 	Naming int  `json:"naming,omitempty"`

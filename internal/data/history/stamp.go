@@ -1,13 +1,26 @@
 package history
 
-// mergeRules is the format that brought in the rules by which this release merges and splits.
-const mergeRules = 4
+// Format is the stamp of each commit that this release makes. Its rules of merging and splitting go by that number.
+const Format = 5
 
-// stamped returns the fields of a new commit, which say under which rules it was made.
-func (fields Fields) stamped() Fields {
-	return fields.Without(func(f Field) bool { return f.Tag == TagRules }).With(Field{Tag: TagRules, Bytes: []byte{mergeRules}})
+// stamped returns the fields of a new commit, which say under which format's rules it was made.
+func (fields Fields) stamped(format int) Fields {
+	return fields.Without(func(f Field) bool { return f.Tag == TagRules }).With(Field{Tag: TagRules, Bytes: []byte{byte(format)}})
 }
 
-// IsStamped reports whether a commit says that it was made under this release's rules. A merge or a split that doesn't
-// may come out otherwise when it is made again, though its maker was honest.
-func (c *Commit) IsStamped() bool { return c.has(TagRules) }
+// Stamp returns the format under whose rules a commit says that it was made. It is 0 before format 4.
+func (c *Commit) Stamp() int {
+	for _, f := range c.Fields.Tagged(TagRules) {
+		if len(f.Bytes) == 1 {
+			return int(f.Bytes[0])
+		}
+	}
+	return 0
+}
+
+// IsStamped reports whether a commit is of format 4 or later.
+func (c *Commit) IsStamped() bool { return c.Stamp() > 0 }
+
+// IsOld reports whether an earlier release made a commit. The rows that it inserts or moves have no marks. If it is a
+// merge or a split, it may come out otherwise when it is made again, though its maker was honest.
+func (c *Commit) IsOld() bool { return c.Stamp() < Format }

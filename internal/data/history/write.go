@@ -29,8 +29,8 @@ type Draft struct {
 	Fields      Fields
 	// Derived says that the commit follows from its parents, and must be the same commit whoever writes it.
 	Derived bool
-	// Unstamped is for a derived commit that an earlier release wrote first.
-	Unstamped bool
+	// StampedLike, if it is set, gives its stamp to a derived commit that an earlier release may have written first.
+	StampedLike *Commit
 	// AgainstSecond says that its edits are to start from the second of two parents.
 	AgainstSecond bool
 }
@@ -77,8 +77,10 @@ func (g *Graph) newCommit(d Draft, catalog chunk.Hash) (c *Commit, err error) {
 	if c.Fields, err = g.fieldsOf(d); err != nil {
 		return nil, err
 	}
-	if !d.Unstamped {
-		c.Fields = c.Fields.stamped()
+	if d.StampedLike == nil {
+		c.Fields = c.Fields.stamped(Format)
+	} else if d.StampedLike.IsStamped() {
+		c.Fields = c.Fields.stamped(d.StampedLike.Stamp())
 	}
 	if err := g.makeUnique(c, d); err != nil {
 		return nil, err

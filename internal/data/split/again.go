@@ -29,13 +29,13 @@ func WriteAgain(ctx context.Context, g *history.Graph, first *history.Commit) (*
 		return nil, err
 	}
 	second := history.Draft{
-		Parents:   []*history.Commit{first},
-		Author:    first.Author,
-		Time:      first.Time,
-		Message:   "Held for review: " + strings.TrimSuffix(strings.TrimPrefix(first.Message, "Hold back "), " for review"),
-		Fields:    sourcesOf(work).With(holding.Field()),
-		Derived:   true,
-		Unstamped: !first.IsStamped(),
+		Parents:     []*history.Commit{first},
+		Author:      first.Author,
+		Time:        first.Time,
+		Message:     "Held for review: " + strings.TrimSuffix(strings.TrimPrefix(first.Message, "Hold back "), " for review"),
+		Fields:      sourcesOf(work).With(holding.Field()),
+		Derived:     true,
+		StampedLike: first,
 	}
 	if first.Snapshot.IsZero() {
 		if second.Data, err = held.withMoves(ctx, g.Env.Empty().Edit(), true); err != nil {

@@ -49,7 +49,7 @@ func (a *auditor) take(ctx context.Context, arrival repo.Arrival) error {
 	if after.Roots() != a.Roots || warned || len(a.Findings) > 0 {
 		a.trusted, err = a.rulesWith(ctx, after, nil)
 	}
-	a.Stamped = a.Stamped || arrival.Head.IsStamped()
+	a.Stamp = max(a.Stamp, arrival.Head.Stamp())
 	a.rows = after
 	a.Roots = after.Roots()
 	a.Head = arrival.Head.Hash

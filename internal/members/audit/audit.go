@@ -50,7 +50,8 @@ type record struct {
 	Head     chunk.Hash    `json:"head"`
 	Roots    [2]chunk.Hash `json:"roots"`
 	Findings []Finding     `json:"findings,omitempty"`
-	// Stamped is set once main has had a head that was made under this release's rules.
+	// Stamp is the highest that a head of main has had. Format 4 only noted that there was one, in Stamped.
+	Stamp   int  `json:"stamp,omitempty"`
 	Stamped bool `json:"stamped,omitempty"`
 	// Believed is a head at which this laptop's user said to take main as it was.
 	Believed chunk.Hash `json:"believed,omitzero"`
@@ -58,6 +59,9 @@ type record struct {
 
 func load(n *repo.Metadata) (rec record, err error) {
 	_, err = n.Recall(note, &rec)
+	if rec.Stamped {
+		rec.Stamp = max(rec.Stamp, 4)
+	}
 	return rec, err
 }
 
@@ -110,7 +114,7 @@ func startAt(ctx context.Context, g *history.Graph, head *history.Commit) (recor
 		return record{}, err
 	}
 	rows, err := charter.At(ctx, head)
-	return record{Head: head.Hash, Roots: rows.Roots(), Stamped: head.IsStamped()}, err
+	return record{Head: head.Hash, Roots: rows.Roots(), Stamp: head.Stamp()}, err
 }
 
 // CatchUp checks what main has gained since the last call. A laptop that has never checked starts from was, which is

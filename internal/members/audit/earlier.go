@@ -3,42 +3,46 @@ package audit
 import (
 	"context"
 
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/rules"
 	"tabletrail/internal/members"
 	"tabletrail/internal/storage/chunk"
 )
 
 // Earlier releases merged by other rules, so making their merges and splits again proves nothing against them. But a
-// forger too can leave out the stamp that names today's rules. So only those are excused that an earlier release could
-// have made, and that a member answers for or main had before its first stamped commit.
+// forger too can give a commit an earlier stamp. So only those are excused that an earlier release could have made,
+// and that a member answers for or main had before its first commit with a later stamp.
 
-// unstamped returns the arrival's commits that have no stamp, and build on none that has.
-func (h *hearing) unstamped() (map[chunk.Hash]bool, error) {
-	old := map[chunk.Hash]bool{}
+// highestStamps returns, for each of the arrival's commits, the highest stamp of it and of those that it builds on.
+func (h *hearing) highestStamps() (map[chunk.Hash]int, error) {
+	highest := map[chunk.Hash]int{}
 	for _, c := range h.Commits {
-		old[c.Hash] = !c.IsStamped()
-		for i := 0; i < len(c.Parents) && old[c.Hash]; i++ {
-			isOld, known := old[c.Parents[i]]
+		stamp := c.Stamp()
+		for i := 0; i < len(c.Parents) && stamp < history.Format; i++ {
+			below, known := highest[c.Parents[i]]
 			if !known {
 				parent, err := h.graph.Load(c.Parents[i])
 				if err != nil {
 					return nil, err
 				}
-				isOld = !parent.IsStamped()
+				below = parent.Stamp()
 			}
-			old[c.Hash] = isOld
+			stamp = max(stamp, below)
 		}
+		highest[c.Hash] = stamp
 	}
-	return old, nil
+	return highest, nil
 }
 
 // excusable returns the commits that pass even if they come out otherwise today.
 func (h *hearing) excusable() (map[chunk.Hash]bool, error) {
-	old, err := h.unstamped()
-	for hash := range old {
-		old[hash] = old[hash] && (!h.Stamped || h.doubts[hash] == "")
+	highest, err := h.highestStamps()
+	excusable := map[chunk.Hash]bool{}
+	for _, c := range h.Commits {
+		mayBeOld := c.IsOld() && highest[c.Hash] == c.Stamp()
+		excusable[c.Hash] = mayBeOld && (h.Stamp <= c.Stamp() || h.doubts[c.Hash] == "")
 	}
-	return old, err
+	return excusable, err
 }
 
 // excuse passes those of the excusable merges and splits that differ from what today's rules give, and lists them.
@@ -55,8 +59,13 @@ func (h *hearing) excuse(excusable map[chunk.Hash]bool) {
 // gate returns one for the arrival's commits, which knows those that main had before its first stamped commit.
 func (h *hearing) gate(ctx context.Context, roster members.Roster) (*members.Gate, error) {
 	gate, err := h.prover.Gate(ctx, roster, h.Commits)
-	if !h.Stamped && err == nil {
-		gate.LandedEarlier, err = h.unstamped()
+	if h.Stamp > 0 || err != nil {
+		return gate, err
+	}
+	highest, err := h.highestStamps()
+	gate.LandedEarlier = map[chunk.Hash]bool{}
+	for hash, stamp := range highest {
+		gate.LandedEarlier[hash] = stamp == 0
 	}
 	return gate, err
 }
