@@ -13,8 +13,8 @@ func PackBody(pack []byte, what string) ([]byte, error) {
 	return body, err
 }
 
-// IsEarlierPack reports whether data starts as a pack of an earlier format does.
+// IsEarlierPack reports whether data starts as a pack from before format 4 does, which brought in the checksum.
 func IsEarlierPack(data []byte) bool {
 	version, _, err := afterHeader(data, packMagic, "a pack")
-	return version < Version && err == nil
+	return version < 4 && err == nil
 }
