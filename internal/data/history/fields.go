@@ -55,6 +55,10 @@ const (
 	TagReassigned Tag = 70 // a parent's deletion reached a row of a table, which had another parent before the commit, or none
 	TagCascaded   Tag = 75 // a parent's deletion reached a row of a table, and by what action from which table
 
+	TagBirths   Tag = 80 // the stem of the births of the rows that it inserts
+	TagShifted  Tag = 81 // digests of the keys of a table that rows left, and of the first keys of rows that moved
+	TagUnmarked Tag = 82 // it has changes that were made before format 5, or takes such changes back
+
 	TagRules Tag = 40 // the format under whose rules of merging it was made
 )
 

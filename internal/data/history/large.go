@@ -21,7 +21,7 @@ var errLargeCell = errors.New("a row has a large cell")
 // largeCells yields the offset and the bytes of each text or blob in a row that is large enough to be a piece.
 func largeCells(cells []byte) iter.Seq2[int, []byte] {
 	return func(yield func(int, []byte) bool) {
-		for at := 0; len(cells)-at >= tree.MinPiece; {
+		for at := table.MarkSize(cells); len(cells)-at >= tree.MinPiece; {
 			size := value.CellSize(cells[at:])
 			if size == 0 {
 				return

@@ -158,6 +158,7 @@ type tableRecord struct {
 	TableChange
 	weight int64
 	rows   table.Counts
+	shifts shifts
 }
 
 func (g *Graph) recordTables(ctx context.Context, c *Commit, from, to table.Snapshot) error {
@@ -195,6 +196,7 @@ func (g *Graph) recordTables(ctx context.Context, c *Commit, from, to table.Snap
 		rows.Add(t.rows)
 	}
 	for i := 0; i < len(records) && err == nil; i++ {
+		c.noteShifts(to.Catalog.Tables[i], records[i])
 		err = g.noteDeleted(c, to.Catalog.Tables[i], records[i])
 	}
 	c.noteRows(rows)
@@ -239,12 +241,13 @@ func (g *Graph) recordTable(ctx context.Context, c *Commit, was, now table.Table
 // editsOf returns c's own edits to a table. The error is errMostRows if there are more than most.
 func (g *Graph) editsOf(ctx context.Context, c *Commit, start tree.Tree, now table.Table, borrowed []source, most int64) (tableRecord, error) {
 	var rows table.Counts
-	changes := counted(overrides(start, now.Rows, g.steps(borrowed)), &rows)
+	var shifted shifts
+	changes := shifted.noting(counted(overrides(start, now.Rows, g.steps(borrowed)), &rows), len(c.Parents) > 1)
 	edits, weight, err := g.recordEdits(ctx, changes, most)
 	if errors.Is(err, errLargeCell) {
 		edits, weight, err = g.spliceEdits(ctx, &splicer{commit: c, layout: now.Layout, from: start, to: now.Rows}, changes, most)
 	}
-	return tableRecord{TableChange{Root: edits.Root()}, weight, rows}, err
+	return tableRecord{TableChange{Root: edits.Root()}, weight, rows, shifted}, err
 }
 
 // recordEdits returns the tree of some changes, and their number. It gives up if that passes most, or at a large cell.

@@ -1,0 +1,162 @@
+package table
+
+import (
+	"bytes"
+	"iter"
+	"maps"
+	"slices"
+
+	"tabletrail/internal/storage/tree"
+)
+
+// A RowChange is what became of one row. Old is nil if it is new, and New is nil if it has ended.
+type RowChange struct {
+	OldKey, Old []byte
+	NewKey, New []byte
+}
+
+// ID returns the row's ID.
+func (c RowChange) ID() RowID {
+	if c.New == nil {
+		return IDOf(c.OldKey, c.Old)
+	}
+	return IDOf(c.NewKey, c.New)
+}
+
+// Moved reports whether the row has got another key.
+func (c RowChange) Moved() bool {
+	return c.Old != nil && c.New != nil && !bytes.Equal(c.OldKey, c.NewKey)
+}
+
+func (c RowChange) clone() RowChange {
+	return RowChange{bytes.Clone(c.OldKey), bytes.Clone(c.Old), bytes.Clone(c.NewKey), bytes.Clone(c.New)}
+}
+
+// DiffByID yields what some changes did to each row. A row that was replaced ends before the next comes. They are in
+// key order, except that the rows which may have moved come last, since only those are kept in memory. A change is
+// valid until the next.
+func DiffByID(changes tree.Changes) iter.Seq2[RowChange, error] {
+	return func(yield func(RowChange, error) bool) {
+		strays, err := straysIn(changes)
+		if err != nil {
+			yield(RowChange{}, err)
+			return
+		}
+		for c, err := range halves(changes) {
+			if err == nil && strays.keep(c) {
+				continue
+			}
+			if !yield(c, err) || err != nil {
+				return
+			}
+		}
+		for _, c := range strays.paired() {
+			if !yield(c, nil) {
+				return
+			}
+		}
+	}
+}
+
+// halves yields each edit, and each row that leaves a key or comes to one.
+func halves(changes tree.Changes) iter.Seq2[RowChange, error] {
+	return func(yield func(RowChange, error) bool) {
+		for c, err := range changes {
+			more := true
+			if err != nil || SameID(c.Old, c.New) {
+				more = yield(RowChange{c.Key, c.Old, c.Key, c.New}, err)
+			} else {
+				more = (c.Old == nil || yield(RowChange{OldKey: c.Key, Old: c.Old}, nil)) && (c.New == nil || yield(RowChange{NewKey: c.Key, New: c.New}, nil))
+			}
+			if !more || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// strays has the halves that may be of moves, by their rows' first keys.
+type strays map[string][]RowChange
+
+// straysIn finds the first keys of the rows that may have moved. At least one end of a move is away from that key.
+func straysIn(changes tree.Changes) (strays, error) {
+	found := strays{}
+	for c, err := range changes {
+		if err != nil {
+			return nil, err
+		}
+		for _, cells := range [...][]byte{c.Old, c.New} {
+			if first := FormerKey(cells); len(first) > 0 && !SameID(c.Old, c.New) {
+				found[string(first)] = nil
+			}
+		}
+	}
+	return found, nil
+}
+
+// keep takes a change if it may be half of a move, and reports whether it did.
+func (s strays) keep(c RowChange) bool {
+	if len(s) == 0 || c.Old != nil && c.New != nil {
+		return false
+	}
+	first := c.ID().First
+	kept, isStray := s[first]
+	if !isStray {
+		return false
+	}
+	c = c.clone()
+	at := slices.IndexFunc(kept, func(half RowChange) bool {
+		return (half.Old == nil && c.New == nil || half.New == nil && c.Old == nil) && half.ID().Is(c.ID())
+	})
+	switch {
+	case at < 0:
+		s[first] = append(kept, c)
+	case c.Old == nil:
+		kept[at].NewKey, kept[at].New = c.NewKey, c.New
+	default:
+		kept[at].OldKey, kept[at].Old = c.OldKey, c.Old
+	}
+	return true
+}
+
+// paired returns the changes that were kept, in the order of their rows' first keys.
+func (s strays) paired() (all []RowChange) {
+	for _, first := range slices.Sorted(maps.Keys(s)) {
+		all = append(all, s[first]...)
+	}
+	return all
+}
+
+// KeyChangesIn lists the rows that some changes moved, and the keys at which they put a new row in another's place.
+func KeyChangesIn(changes tree.Changes) (list []KeyChange, err error) {
+	reached := map[string]bool{}
+	for c, err := range DiffByID(changes) {
+		if err != nil {
+			return nil, err
+		}
+		if c.Moved() {
+			list = append(list, KeyChange{From: c.OldKey, To: c.NewKey})
+			reached[string(c.NewKey)] = true
+		}
+	}
+	for c, err := range changes {
+		if err != nil {
+			return nil, err
+		}
+		if c.Old != nil && c.New != nil && !SameID(c.Old, c.New) && !reached[string(c.Key)] {
+			list = append(list, Replacement(bytes.Clone(c.Key)))
+		}
+	}
+	return list, nil
+}
+
+// Visible returns the changes that are more than another mark.
+func Visible(changes tree.Changes) tree.Changes {
+	return func(yield func(tree.Change, error) bool) {
+		for c, err := range changes {
+			if (err != nil || !SameCells(c.Old, c.New)) && !yield(c, err) {
+				return
+			}
+		}
+	}
+}
