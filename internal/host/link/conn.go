@@ -82,11 +82,11 @@ func (l *Link) admit(raw net.Conn) *conn {
 	}
 	from := l.clients[ip]
 	if from == nil {
-		from = &client{ip: ip, up: lane{bits: l.settings.UpBits}, down: lane{bits: l.settings.DownBits}}
+		from = &client{ip: ip, up: lane{bits: l.shape().UpBits}, down: lane{bits: l.shape().DownBits}}
 		l.clients[ip] = from
 	}
 	from.conns++
-	setup := time.Duration(l.settings.SetupTrips) * l.settings.RTT
+	setup := time.Duration(l.shape().SetupTrips) * l.shape().RTT
 	c := &conn{Conn: raw, link: l, client: from, ready: time.Now().Add(setup)}
 	l.conns[c] = struct{}{}
 	return c

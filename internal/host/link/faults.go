@@ -36,7 +36,7 @@ func (l *Link) draw(write bool) (fate, time.Duration) {
 	x := l.dice.Float64()
 	y := l.dice.Float64()
 	l.mu.Unlock()
-	switch s := l.settings; {
+	switch s := l.shape(); {
 	case x < s.Faults:
 		return failed + fate(y*4), 0
 	case x < s.Faults+s.Stalls:
@@ -69,7 +69,7 @@ func (l *Link) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	r = r.WithContext(ctx)
 	whole := holdBody(r)
-	l.sleep(l.settings.RTT/2 + l.settings.HostDelay)
+	l.sleep(l.shape().RTT/2 + l.shape().HostDelay)
 
 	a := &answer{ResponseWriter: w, link: l, request: r, fate: fate}
 	switch fate {
@@ -131,14 +131,14 @@ func holdBody(r *http.Request) (whole bool) {
 }
 
 func (l *Link) apply(a *answer, r *http.Request) {
-	if !l.limits.allow(r) {
+	if !l.shape().limits.allow(r) {
 		l.throttled.Add(1)
 		refuse(a, http.StatusServiceUnavailable, "SlowDown", "too many requests")
 		return
 	}
 	if isListing(r) {
 		l.sleep(l.listingDelay(r))
-	} else if r.Method == http.MethodDelete && l.settings.MarkerDelay > 0 {
+	} else if r.Method == http.MethodDelete && l.shape().MarkerDelay > 0 {
 		l.markers.Add(r.URL.Path)
 	}
 	l.host.ServeHTTP(a, r)
@@ -147,7 +147,7 @@ func (l *Link) apply(a *answer, r *http.Request) {
 
 func (l *Link) listingDelay(r *http.Request) time.Duration {
 	prefix := strings.TrimSuffix(r.URL.Path, "/") + "/" + r.URL.Query().Get("prefix")
-	return l.settings.ListDelay + time.Duration(l.markers.Under(prefix))*l.settings.MarkerDelay
+	return l.shape().ListDelay + time.Duration(l.markers.Under(prefix))*l.shape().MarkerDelay
 }
 
 func (l *Link) applyLate(r *http.Request, delay time.Duration) {
@@ -162,7 +162,7 @@ func (l *Link) applyLate(r *http.Request, delay time.Duration) {
 				panic(p)
 			}
 		}()
-		l.sleep(l.settings.RTT/2 + delay)
+		l.sleep(l.shape().RTT/2 + delay)
 		if l.ctx.Err() == nil {
 			l.apply(&answer{link: l, request: r, fate: late, header: http.Header{}}, r)
 		}
@@ -199,7 +199,7 @@ func (a *answer) Header() http.Header {
 func (a *answer) travel() {
 	if !a.travelled {
 		a.travelled = true
-		a.link.sleep(a.link.settings.RTT / 2)
+		a.link.sleep(a.link.shape().RTT / 2)
 	}
 }
 
@@ -239,7 +239,7 @@ func (a *answer) Write(p []byte) (int, error) {
 
 func (l *Link) swapWon(key string) {
 	l.swapsWon.Add(1)
-	l.limits.noteSwap(key)
+	l.shape().limits.noteSwap(key)
 	l.mu.Lock()
 	f := l.onSwap
 	l.mu.Unlock()

@@ -70,10 +70,15 @@ type Stats struct {
 	Accidents                    int64 // failures that nobody injected
 }
 
+// A shaping is how a link behaves.
+type shaping struct {
+	Settings
+	limits *Limits
+}
+
 // A Link carries requests to a host. It is safe for concurrent use.
 type Link struct {
-	settings  Settings
-	limits    *Limits
+	shaping   atomic.Pointer[shaping]
 	markers   Markers
 	host      http.Handler
 	listeners []net.Listener
@@ -149,14 +154,27 @@ func Shape(ln net.Listener, host http.Handler, s Settings, limits *Limits) *Link
 }
 
 func newLink(host http.Handler, s Settings, limits *Limits) *Link {
-	l := &Link{
-		settings: s, limits: limits, host: host,
-		dice:  rand.New(rand.NewPCG(s.Seed, 1)),
-		conns: map[*conn]struct{}{}, clients: map[string]*client{},
-	}
+	l := &Link{host: host, conns: map[*conn]struct{}{}}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
+	l.Reset(s, limits)
 	return l
 }
+
+// Reset gives an idle link other settings, and starts its counts again. Its address stays.
+func (l *Link) Reset(s Settings, limits *Limits) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.shaping.Store(&shaping{s, limits})
+	l.dice = rand.New(rand.NewPCG(s.Seed, 1))
+	l.clients = map[string]*client{}
+	for _, count := range []*atomic.Int64{
+		&l.requests, &l.bytesUp, &l.bytesDown, &l.writes, &l.listings, &l.throttled, &l.swapsTried, &l.swapsWon, &l.faults, &l.accidents,
+	} {
+		count.Store(0)
+	}
+}
+
+func (l *Link) shape() *shaping { return l.shaping.Load() }
 
 // Listener returns the listener whose connections cross the link.
 func (l *Link) Listener() net.Listener { return listener{l.listeners[0], l} }

@@ -58,8 +58,6 @@ type run struct {
 	survey  *survey.Survey
 	build   string // the program's hash
 	scratch string // removed at the end
-	// earlierCached says that the earlier syncs are to be uploaded, and not played.
-	earlierCached bool
 }
 
 // Run plays a scenario on this machine. An error means that it couldn't be
@@ -117,10 +115,11 @@ func (r *run) storm(ctx context.Context) (Result, error) {
 		return Result{}, err
 	}
 	defer s.close(ctx)
-	if err := r.found(ctx, s, seed); err != nil {
+	if err := s.upload(ctx, seed.bucket()); err != nil {
 		return Result{}, err
 	}
-	c := crew{r, s, whole, filepath.Join(r.scratch, "laptops")}
+	c := newCrew(r, s, whole, filepath.Join(r.scratch, "laptops"))
+	defer c.wires.close()
 	if err := c.prepare(ctx, seed.clone()); err != nil {
 		return Result{}, err
 	}

@@ -58,6 +58,7 @@ func (r *run) judge(ctx context.Context, s *site, reports []Report, skew time.Du
 // check adds to result the verdict of a trial against a clone.
 func (r *run) check(ctx context.Context, s *site, clone *proc.Laptop, t *trial, result *Result) error {
 	t.holdsBacklog = r.HoldBacklog
+	t.stale = r.Stale
 	var err error
 	if t.cachedHeads, err = r.cachedHeads(ctx, s); err != nil {
 		return err
@@ -123,13 +124,15 @@ type trial struct {
 	plan         []*survey.Backlog
 	record       judge.Record
 	outcomes     map[string]Outcome // by backlog
+	had          map[string]string  // by backlog, the shared branch's head as its laptop knew it at the start
 	holdsBacklog bool
+	stale        bool
 	cachedHeads  []string // where the run's own history begins
 }
 
 // newTrial joins the parts' reports. Each backlog but the Earlier ones must be in exactly one.
 func newTrial(s *survey.Survey, plan []*survey.Backlog, reports []Report, skew time.Duration) *trial {
-	t := &trial{survey: s, plan: plan, outcomes: map[string]Outcome{}}
+	t := &trial{survey: s, plan: plan, outcomes: map[string]Outcome{}, had: map[string]string{}}
 	t.record.Skew = skew
 	for _, report := range reports {
 		t.record.Calls = append(t.record.Calls, report.Record.Calls...)
@@ -140,6 +143,7 @@ func newTrial(s *survey.Survey, plan []*survey.Backlog, reports []Report, skew t
 				t.wrong("%s: reported twice", sample.Laptop)
 			}
 			t.outcomes[sample.Laptop] = sample.Outcome
+			t.had[sample.Laptop] = sample.Had
 		}
 	}
 	t.ViewsChecked = len(t.record.Views)
@@ -181,11 +185,29 @@ func (t *trial) hold(ctx context.Context, clone freshClone) error {
 	// An older program always holds whole backlogs.
 	splits := slices.ContainsFunc(t.record.Calls, func(c *judge.Call) bool { return c.Report.HeldRows != nil })
 	t.record.HoldsRows = !t.holdsBacklog && (splits || judge.NewGraph(&t.record).HasSplits())
+	t.checkBehind()
 	t.sampleHashes(ctx, clone)
 	for _, v := range judge.Check(&t.record) {
 		t.Wrong = append(t.Wrong, v.Broken...)
 	}
 	return t.checkRows(ctx, clone)
+}
+
+// checkBehind checks that no laptop had the earlier syncs before the race. Stale ones have only to lack some.
+func (t *trial) checkBehind() {
+	graph := judge.NewGraph(&t.record)
+	earlier := slices.DeleteFunc(slices.Clone(t.plan), func(b *survey.Backlog) bool { return b.Role != survey.Earlier })
+	for _, laptop := range slices.Sorted(maps.Keys(t.had)) {
+		had := 0
+		for _, b := range earlier {
+			if graph.HasWork(t.had[laptop], workName(b)) {
+				had++
+			}
+		}
+		if had > 0 && (!t.stale || had == len(earlier)) {
+			t.wrong("%s did not start behind: it had %d of the %d earlier syncs", laptop, had, len(earlier))
+		}
+	}
 }
 
 // readHistory adds the clone's commits and branches to the record, as a read after every other call.

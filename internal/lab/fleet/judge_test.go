@@ -272,6 +272,26 @@ func TestRightAnswersPass(t *testing.T) {
 	}
 }
 
+func TestALaptopThatDidNotStartBehindIsWrong(t *testing.T) {
+	plan := []*survey.Backlog{{Name: "first", Role: survey.Earlier}, {Name: "second", Role: survey.Earlier}, {Name: "late", Role: survey.Syncer}}
+	commits := map[string]judge.Commit{
+		"none": {},
+		"one":  {Parents: []string{"none"}, Message: workName(plan[0])},
+		"both": {Parents: []string{"one"}, Message: workName(plan[1])},
+	}
+	for _, c := range []struct {
+		had          string
+		stale, wrong bool
+	}{{"none", false, false}, {"one", false, true}, {"one", true, false}, {"both", true, true}} {
+		trial := newTrial(nil, plan, []Report{{Samples: []Sample{{Laptop: "late", Outcome: Landed, Had: c.had}}}}, 0)
+		trial.record.Commits = commits
+		trial.stale = c.stale
+		if trial.checkBehind(); len(trial.Wrong) > 0 != c.wrong {
+			t.Errorf("%+v: %q", c, trial.Wrong)
+		}
+	}
+}
+
 const differs = "and should be"
 
 var plantedWrongs = []struct {

@@ -46,8 +46,13 @@ func (m *member) kill() {
 	}
 }
 
-// findWork notes the commit that the laptop will offer.
+// findWork notes the commit that the laptop will offer, and how much of the shared branch it has.
 func (m *member) findWork(ctx context.Context) error {
+	branches, err := m.laptop.Branches(ctx)
+	if err != nil {
+		return err
+	}
+	m.sample.Had = branches.Remote[judge.Main]
 	newest, err := m.laptop.Log(ctx, "HEAD", 1)
 	if err != nil {
 		return err

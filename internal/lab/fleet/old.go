@@ -46,9 +46,6 @@ func (r *run) adaptOld(ctx context.Context) error {
 	office := r.laptop(s, r.scratch, "office")
 	defer func() { _ = os.RemoveAll(office.Dir) }() // the rest of the run needs the room
 	err = office.Clone(ctx, s.url, r.plainCache().clone())
-	if err == nil {
-		err = askForHome(ctx, office, "--force")
-	}
 	if err == nil && r.Survey.Photos {
 		err = office.Exec(ctx, survey.PhotosSchema)
 	}

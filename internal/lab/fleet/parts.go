@@ -108,7 +108,7 @@ func (b board) addEarlier(ctx context.Context, c crew, seed string) error {
 }
 
 func (b board) crew(r *run, part Part) crew {
-	return crew{r, b.site, part, filepath.Join(r.Work, part.name())}
+	return newCrew(r, b.site, part, filepath.Join(r.Work, part.name()))
 }
 
 // Prepare makes one part's laptops, and leaves them in the work folder. Part 1
@@ -129,6 +129,7 @@ func Prepare(ctx context.Context, setup Setup, sc Scenario, part Part) error {
 				return err
 			}
 			c := b.crew(r, part)
+			defer c.wires.close()
 			if err := os.RemoveAll(c.dir); err != nil {
 				return err
 			}
@@ -157,7 +158,7 @@ func (b board) found(ctx context.Context, r *run, n notice) (seed string, err er
 	if err != nil {
 		return "", err
 	}
-	if err := r.found(ctx, b.site, first); err != nil {
+	if err := b.site.upload(ctx, first.bucket()); err != nil {
 		return "", err
 	}
 	return first.clone(), b.post(ctx, "notice", n)
@@ -192,6 +193,7 @@ func Race(ctx context.Context, setup Setup, part Part, zero time.Time) (report R
 		}
 		return within(ctx, setup, n.Scenario, func(ctx context.Context, r *run) (err error) {
 			c := b.crew(r, part)
+			defer c.wires.close()
 			if !exists(c.dir) {
 				return fmt.Errorf("%s is missing: the part was prepared in another work folder, or has raced already", c.dir)
 			}

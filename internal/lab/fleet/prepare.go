@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"tabletrail/internal/host/link"
 	"tabletrail/internal/lab/judge"
 	"tabletrail/internal/lab/proc"
 	"tabletrail/internal/lab/survey"
@@ -19,11 +20,28 @@ type crew struct {
 	site *site
 	part Part
 	dir  string
+	// wires are the laptops' links. A laptop is cloned through its own, so the race finds it at an address that it knows.
+	wires *wires
+}
+
+func newCrew(r *run, s *site, part Part, dir string) crew {
+	return crew{r, s, part, dir, &wires{upstream: s.addrs, open: map[string]*link.Link{}}}
 }
 
 const janitor = "janitor" // the laptop that cleans the host
 
 func (c crew) laptop(name string) *proc.Laptop { return c.run.laptop(c.site, c.dir, name) }
+
+// clone makes a laptop from a copy in seed, through its own link.
+func (c crew) clone(ctx context.Context, name, seed string) error {
+	wire, err := c.wires.of(name)
+	if err != nil {
+		return err
+	}
+	laptop := c.laptop(name)
+	laptop.Endpoint = wire.URL()
+	return laptop.Clone(ctx, c.site.url, seed)
+}
 
 // plays reports whether the backlog at a position of the plan is this crew's to save.
 func (c crew) plays(position int, b *survey.Backlog) bool {
@@ -47,7 +65,7 @@ func (c crew) prepare(ctx context.Context, seed string) error {
 		if c.returns(slices.IndexFunc(plan, func(b *survey.Backlog) bool { return b.Name == name })) {
 			return c.copyAbsent(ctx, c.laptop(name))
 		}
-		return c.laptop(name).Clone(ctx, c.site.url, seed)
+		return c.clone(ctx, name, seed)
 	})
 	if err != nil {
 		return err
@@ -134,11 +152,8 @@ func (c crew) addEarlierSyncs(ctx context.Context, seed string) error {
 	}
 	earlier := plan[:c.Shape.Earlier]
 	dir := c.cache().earlier(len(earlier))
-	if c.earlierCached {
-		if err := c.site.upload(ctx, dir); err != nil {
-			return err
-		}
-		return c.nameHome(ctx, c.site)
+	if exists(dir) {
+		return c.site.upload(ctx, dir)
 	}
 	if err := c.playEarlier(ctx, seed, earlier, nil); err != nil {
 		return err
@@ -167,11 +182,10 @@ func (c crew) playEarlier(ctx context.Context, seed string, earlier, stale []*su
 		if err := w.playUpTo(ctx, i*len(earlier)/len(stale)); err != nil {
 			return err
 		}
-		laptop := c.laptop(b.Name)
-		if err := laptop.Clone(ctx, c.site.url, seed); err != nil {
+		if err := c.clone(ctx, b.Name, seed); err != nil {
 			return err
 		}
-		seed = laptop.Dir // so that the next shares its files
+		seed = c.laptop(b.Name).Dir // so that the next shares its files
 	}
 	return w.playUpTo(ctx, len(earlier))
 }

@@ -45,11 +45,7 @@ type race struct {
 func (c crew) race(ctx context.Context, zero time.Time) (Report, error) {
 	report := Report{Scenario: c.Scenario, Part: c.part, Build: c.build}
 	r := &race{crew: c, checkers: make(chan struct{}, 1+runtime.GOMAXPROCS(0)/8)}
-	defer func() {
-		for _, m := range r.members {
-			m.wire.Close()
-		}
-	}()
+	defer c.wires.close() // so that no late write lands while the run is judged
 	if err := r.enrol(ctx); err != nil {
 		return report, err
 	}
@@ -128,16 +124,15 @@ func (r *race) enrol(ctx context.Context) error {
 			m.closesLid = true
 			m.sample.Group += ", closed on saved"
 		}
-		if m.wire, err = link.ListenForEach(r.site.addrs, settings, limits); err != nil {
+		if m.wire, err = r.wires.of(b.Name); err != nil {
 			return err
 		}
+		m.wire.Reset(settings, limits)
 		m.laptop.Endpoint = m.wire.URL()
 		m.wire.OnSwap(func() { r.lastSwapper.Store(m) })
 		r.members = append(r.members, m)
 	}
-	return forEach(ctx, r.members, func(ctx context.Context, m *member) error {
-		return errors.Join(learnHome(ctx, m.laptop, r.site), m.findWork(ctx))
-	})
+	return forEach(ctx, r.members, func(ctx context.Context, m *member) error { return m.findWork(ctx) })
 }
 
 // newMember returns the nth laptop of the fleet, counted from 1, and the link that it is to have.

@@ -50,6 +50,7 @@ type Sample struct {
 	Laptop    string     `json:"laptop"`
 	Group     string     `json:"group"`             // samples are compared within a group
 	Outcome   Outcome    `json:"outcome,omitempty"` // empty for a step
+	Had       string     `json:"had,omitempty"`     // the shared branch's head, as the laptop knew it before the race
 	Start     Seconds    `json:"start_s"`
 	Saved     Seconds    `json:"saved_s"`
 	Photos    Seconds    `json:"photos_s,omitempty"` // until they were saved too, if it has any

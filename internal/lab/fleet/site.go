@@ -16,6 +16,7 @@ import (
 	"tabletrail/internal/bucket/s3"
 	"tabletrail/internal/host/link"
 	"tabletrail/internal/lab/proc"
+	"tabletrail/internal/remote/format"
 )
 
 // A site is one remote on a running host.
@@ -102,23 +103,32 @@ func (s *site) close(ctx context.Context) {
 	}
 }
 
-// upload stores every file under dir on the remote. Going through the host's
+// upload stores every file under dir on the remote, and makes that the survey's home. Going through the host's
 // front door makes a cache good for any host, whatever its own disk format.
 func (s *site) upload(ctx context.Context, dir string) error {
 	sizes, err := filesIn(dir)
 	if err != nil {
 		return err
 	}
-	return forEach(ctx, slices.Collect(maps.Keys(sizes)), func(ctx context.Context, name string) error {
+	delete(sizes, format.ManifestName)
+	err = forEach(ctx, slices.Collect(maps.Keys(sizes)), func(ctx context.Context, name string) error {
 		data, err := os.ReadFile(filepath.Join(dir, name))
 		if err != nil {
 			return err
 		}
-		if name == "manifest" {
-			return replace(ctx, s.files, name, data)
-		}
 		return s.files.Put(ctx, name, data)
 	})
+	if err != nil {
+		return err
+	}
+	manifest, err := os.ReadFile(filepath.Join(dir, format.ManifestName))
+	if err == nil {
+		manifest, err = s.rehome(ctx, manifest)
+	}
+	if err != nil {
+		return err
+	}
+	return replace(ctx, s.files, format.ManifestName, manifest)
 }
 
 // replace stores a file that may be there already, which Put would leave as it is.
