@@ -55,11 +55,7 @@ func host(ctx context.Context, r *repo.Repo, name string, stats *bucket.Stats, m
 		options.Date, _ = time.Parse(time.RFC3339, os.Getenv("TABLETRAIL_DATE")) // whoever signs refuses a wrong one
 	}
 	if os.Getenv("TABLETRAIL_TRACE") != "" {
-		began := time.Now()
-		options.Trace = func(format string, args ...any) {
-			line := fmt.Sprintf("%q", fmt.Sprintf(format, args...)) // a host's words must not drive the terminal
-			fmt.Fprintf(os.Stderr, "trace %7.3f %s\n", time.Since(began).Seconds(), line[1:len(line)-1])
-		}
+		options.Trace = newTrace()
 	}
 	return remote.New(r, name, b, options)
 }

@@ -148,6 +148,9 @@ func (m *Merger) next(ctx context.Context) (*Batch, error) {
 		before = m.last.refs
 	}
 	arrived := m.sortOut(host.Queue, onItsWay)
+	if len(arrived) > 0 {
+		m.Client.Options.Trace("deciding among %d requests", len(arrived))
+	}
 	if arrived, err = m.rehearsed(ctx, before, arrived); err != nil {
 		return nil, err
 	}
