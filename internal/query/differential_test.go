@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -28,7 +29,7 @@ type pair struct {
 func newPair(t *testing.T) *pair {
 	conn, err := lite.Open()
 	if err == nil {
-		err = conn.Exec("PRAGMA foreign_keys = ON")
+		err = errors.Join(lite.ReplaceDecimals(conn), conn.Exec("PRAGMA foreign_keys = ON"))
 	}
 	if err != nil {
 		t.Fatal(err)

@@ -78,7 +78,7 @@ func (s *Session) engine(ctx context.Context) (*engine, error) {
 		}
 		e.guards = guard.New(schema{e})
 		e.tables.OnIndex = func(l *table.Layout, p *table.Path) { s.indexes[p] = l }
-		if err := e.addFunctions(); err != nil {
+		if err := errors.Join(lite.ReplaceDecimals(conn), e.addFunctions()); err != nil {
 			e.close()
 			return nil, err
 		}

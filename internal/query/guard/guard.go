@@ -18,12 +18,11 @@ type Guard struct {
 // New returns a guard. A name must keep the meaning that the schema first gives it.
 func New(schema Schema) *Guard {
 	return &Guard{resolver: resolver{
-		schema:    schema,
-		queries:   map[*syntax.Query][]origin{},
-		views:     map[string]*syntax.View{},
-		tables:    map[string][]origin{},
-		brackets:  map[*syntax.Source][]origin{},
-		madeExact: map[*syntax.Expr]bool{},
+		schema:   schema,
+		queries:  map[*syntax.Query][]origin{},
+		views:    map[string]*syntax.View{},
+		tables:   map[string][]origin{},
+		brackets: map[*syntax.Source][]origin{},
 	}}
 }
 
@@ -74,7 +73,6 @@ func isPlainValues(sql string) bool {
 func (g *Guard) apply(sql string, q *syntax.Query) (string, error) {
 	defer clear(g.queries)
 	defer clear(g.brackets)
-	defer clear(g.madeExact)
 	p := &guarding{resolver: &g.resolver, isCheck: g.isCheck}
 	syntax.Visitor{Core: p.core, Source: p.join, Expr: p.expr}.WalkQuery(q, nil)
 	p.rewrite.KeepNames(q)
@@ -88,12 +86,8 @@ func (p *guarding) fail(err error) {
 }
 
 func (p *guarding) expr(e *syntax.Expr, scope *syntax.Scope) {
-	if e.Kind == syntax.Function || e.Kind == syntax.Case {
-		p.spellNumbers(passedThrough(e), scope)
-	}
 	if e.Kind == syntax.Function {
 		p.fail(lite.GuardZone(&p.rewrite, e))
-		p.sortExactInCall(e, scope)
 		return
 	}
 	if e.Kind == syntax.Column && e.Table == "" && p.spelled != nil {
@@ -109,7 +103,6 @@ func (p *guarding) comparison(e *syntax.Expr, scope *syntax.Scope) {
 		return
 	}
 	operands := append([]*syntax.Expr{left}, others...)
-	p.compareExact(e, operands, scope)
 	p.compareUUIDs(e, operands, scope)
 	collations := p.collations(e, left, others, scope)
 	if p.isCheck && collations != nil {

@@ -12,11 +12,8 @@ import (
 
 // USING, NATURAL, INTERSECT and their like compare columns too, by the collation of the first. If that is text and a later
 // one is a date, a time or a UUID, the comparison is written out, so that it can be given that type's collation.
-// So is one of the results of decimal_sum.
 
 func (p *guarding) core(q *syntax.Query, c *syntax.Core, scope *syntax.Scope) {
-	p.sortExactInCore(q, c, scope)
-	p.spellNumbersInCore(q, c, scope)
 	collations := p.resultCollations(q, c, scope)
 	joinedAsText := p.joinedAsText(c.Sources, scope)
 	if collations == nil && joinedAsText == "" {
@@ -31,18 +28,16 @@ func (p *guarding) core(q *syntax.Query, c *syntax.Core, scope *syntax.Scope) {
 	case joinedAsText != "":
 		p.fail(fmt.Errorf("the join would compare %s as mere text: write its condition with ON", joinedAsText))
 		return
-	case hasStar && (q.Compares || c.Distinct):
+	case hasStar:
 		if from = p.spellStars(c, scope); from == nil {
 			p.fail(errStarOfText)
 			return
 		}
-	case hasStar:
-		return
 	}
 	p.writeResults(c, from, collations)
 }
 
-var errStarOfText = errors.New("the query would compare a date, a time, a UUID or an exact total as mere text: name the columns of its first SELECT in place of the star")
+var errStarOfText = errors.New("the query would compare a date, a time or a UUID as mere text: name the columns of its first SELECT in place of the star")
 
 func isStar(r *syntax.Result) bool { return r.Expr == nil }
 
@@ -57,7 +52,7 @@ func (p *guarding) joinedAsText(sources []*syntax.Source, scope *syntax.Scope) s
 		}
 		left := p.known(sources[:at], scope)
 		for _, o := range p.known(sources[at:at+1], scope) {
-			if i := sharedWith(left, o.name, s); i >= 0 && isMisjoined(left[i], o, s.Join) {
+			if i := sharedWith(left, o.name, s); i >= 0 && isMisjoined(left[i], o) {
 				return o.name
 			}
 		}
@@ -65,11 +60,8 @@ func (p *guarding) joinedAsText(sources []*syntax.Source, scope *syntax.Scope) s
 	return ""
 }
 
-// isMisjoined reports whether USING would compare two columns wrongly, or mix exact results with numbers.
-func isMisjoined(left, right origin, join syntax.Join) bool {
-	if left.isExact || right.isExact {
-		return join.Right || left.mayBeText() && right.mayBeText()
-	}
+// isMisjoined reports whether USING would compare two columns wrongly.
+func isMisjoined(left, right origin) bool {
 	return missingCollation(left, right) != "" || areBytesOf(left, right) || areBytesOf(right, left)
 }
 
@@ -101,10 +93,6 @@ func areBytesOf(bytes, id origin) bool {
 // equality returns the condition that USING stands for.
 func equality(left, right string, ofLeft, ofRight origin) string {
 	switch {
-	case ofLeft.isExact && ofRight.isExact:
-		return left + collate(lite.ExactOrder) + " = " + right
-	case ofLeft.isExact || ofRight.isExact:
-		return asNumber(left, ofLeft) + " = " + asNumber(right, ofRight)
 	case areBytesOf(ofLeft, ofRight):
 		left = lite.UUIDSpeller + "(" + left + ")"
 	case areBytesOf(ofRight, ofLeft):
@@ -113,39 +101,22 @@ func equality(left, right string, ofLeft, ofRight origin) string {
 	return left + collate(missingCollation(ofLeft, ofRight)) + " = " + right
 }
 
-func asNumber(sql string, o origin) string {
-	if o.mayBeText() {
-		return lite.NumberReader + "(" + sql + ")"
-	}
-	return sql
-}
-
 // resultCollations returns the collations for a core's results, or nil if none needs one. Those of a query's first core
 // hold for the whole query, and for any that reads it.
 func (p *guarding) resultCollations(q *syntax.Query, c *syntax.Core, scope *syntax.Scope) (collations []lite.Collation) {
-	isFirst := c == q.Cores[0] && len(q.Cores) > 1
-	if !isFirst && !c.Distinct {
+	if c != q.Cores[0] || len(q.Cores) == 1 {
 		return nil
 	}
 	origins := p.coreResults(c, scope)
 	collations = make([]lite.Collation, len(origins))
-	if isFirst && (q.Compares || !readsOwnResults(c)) {
-		p.compound(q, origins, collations, scope)
-	}
-	var compared []origin
-	switch {
-	case isFirst && q.Compares:
-		compared = p.results(q, scope)
-	case c.Distinct:
-		compared = origins
-	}
-	for i := range min(len(compared), len(collations)) {
-		if compared[i].isExact {
-			collations[i] = lite.ExactOrder
-		}
-	}
-	if !slices.ContainsFunc(collations, func(c lite.Collation) bool { return c != "" }) {
+	p.compound(q, origins, collations, scope)
+	first := slices.IndexFunc(collations, func(c lite.Collation) bool { return c != "" })
+	if first < 0 {
 		return nil
+	}
+	if !q.Compares && readsOwnResults(c) {
+		p.fail(fmt.Errorf("the UNION ALL would sort a date, a time or a UUID in column %d as mere text: put the SELECT that has it first, "+
+			"or write the first one as SELECT * FROM (...)", first+1))
 	}
 	return collations
 }

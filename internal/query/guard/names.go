@@ -28,8 +28,6 @@ type origin struct {
 	direct bool
 	// isNull says that the expression is NULL itself, which fits any type.
 	isNull bool
-	// isExact says that it is a number as text, from decimal_sum or its like.
-	isExact bool
 	// isQuoted says that it is text in quotes.
 	isQuoted bool
 	// isComputed says that a function or an operator gives it, with no collation.
@@ -51,16 +49,11 @@ type resolver struct {
 	tables  map[string][]origin
 	// brackets has the columns of the joins in brackets.
 	brackets map[*syntax.Source][]origin
-	// madeExact has the results that are spelled as text, since another part of their compound query has exact ones.
-	madeExact map[*syntax.Expr]bool
 }
 
 func (r *resolver) origin(e *syntax.Expr, scope *syntax.Scope) (o origin) {
 	if c, ok := lite.CalledColumn(e); ok {
 		return origin{name: c.Name, kind: c.Type.Kind, collation: lite.CollationOf(c)}
-	}
-	if givesExact(e.Uncollated()) {
-		return origin{isExact: true}
 	}
 	switch e.Kind {
 	case syntax.Column:
@@ -70,7 +63,7 @@ func (r *resolver) origin(e *syntax.Expr, scope *syntax.Scope) (o origin) {
 			o = results[0]
 		}
 	case syntax.Operation:
-		return r.operated(e, scope)
+		return origin{isComputed: (e.Op == "||" || e.Op == "->>") && !hasCollate(e)}
 	case syntax.Cast: // which keeps its operand's collation
 		operand := r.origin(e.Args[0], scope)
 		return origin{isComputed: operand.isPlainText() || operand.collation.OfType()}
@@ -85,21 +78,9 @@ func (r *resolver) origin(e *syntax.Expr, scope *syntax.Scope) (o origin) {
 	return o
 }
 
-// operated is origin for an operation.
-func (r *resolver) operated(e *syntax.Expr, scope *syntax.Scope) origin {
-	if e.Op == "+" && len(e.Args) == 1 {
-		return origin{isExact: r.origin(e.Args[0], scope).isExact}
-	}
-	return origin{isComputed: (e.Op == "||" || e.Op == "->>") && !hasCollate(e)}
-}
-
 // returned is origin for a function or a CASE.
 func (r *resolver) returned(e *syntax.Expr, scope *syntax.Scope) (o origin) {
-	origins := r.origins(passedThrough(e), scope)
-	if areExact(origins) {
-		return origin{isExact: true}
-	}
-	for _, passed := range origins {
+	for _, passed := range r.origins(passedThrough(e), scope) {
 		if o.kind == 0 {
 			o = passed
 		}
@@ -160,30 +141,16 @@ func (r *resolver) column(e *syntax.Expr, scope *syntax.Scope) origin {
 		})
 		// A name that a source of unknown columns had too would be ambiguous, but for USING.
 		if len(columns) > 0 && (complete || !slices.ContainsFunc(scope.Core.Sources, sharesColumns)) {
-			return r.shared(columns, scope)
+			return common(columns)
 		}
 		if !complete {
 			break
 		}
 		if aliased := alias(scope.Core, e); aliased != nil {
-			if r.madeExact[aliased] {
-				return origin{isExact: true}
-			}
 			return r.origin(aliased, scope)
 		}
 	}
 	return origin{}
-}
-
-// shared returns the origin of a name that some columns of a core's sources have. If they are several, a join has made one of them.
-func (r *resolver) shared(columns []origin, scope *syntax.Scope) origin {
-	if len(columns) > 1 && areExact(columns) {
-		joined, _ := r.starred(scope.Core.Sources, "", scope.Outer)
-		if at := indexOf(joined, columns[0].name); at >= 0 {
-			return joined[at]
-		}
-	}
-	return common(columns)
 }
 
 func sharesColumns(s *syntax.Source) bool { return s.Join.Natural || s.Using != nil || s.Nested != nil }
@@ -203,7 +170,6 @@ func common(origins []origin) origin {
 			return origin{name: first.name}
 		}
 		first.direct = first.direct && o.direct
-		first.isExact = first.isExact && o.isExact
 		first.isComputed = (first.isComputed || first.isQuoted) && (o.isComputed || o.isQuoted)
 		first.isQuoted = first.isQuoted && o.isQuoted
 	}
@@ -357,9 +323,7 @@ func (r *resolver) results(q *syntax.Query, scope *syntax.Scope) []origin {
 	}
 	for i := range columns {
 		typed := slices.IndexFunc(all[i], func(o origin) bool { return o.collation.OfType() })
-		if areExact(all[i]) {
-			columns[i] = origin{name: columns[i].name, isExact: true}
-		} else if typed > 0 && all[i][0].isPlainText() {
+		if typed > 0 && all[i][0].isPlainText() {
 			columns[i] = origin{name: columns[i].name, collation: all[i][typed].collation}
 		}
 	}
@@ -488,8 +452,6 @@ func joinColumns(left, own []origin, s *syntax.Source) []origin {
 		switch at := sharedWith(left[:before], o.name, s); {
 		case at < 0:
 			left = append(left, o)
-		case s.Join.Right && (left[at].isExact || o.isExact): // a number is spelled as text then
-			left[at] = origin{name: left[at].name, isExact: true}
 		case s.Join.Right: // it has the values of either
 			left[at] = common([]origin{left[at], o})
 			left[at].direct = false

@@ -149,9 +149,6 @@ func (f *spelledFrom) join(own spelledSource, s *syntax.Source) (ok bool) {
 		} else if s.Join.Right {
 			f.values[at] = right
 		}
-		if s.Join.Right && f.origins[at].isExact != o.isExact {
-			f.values[at] = "CAST(" + f.values[at] + " AS TEXT)"
-		}
 	}
 	f.origins = joinColumns(f.origins, own.columns, s)
 	f.sources = append(f.sources, own)

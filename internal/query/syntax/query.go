@@ -266,10 +266,7 @@ func (p *parser) window() (exprs []*Expr) {
 	if p.Accept("PARTITION", "BY") {
 		exprs = list(p, p.expr)
 	}
-	for _, term := range p.orderBy() {
-		term.IsRanged = p.Peek(0).Is("RANGE")
-		exprs = append(exprs, term)
-	}
+	exprs = append(exprs, p.orderBy()...)
 	if p.Accept("RANGE") || p.Accept("ROWS") || p.Accept("GROUPS") {
 		if p.Accept("BETWEEN") {
 			exprs = p.frameBound(exprs)

@@ -128,8 +128,6 @@ type Expr struct {
 	Args  []*Expr
 	Query *Query
 	Call  *Call
-	// IsRanged says that it orders a window whose frame is a RANGE.
-	IsRanged bool
 }
 
 // A Call is what a function's call has besides its name and arguments. count(*) has no arguments.
