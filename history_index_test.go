@@ -19,6 +19,7 @@ import (
 	"tabletrail/internal/data/merge"
 	"tabletrail/internal/data/split"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/lab/model/play"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
@@ -32,6 +33,7 @@ var (
 // The stories have splits, reviews, reverts, renames, moves and criss-cross merges. Each question about their history is
 // put to a copy that follows parents and reads every commit, and to copies whose index has taken different lines through it.
 func TestNoAnswerAboutAStoryDependsOnTheIndex(t *testing.T) {
+	long.Only(t)
 	features := [][]string{
 		play.Features(),
 		{"cells", "schema", "rules", "peers"},

@@ -18,6 +18,7 @@ import (
 	"tabletrail/internal/cli/demo"
 	"tabletrail/internal/lab/age"
 	"tabletrail/internal/lab/fleet"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/lab/proc"
 	"tabletrail/internal/lab/survey"
 )
@@ -84,6 +85,7 @@ func (b testbed) check(t *testing.T, landed, inReview, pushed int, line string, 
 }
 
 func TestAgainstTheRealProgram(t *testing.T) {
+	long.Only(t)
 	if testing.Short() {
 		t.Skip("builds the program")
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/ncruces/go-sqlite3"
 
 	"tabletrail/internal/data/sqltext"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/query"
 	"tabletrail/internal/query/lite"
 )
@@ -116,6 +117,7 @@ func TestRandomSQLAgreesWithSQLite(t *testing.T) {
 
 // Tables of this size are read ahead, grouped and sorted on other cores.
 func TestRandomQueriesOnLargeTablesAgreeWithSQLite(t *testing.T) {
+	long.Only(t)
 	for seed := range *seeds / 10 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -8,11 +8,13 @@ import (
 	"sync"
 	"testing"
 
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/query"
 )
 
 // SQLite answers from tables without any key or index, so that it takes no shortcut of its own.
 func TestNestedQueriesAgreeWithSQLite(t *testing.T) {
+	long.Only(t)
 	var mutex sync.Mutex
 	var taken []query.Stats
 	t.Run("seed", func(t *testing.T) {

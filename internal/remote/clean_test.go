@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tabletrail/internal/bucket"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/lab/sim"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
@@ -201,6 +202,7 @@ func TestCleanSparesThePackOfALiveTicket(t *testing.T) {
 }
 
 func TestCleanMayBeCutOffAnywhere(t *testing.T) {
+	long.Only(t)
 	inOffice(t, func(t *testing.T, o *office) {
 		o.pushWork(joinedSyncs)
 		o.abandon()

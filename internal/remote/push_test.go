@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tabletrail/internal/bucket"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/lab/sim"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/upkeep"
@@ -144,6 +145,7 @@ func TestNotSavedIsSaidOnlyWhenNothingCanLand(t *testing.T) {
 }
 
 func TestManyPushersBesideAStorm(t *testing.T) {
+	long.Only(t)
 	if testing.Short() {
 		t.Skip("it takes several seconds")
 	}

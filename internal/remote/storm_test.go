@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/lab/sim"
 )
 
@@ -38,6 +39,7 @@ func TestClosedLidsHoldUpNobodyForLong(t *testing.T) {
 
 // Reading each other's packs one by one would take 80 requests on average, besides all else.
 func TestLaptopsOfAStormReadEachOthersWorkJoined(t *testing.T) {
+	long.Only(t)
 	out := playStorm(t, sim.Storm{Laptops: 160, Window: 32 * time.Second, Staying: 1}, 3*time.Second)
 	if each := out.Requests / 160; each > 60 {
 		t.Errorf("each laptop made %d requests", each)

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"tabletrail/internal/bucket"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/lab/sim"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
@@ -69,6 +70,7 @@ func TestVerifyRebuildsEveryCommit(t *testing.T) {
 }
 
 func TestLaptopRepairsTheHost(t *testing.T) {
+	long.Only(t)
 	for _, joined := range []bool{false, true} {
 		t.Run(fmt.Sprint("joined=", joined), func(t *testing.T) {
 			inOffice(t, func(t *testing.T, o *office) {

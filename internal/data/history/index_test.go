@@ -13,6 +13,7 @@ import (
 	"tabletrail/internal/data/history/historytest"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -71,6 +72,7 @@ func answers(g *history.Graph, ours, theirs []*history.Commit, key []byte, since
 }
 
 func TestNoAnswerDependsOnTheIndex(t *testing.T) {
+	long.Only(t)
 	for seed := range uint64(60) {
 		r := rand.New(rand.NewPCG(seed, 4))
 		chunks := &chunk.Memory{}

@@ -18,6 +18,7 @@ import (
 
 	"tabletrail/internal/base/must"
 	"tabletrail/internal/lab/load"
+	"tabletrail/internal/lab/long"
 )
 
 var (
@@ -75,6 +76,7 @@ var faults = []fault{
 // The first round hits the leader with every fault. Later rounds shuffle the
 // faults, and hit any node half of the time.
 func TestFaultsUnderLoad(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for _, size := range []int{3, 5} {
 		t.Run(fmt.Sprint(size, " nodes"), func(t *testing.T) {

@@ -7,9 +7,12 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"tabletrail/internal/lab/long"
 )
 
 func TestSuitesFindEveryAnswerRight(t *testing.T) {
+	long.Only(t)
 	if testing.Short() {
 		t.Skip("it runs the program a few thousand times")
 	}

@@ -13,6 +13,7 @@ import (
 	"tabletrail/internal/base/disk/crashfs"
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/files"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/land"
 	"tabletrail/internal/repo"
@@ -173,6 +174,7 @@ func unfinished(err error) bool {
 }
 
 func TestPowerCutAtEveryWritePoint(t *testing.T) {
+	long.Only(t)
 	eachScene(t, func(t *testing.T, fresh func() scene) {
 		for point := 1; ; point++ {
 			s := fresh()
@@ -196,6 +198,7 @@ func TestPowerCutAtEveryWritePoint(t *testing.T) {
 }
 
 func TestDiskErrorAtEveryWritePoint(t *testing.T) {
+	long.Only(t)
 	eachScene(t, func(t *testing.T, fresh func() scene) {
 		for point := 1; ; point++ {
 			s := fresh()

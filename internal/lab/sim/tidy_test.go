@@ -12,6 +12,7 @@ import (
 
 	"tabletrail/internal/base/disk/crashfs"
 	"tabletrail/internal/bucket"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
 )
@@ -123,6 +124,7 @@ func readPast(ctx context.Context, r *repo.Repo) error {
 
 // A cut-off download goes on from the last pack that it had, whether it ended by itself or was killed.
 func TestCloneAndSyncResume(t *testing.T) {
+	long.Only(t)
 	for _, killed := range []bool{false, true} {
 		name := map[bool]string{false: "cut off", true: "killed"}[killed]
 		t.Run(name, func(t *testing.T) { testResume(t, 40, killed, format.JoinedFolder) })

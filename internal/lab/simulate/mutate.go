@@ -14,6 +14,8 @@ import (
 	"strconv"
 
 	"golang.org/x/sync/errgroup"
+
+	"tabletrail/internal/lab/long"
 )
 
 // witnesses has the start of each line that "simulate rules" printed last. Each rule's seed or test there is tried before any search, so
@@ -123,6 +125,7 @@ func findTest(dir, rule string) (string, error) {
 func firstFailure(program, pattern string) (string, error) {
 	tests := exec.Command(program, "-test.short", "-test.timeout=10m", "-test.run", pattern)
 	tests.Dir = remotePackage
+	tests.Env = append(os.Environ(), long.Variable+"=1")
 	out, err := tests.StdoutPipe()
 	if err == nil {
 		err = tests.Start()

@@ -13,6 +13,7 @@ import (
 	"tabletrail"
 	"tabletrail/internal/base/must"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/query/browse"
 	"tabletrail/internal/repo"
 )
@@ -112,6 +113,7 @@ func readAll(t *testing.T, data table.Snapshot, name string, q browse.Query, tot
 }
 
 func TestPagesAgreeWithSQL(t *testing.T) {
+	long.Only(t)
 	db, data := open(t, fixture)
 	r := rand.New(rand.NewPCG(1, 2))
 	rounds := 60

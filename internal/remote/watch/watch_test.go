@@ -8,9 +8,12 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"tabletrail/internal/lab/long"
 )
 
 func TestAThousandLaptopsDontComeBackInStep(t *testing.T) {
+	long.Only(t)
 	synctest.Test(t, func(t *testing.T) {
 		const laptops, outage = 1000, 8 * time.Hour
 		began := time.Now()

@@ -12,6 +12,7 @@ import (
 	"tabletrail/internal/base/disk"
 	"tabletrail/internal/base/disk/crashfs"
 	"tabletrail/internal/base/must"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -82,6 +83,7 @@ func wantJournalDamage(t *testing.T, fsys disk.FS, what string) {
 }
 
 func TestOneBadBitAnywhereIsMendedWithoutAHost(t *testing.T) {
+	long.Only(t)
 	p := newPatient(t)
 	for _, path := range append(p.packFiles, p.journal, p.mirror) {
 		t.Run(strings.TrimPrefix(path, dir+"/"), func(t *testing.T) {
@@ -97,6 +99,7 @@ func TestOneBadBitAnywhereIsMendedWithoutAHost(t *testing.T) {
 
 // The first release wrote no mirror, and a power cut may take one away.
 func TestEveryBitOfAJournalIsMendedWithoutItsMirror(t *testing.T) {
+	long.Only(t)
 	p := newPatient(t)
 	must.Do(errors.Join(p.start.RemoveAll(p.mirror), p.start.SyncDir(dir)))
 	for bit := range 8 {

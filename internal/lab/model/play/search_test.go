@@ -6,8 +6,10 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"tabletrail/internal/base/must"
 	"testing"
+
+	"tabletrail/internal/base/must"
+	"tabletrail/internal/lab/long"
 )
 
 // search runs one, and fails with its report if it finds anything.
@@ -35,11 +37,12 @@ func TestWhatMustNotClash(t *testing.T) {
 	}
 }
 
-// Each line of the file is a story that a search has once found to fail.
+// Each line of the file is a story that a search has once found to fail. The newest are last.
 func TestStoriesThatOnceFailed(t *testing.T) {
 	stories := linesOf("testdata/found.txt")
+	first := len(stories) - long.Size(40, len(stories))
 	search(t, func(s *Search) {
-		s.each(t.Context(), len(stories), func(i int) { s.Play(t.Context(), fmt.Sprint("line ", i+1), parse(stories[i])) })
+		s.each(t.Context(), len(stories)-first, func(i int) { s.Play(t.Context(), fmt.Sprint("line ", first+i+1), parse(stories[first+i])) })
 	})
 }
 
@@ -48,6 +51,7 @@ func linesOf(path string) []string {
 }
 
 func TestEverySmallStory(t *testing.T) {
+	long.Only(t)
 	for _, space := range Spaces {
 		t.Run(space.Name, func(t *testing.T) {
 			if s := search(t, func(s *Search) { s.Exhaust(t.Context(), space, space.Depth-2) }); s.Stories == 0 {
@@ -59,7 +63,7 @@ func TestEverySmallStory(t *testing.T) {
 
 func TestRandomStories(t *testing.T) {
 	s := search(t, func(s *Search) {
-		s.Sweep(t.Context(), 1, 200, func(seed uint64) Story { return Invent(seed, Features()) })
+		s.Sweep(t.Context(), 1, long.Size(30, 200), func(seed uint64) Story { return Invent(seed, Features()) })
 	})
 	if s.Holds == 0 || s.Answers == 0 {
 		t.Errorf("the stories had %d holds and %d answers", s.Holds, s.Answers)
