@@ -270,7 +270,7 @@ linters:
           files: ["**/internal/lab/model/**"]
           list-mode: lax
           deny: [{pkg: tabletrail/internal, desc: "it knows the product by its Go package and SQL alone"}]
-          allow: [tabletrail/internal/base/must, tabletrail/internal/lab/model]
+          allow: [tabletrail/internal/base/must, tabletrail/internal/lab/long, tabletrail/internal/lab/model, tabletrail/internal/lab/proc]
         outside:
           files: ["**/internal/lab/proc/**", "**/internal/lab/promises/**"]
           list-mode: lax

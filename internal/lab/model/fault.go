@@ -204,7 +204,7 @@ func (m *Model) wasRewritten(seen Events, stands Fact, r record, emptying event)
 
 // leavesEmpty reports whether an event is the one that emptied a cell.
 func (m *Model) leavesEmpty(seen Events, e event, old Fact) bool {
-	if !e.empties(old) || e.bit&m.reverted != 0 || m.lostADraw(seen, old, e.bit) {
+	if !e.empties(old) || slices.Contains(e.Withdrawn, old) || e.bit&m.reverted != 0 || m.lostADraw(seen, old, e.bit) {
 		return false
 	}
 	return !m.Said(e.past, old, false)
@@ -238,9 +238,6 @@ func (m *Model) follows(events Events, earlier event) bool {
 // empties reports whether an event has put nothing in the place of a value, though its row and its column stay.
 func (e event) empties(old Fact) bool {
 	if _, said := e.says[old]; !said || e.kind != Edit || old.Column == Key || old.Column == Code || isDefinition(old) {
-		return false
-	}
-	if slices.Contains(e.Withdrawn, old) {
 		return false
 	}
 	if old.Column == Parent && !slices.Contains(e.Cleared, old) {
