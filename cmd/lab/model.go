@@ -49,14 +49,18 @@ func searchCommand(use, about string, run func(ctx context.Context, s *play.Sear
 	return cmd
 }
 
+const aboutRelease = "the program of an older release, with which everyone starts"
+
 func sweepCommand() *cobra.Command {
 	var first uint64
 	var seeds int
+	var release string
 	var with, without, intricacies []string
 	cmd := searchCommand("sweep", "Play random stories", func(ctx context.Context, s *play.Search, _ []string) error {
 		if err := cmp.Or(among(play.Features(), slices.Concat(with, without)), among(play.Intricacies(), intricacies)); err != nil {
 			return err
 		}
+		s.Release = release
 		with = slices.DeleteFunc(with, func(name string) bool { return slices.Contains(without, name) })
 		if len(intricacies) > 0 {
 			s.Sweep(ctx, first, seeds, func(seed uint64) play.Story { return play.InventIntricate(seed, with, intricacies) })
@@ -69,6 +73,7 @@ func sweepCommand() *cobra.Command {
 		return nil
 	})
 	cmd.Args = cobra.NoArgs
+	cmd.Flags().StringVar(&release, "release", "", aboutRelease)
 	cmd.Flags().Uint64Var(&first, "first", 1, "the first seed")
 	cmd.Flags().IntVar(&seeds, "seeds", 1000, "how many stories")
 	cmd.Flags().StringSliceVar(&with, "features", play.Features(), "what the stories may use, besides edits, syncs and reviews")
@@ -111,6 +116,7 @@ func exhaustCommand() *cobra.Command {
 
 func storyCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "play STORY", Short: "Play one story, and show what happens", Args: cobra.ExactArgs(1)}
+	release := cmd.Flags().String("release", "", aboutRelease)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		story, err := play.Parse(args[0])
 		if err != nil {
@@ -118,6 +124,7 @@ func storyCommand() *cobra.Command {
 		}
 		ctx, stop := interruptible(cmd)
 		defer stop()
+		story.Release = *release
 		result := play.Play(ctx, play.QuickFolder(), story, true)
 		fmt.Print(result.Transcript)
 		if result.Failure != nil {

@@ -61,6 +61,7 @@ func (m *Model) Decide(at Viewpoint, ours, got Version, answers []Answer) (decis
 		}
 		return asked
 	})
+	faults = append(faults, m.bereaved(at, got, answers, says)...)
 	var all Answer
 	for _, a := range answers {
 		all.Rows = append(all.Rows, a.Rows...)
@@ -165,8 +166,7 @@ func (m *Model) reaches(a Answer, f Fact, got Version) bool {
 func (m *Model) wasAbsent(a Answer, row string) bool {
 	lacked := func(other Answer) bool { return !m.hasRow(other.Before, row) }
 	broughtBack := func(other Answer) bool {
-		took := slices.ContainsFunc(other.Took, func(v Version) bool { return m.hasRow(v, row) })
-		return lacked(other) && took && other.Source <= a.Source
+		return lacked(other) && m.tookRow(other, row) && other.Source <= a.Source
 	}
 	if lacked(a) || slices.ContainsFunc(a.later, lacked) {
 		return true

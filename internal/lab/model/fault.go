@@ -19,7 +19,7 @@ const (
 	Picked     Harm = "picked"     // one person emptied a cell and another wrote in it, and the value simply stands
 	Overruled  Harm = "overruled"  // two decisions differ, and one of them was dropped
 	TakenBack  Harm = "taken back" // a rejection removed what the shared branch had
-	Halved     Harm = "halved"     // the deletion of a parent waits, and what a foreign key's action made of it has landed
+	Halved     Harm = "halved"     // the deletion of a parent waits or was overruled, and what a foreign key's action made of it stands
 )
 
 // A Fault is one thing that is wrong with a version.
@@ -90,8 +90,8 @@ func (m *Model) hasPlace(v Version, null Fact) bool {
 // wasRemoved reports whether any of some events has removed a row.
 func (m *Model) wasRemoved(seen Events, row string) bool {
 	return slices.ContainsFunc(m.events, func(e event) bool {
-		exists, touched := e.says[Fact{row, Name, row}]
-		return e.bit&seen != 0 && touched && !exists
+		stays, touched := e.says[exists(row)]
+		return e.bit&seen != 0 && touched && !stays
 	})
 }
 
@@ -99,7 +99,7 @@ func (m *Model) wasRemoved(seen Events, row string) bool {
 func (m *Model) wasDropped(seen Events, column string) bool {
 	for _, e := range m.events {
 		for f, truth := range e.says {
-			_, touchesTable := e.says[Fact{f.Row, Name, f.Row}]
+			_, touchesTable := e.says[exists(f.Row)]
 			if e.bit&seen != 0 && !truth && f.Column == Definition+column && !touchesTable && !passes(column) && column != Name {
 				return true
 			}

@@ -93,7 +93,7 @@ func (m *Model) Record(kind Kind, at Viewpoint, says map[Fact]bool) Events {
 // Forget drops the newest event. It is for one that was only supposed, such as the undoing that a revert merges in.
 func (m *Model) Forget() { m.events = m.events[:len(m.events)-1] }
 
-// Join takes two rows for one from now on: two new rows with one key, or a row that was replaced within one commit.
+// Join takes two rows for one from now on: two new rows with one key, or a row and what an import by key wrote over it.
 func (m *Model) Join(a, b string) {
 	if a, b = m.row(a), m.row(b); a != b {
 		m.joined[b] = a

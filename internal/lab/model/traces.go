@@ -51,19 +51,59 @@ func (m *Model) isAboutCountOf(answers []Answer, row string) bool {
 // Halved returns the children that the shared branch has lost in one step, by a cascade whose cause waits for review.
 func (m *Model) Halved(at Viewpoint, before Branch, after Version) (faults []Fault) {
 	held := m.Held(at, after)
+	news := at.Seen &^ before.Seen
 	for _, e := range m.events {
-		news := at.Seen &^ before.Seen
 		if e.bit&news == 0 {
 			continue
 		}
 		others := m.records(news &^ e.bit)
 		for _, child := range e.Cascaded {
-			_, isShared := others[m.plain(child)]
-			causeWaits := m.isAmong(held, Fact{m.row(child.Value), Name, child.Value}) && m.hasRow(after, child.Value)
-			if causeWaits && !isShared && m.Has(before.Tables, child) && !m.Has(after, child) {
+			causeWaits := m.isAmong(held, exists(m.row(child.Value))) && m.hasRow(after, child.Value)
+			for _, f := range []Fact{child, exists(child.Row)} { // the commit may first have given the child that parent
+				_, isShared := others[m.plain(f)]
+				if causeWaits && !isShared && m.Has(before.Tables, f) && !m.Has(after, f) {
+					faults = append(faults, Fault{Harm: Halved, Fact: f, by: e.bit})
+				}
+			}
+		}
+	}
+	return faults
+}
+
+// bereaved returns the children that a cascade alone has taken from a parent which some answers have kept, though the
+// side that they took has both. says is what they have decided.
+func (m *Model) bereaved(at Viewpoint, got Version, answers []Answer, says map[Fact]bool) (faults []Fault) {
+	records := m.records(at.Seen)
+	for _, e := range m.events {
+		for _, child := range e.Cascaded {
+			latest := records[m.plain(child)].latest
+			_, isDecided := says[m.plain(child)]
+			isKept := says[m.plain(exists(child.Value))] && m.wasTakenWith(answers, child)
+			if isKept && !isDecided && latest == (words{no: e.bit}) && !m.Has(got, child) && !m.isAskedAbout(answers, child.Row) {
 				faults = append(faults, Fault{Harm: Halved, Fact: child, by: e.bit})
 			}
 		}
 	}
 	return faults
+}
+
+// wasTakenWith reports whether each answer that took a side with a child's parent has found that child there.
+func (m *Model) wasTakenWith(answers []Answer, child Fact) (found bool) {
+	for _, a := range answers {
+		hasChild := slices.ContainsFunc(a.Took, func(side Version) bool { return m.Has(side, child) })
+		if !hasChild && m.tookRow(a, child.Value) {
+			return false
+		}
+		found = found || hasChild
+	}
+	return found
+}
+
+func (m *Model) tookRow(a Answer, row string) bool {
+	return slices.ContainsFunc(a.Took, func(side Version) bool { return m.hasRow(side, row) })
+}
+
+// isAskedAbout reports whether an answer to a conflict row that showed a row has taken a side without it.
+func (m *Model) isAskedAbout(answers []Answer, row string) bool {
+	return slices.ContainsFunc(answers, func(a Answer) bool { return m.isOneOf(a.Rows, row) && !m.tookRow(a, row) })
 }

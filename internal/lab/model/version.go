@@ -40,6 +40,9 @@ func (f Fact) nullIn() (table string, isNull bool) {
 // A Fact says that a row has a value in a column or, for a count, that the value is among its sightings.
 type Fact struct{ Row, Column, Value string }
 
+// exists returns the fact that there is a row.
+func exists(row string) Fact { return Fact{row, Name, row} }
+
 func (f Fact) String() string {
 	if f.Column == Name {
 		return "the row " + f.Value

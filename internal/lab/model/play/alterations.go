@@ -21,6 +21,7 @@ var alterations = map[string]func(editor) string{
 	"rebuild":  editor.rebuild,  // rebuild TABLE [WAY]: a copy of it takes its place, made in one of the [copyings]
 	"renumber": editor.renumber, // renumber TABLE [WAY]: the same, with each id one higher
 	"reorder":  editor.reorder,  // reorder TABLE [WAY]: the same, with the ids 1 and 2 exchanged
+	"remake":   editor.remake,   // remake TABLE: it is dropped and made again, and its rows are typed in as they were committed
 	"drop":     editor.drop,     // drop TABLE
 }
 

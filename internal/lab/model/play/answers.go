@@ -21,7 +21,7 @@ const inBulk = "all-"
 
 func isAnswer(word string) bool {
 	take, _, _ := strings.Cut(word, "@")
-	return slices.Contains(takes, take) || slices.Contains([]string{none, inBulk + "ours", inBulk + "theirs"}, word)
+	return slices.Contains(takes, take) || slices.Contains([]string{none, addCells, inBulk + "ours", inBulk + "theirs"}, word)
 }
 
 // mostAnswers is how many answers a merge gets singly. Mixed ones can go round in a circle, so the rest get ours.
@@ -60,7 +60,7 @@ func (l *laptop) answerAll(ours tables, sides ...side) (answers []model.Answer) 
 			word = l.answers[l.used%len(l.answers)]
 		}
 		switch i := slices.IndexFunc(conflicts, func(c tabletrail.Conflict) bool { return c.Table == tallies }); {
-		case word == none:
+		case word == none, word == addCells && conflicts[0].Kind != "cell":
 			l.fail(needless, "%s", describe(conflicts[0]))
 		case round > 2*mostAnswers:
 			l.fail(stuck, "after all answers there is still %s", describe(conflicts[0]))
@@ -118,6 +118,9 @@ func (d desk) answer(word string, conflicts []tabletrail.Conflict) (answers []mo
 		return d.answer(inBulk+"ours", conflicts)
 	}
 	take, number, _ := strings.Cut(word, "@")
+	if take == addCells {
+		take = "add"
+	}
 	c := nth(conflicts, number)
 	for _, take := range []string{take, "ours"} {
 		if answer, ok := d.answerOne(c, take); ok {

@@ -15,6 +15,8 @@ type editor struct {
 	tables
 	// inFile says that the tables are in a file, where nothing is added and no definition changes.
 	inFile bool
+	// committed are the tables of the last commit.
+	committed tables
 	// t and row are what the edit's first argument names, and arg is its second. "site2" is the site with the key 2,
 	// "sample2" and "note2" are the second by age, and "sites" is the table alone.
 	t        *table
@@ -46,17 +48,29 @@ var edits = map[string]func(editor) string{
 	"zero":    editor.zero,    // zero ROW: n = 0
 	"upsert":  editor.upsert,  // upsert ROW: add, written as an INSERT that meets the row
 	"recount": editor.recount, // recount ROW [WAY]: its count is emptied in one of the [emptyings], and as many are added again
-	"reenter": editor.reenter, // reenter ROW: REPLACE, with a new value in v
+
+	"reenter": editor.reenter, // reenter ROW: REPLACE, with a new row under its key
+	"again":   editor.again,   // again ROW: it is deleted, and typed in just as it was committed
+	"derive":  editor.derive,  // derive siteKEY: insert, written as a query of the table
+	"purge":   editor.purge,   // purge SITE: delete, by a cascading foreign key that is there for that statement alone
 }
 
 func isEdit(verb string) bool { return edits[verb] != nil || alterations[verb] != nil }
 
 // sql returns the statements for an edit such as "move site1 3".
-func (w *world) sql(edit string, ts tables, inFile bool) string {
+func (w *world) sql(edit string, now, committed tables) string {
+	return editor{world: w, tables: now, committed: committed}.statements(edit)
+}
+
+func (w *world) sqlInFile(edit string, now tables) string {
+	return editor{world: w, tables: now, inFile: true}.statements(edit)
+}
+
+func (e editor) statements(edit string) string {
 	words := append(strings.Fields(edit), "", "", "")
 	name := strings.TrimRight(words[1], "0123456789")
-	e := editor{world: w, tables: ts, inFile: inFile, key: words[1][len(name):], arg: words[2]}
-	e.t = ts.table(strings.TrimSuffix(name, "s") + "s")
+	e.key, e.arg = words[1][len(name):], words[2]
+	e.t = e.table(strings.TrimSuffix(name, "s") + "s")
 	i, _ := strconv.Atoi(e.key)
 	if name == "site" {
 		e.row = e.t.where(model.Key, e.key)
@@ -64,11 +78,11 @@ func (w *world) sql(edit string, ts tables, inFile bool) string {
 		e.row = e.t.rows[i-1]
 	}
 	switch {
-	case e.t.name == "" || w.sightings >= model.MostSightings-reserve:
+	case e.t.name == "" || e.sightings >= model.MostSightings-reserve:
 		return ""
-	case alterations[words[0]] != nil && !inFile:
+	case alterations[words[0]] != nil && !e.inFile:
 		return alterations[words[0]](e)
-	case edits[words[0]] != nil && (e.row != nil || words[0] == "insert"):
+	case edits[words[0]] != nil && (e.row != nil || words[0] == "insert" || words[0] == "derive"):
 		return edits[words[0]](e)
 	default:
 		return ""
@@ -165,17 +179,23 @@ func (e editor) count() string {
 
 // insertRow adds a row with new values, and with these in the columns that the table has.
 func (e editor) insertRow(t *table, cells model.Row) string {
+	columns, values := e.newRow(t, cells)
+	return fmt.Sprintf("INSERT INTO %s (%s) VALUES (%s);", t.name, columns, values)
+}
+
+// newRow returns the two lists of such a statement.
+func (e editor) newRow(t *table, cells model.Row) (columns, values string) {
 	cells[model.Name] = e.fresh(letters[stem(t.name)])
 	cells["v"] = e.fresh("v")
 	cells[model.Count] = strconv.FormatInt(e.sighting(), 10)
-	var columns, values []string
+	var names, quoted []string
 	for _, c := range t.columns {
 		if value := cells[stem(c.Name)]; value != "" {
-			columns = append(columns, c.Name)
-			values = append(values, "'"+value+"'")
+			names = append(names, c.Name)
+			quoted = append(quoted, "'"+value+"'")
 		}
 	}
-	return fmt.Sprintf("INSERT INTO %s (%s) VALUES (%s);", t.name, strings.Join(columns, ", "), strings.Join(values, ", "))
+	return strings.Join(names, ", "), strings.Join(quoted, ", ")
 }
 
 func codeOf(key string) string { return "code" + key }

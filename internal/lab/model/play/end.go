@@ -10,6 +10,9 @@ const mostRounds = 10
 
 // end has everyone sync, and the office review, until all have the same main with all the work in it.
 func (w *world) end() {
+	for _, l := range w.laptops {
+		l.upgrade()
+	}
 	for round := 0; w.gather(); round++ {
 		if round == mostRounds || w.model.Full(4) {
 			w.fail(stuck, "work still waits after %d rounds of syncs and reviews", round)

@@ -234,7 +234,7 @@ func (e *explorer) finishAll(ctx context.Context, story Story) (result Result) {
 // then returns a story that goes on with more text.
 func (s Story) then(text string) Story {
 	more := parse(text)
-	return Story{s.Survey, slices.Concat(s.Steps, more.Steps), more.End}
+	return Story{s.Survey, slices.Concat(s.Steps, more.Steps), more.End, s.Release}
 }
 
 // PlayCalm plays the stories that must not clash.

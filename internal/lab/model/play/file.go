@@ -87,7 +87,7 @@ func (l *laptop) editFile(edits string) bool {
 		if f.sheet != "" && !sheetEdit.MatchString(edit) {
 			continue
 		}
-		sql := l.sql(edit, f.now, true)
+		sql := l.sqlInFile(edit, f.now)
 		l.say("%s", sql)
 		if l.refused(conn.Exec("BEGIN; PRAGMA defer_foreign_keys = ON;" + sql + "COMMIT")) {
 			must.Do(conn.Exec("ROLLBACK"))
@@ -134,9 +134,9 @@ func (l *laptop) importFile(edits string) bool {
 	if l.refusedTo("import", l.bringIn(f, before)) {
 		return false
 	}
-	l.joinReplaced(f.began, f.now)
+	l.joinByKey(f.began, f.now)
 	for _, earlier := range f.imports {
-		l.joinReplaced(earlier.tables, f.now)
+		l.joinByKey(earlier.tables, f.now)
 	}
 	answers := l.answerAll(before, side{tables: f.now})
 	got := l.working()
@@ -144,9 +144,6 @@ func (l *laptop) importFile(edits string) bool {
 	past, says := l.news(f, got)
 	l.judgeSupposed(past, says, got, answers)
 	after := l.run(edits, got)
-	if edits != "" {
-		l.joinReplaced(before, after)
-	}
 	done := imported{who: l.who, tables: f.now}
 	if l.commit(before, after) {
 		done.event = l.events[l.head()]

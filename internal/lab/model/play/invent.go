@@ -40,6 +40,13 @@ var features = map[string]feature{
 		edits: []string{"rekey TABLE", "rekey samples", "rekey samples", "unkey TABLE", "unkey samples", "retype TABLE id", "swap site# #", "delete sample#", "delete ROW", "add sample#", "sample site#", "move sample# #"},
 		deeds: []string{"revert #"},
 	},
+	"identities": {
+		edits: []string{
+			"reenter ROW", "again ROW", "derive site#", "purge site#", "delete ROW", "insert site#", "rehome sample# #", "remake TABLE", "rename TABLE",
+			"rebuild TABLE COPYING", "renumber TABLE COPYING", "reorder sites COPYING", "edit ROW", "add ROW", "sample site#",
+		},
+		deeds: []string{"watch EDIT", "watch EDIT, EDIT", "reload TABLE"},
+	},
 	"reverts":    {deeds: []string{"revert #", "revert #", "revert #", "unmerge #", "restore #", "restore # TABLE", "undo", "undo EDIT"}},
 	"files":      {deeds: []string{"export", "keep", "file EDIT", "file EDIT", "file EDIT", "import", "import", "import", "import EDIT"}},
 	"copies":     {deeds: []string{"close", "close", "twice EDIT"}},

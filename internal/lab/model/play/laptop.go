@@ -12,6 +12,7 @@ import (
 	"tabletrail"
 	"tabletrail/internal/base/must"
 	"tabletrail/internal/lab/model"
+	"tabletrail/internal/lab/proc"
 )
 
 // A laptop is one person's copy.
@@ -19,6 +20,8 @@ type laptop struct {
 	*world
 	who string
 	db  *tabletrail.DB
+	// old is set until the laptop is upgraded.
+	old *proc.Laptop
 }
 
 // verbs are what people can do besides edit. Each reports whether it did anything. A number counts from the newest commit,
@@ -37,6 +40,9 @@ var verbs = map[string]func(*laptop, string) bool{
 	"restore": (*laptop).restore,      // restore NUMBER [TABLE]
 	"undo":    (*laptop).undo,         // undo [EDITS]: the last commit is made again, with these
 	"twice":   (*laptop).twice,        // twice EDITS: a copy of the folder commits and syncs them too
+	"watch":   (*laptop).watch,        // watch EDITS: a sync brings others' work before they are committed
+	"reload":  (*laptop).reload,       // reload TABLE: a query fills it again with corrected rows, in two commits
+	"upgrade": (*laptop).upgradeNow,   // upgrade: from the story's older release
 	"tally":   (*laptop).addToTally,   // tally KEY
 	"export":  (*laptop).export,       // export [csv]: all tables, or the sites, to a file that everyone uses from now on
 	"keep":    (*laptop).keepFile,     // keep: a copy of that file for oneself
@@ -45,7 +51,7 @@ var verbs = map[string]func(*laptop, string) bool{
 }
 
 // offlineVerbs need no host.
-var offlineVerbs = []string{"merge", "revert", "unmerge", "restore", "undo", "tally", "export", "keep", "file", "import"}
+var offlineVerbs = []string{"merge", "revert", "unmerge", "restore", "undo", "reload", "tally", "export", "keep", "file", "import"}
 
 func (l *laptop) state() *tabletrail.State { return must.Get(l.db.State()) }
 
@@ -60,27 +66,33 @@ func (l *laptop) working() tables { return readTables(l.ctx, l.state().Working()
 func (l *laptop) run(edits string, now tables) tables {
 	first := now
 	for edit := range strings.SplitSeq(edits, ",") {
-		sql := l.sql(edit, now, false)
-		if sql == "" {
-			continue
-		}
-		l.say("%s", sql)
-		if _, err := l.db.Exec(l.ctx, "BEGIN; PRAGMA defer_foreign_keys = ON;"+sql+"COMMIT"); !l.refusedTo("edit", err) {
+		sql := l.sql(edit, now, l.tablesAt(l.head()))
+		if sql != "" && l.exec(sql) {
 			was := now
 			now = l.working()
 			l.trace(strings.Fields(edit)[0], was, now)
-			l.joinReplaced(first, now)
 		}
 	}
 	l.noteAddedAgain(first)
 	return now
 }
 
+// exec runs some statements as one transaction, and reports whether they were taken.
+func (l *laptop) exec(sql string) bool {
+	l.say("%s", sql)
+	sql = "BEGIN; PRAGMA defer_foreign_keys = ON;" + sql + "COMMIT"
+	if l.old != nil {
+		return !l.refusedTo("edit", l.runOld("sql", sql))
+	}
+	_, err := l.db.Exec(l.ctx, sql)
+	return !l.refusedTo("edit", err)
+}
+
 func (l *laptop) edit(edits string) bool {
 	before := l.tablesAt(l.head())
 	after := l.run(edits, before)
 	traces := l.tracesLeft(edits, before, after)
-	if !l.commitEdits(before, after) {
+	if !l.commit(before, after) {
 		if len(traces.Recounted) > 0 {
 			l.fail(string(model.Lost), "there is nothing to commit, though %v was added", traces.Recounted)
 		}
@@ -90,30 +102,16 @@ func (l *laptop) edit(edits string) bool {
 	return true
 }
 
-func (l *laptop) commitEdits(before, after tables) bool {
-	l.joinReplaced(before, after)
-	return l.commit(before, after)
-}
-
-// joinReplaced follows the rule that a row which is deleted and inserted again, under one key and at once, is the same row.
-func (w *world) joinReplaced(before, after tables) {
-	for first, t := range after.byStem {
-		old := before.table(first)
-		for _, row := range t.rows {
-			for _, was := range old.rows {
-				gone := t.where(model.Name, was[model.Name]) == nil && old.where(model.Name, row[model.Name]) == nil
-				if gone && len(t.key) > 0 && t.keyOf(was) == t.keyOf(row) {
-					w.model.Join(was[model.Name], row[model.Name])
-				}
-			}
-		}
-	}
-}
-
 // commit commits the working set, if it has changed, as an event that turned some tables into others.
 func (l *laptop) commit(before, after tables) bool {
 	if !l.save() {
 		return false
+	}
+	if l.old != nil {
+		l.joinByKey(before, after) // an older release knew a row by its key
+	}
+	for _, parent := range after.unwritten(before) {
+		l.model.Unwritten(parent)
 	}
 	l.record(model.Changes(before.Version, after.Version))
 	l.versions[l.head()] = after
@@ -122,6 +120,9 @@ func (l *laptop) commit(before, after tables) bool {
 
 // save commits, and reports whether there was anything to commit.
 func (l *laptop) save() bool {
+	if l.old != nil {
+		return l.saveOld()
+	}
 	_, err := l.db.Commit(l.ctx, l.fresh("commit "))
 	if errors.Is(err, tabletrail.ErrNothingToCommit) {
 		return false
@@ -158,7 +159,7 @@ func (l *laptop) twice(edits string) bool {
 		return false
 	}
 	backup := l.copy()
-	l.commitEdits(before, after)
+	l.commit(before, after)
 	l.sync("")
 	l.db = backup.db
 	return l.commit(before, after)

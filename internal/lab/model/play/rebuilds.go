@@ -62,8 +62,7 @@ func (e editor) rebuildWith(formula string) string {
 		replacing = "DELETE FROM OLD; INSERT INTO OLD SELECT * FROM fresh; DROP TABLE fresh;"
 	}
 	blanks := strings.NewReplacer("CELLS", strings.Join(cells, ", "), "OLD", e.t.name, "FIRST", "'"+first+"'")
-	return fmt.Sprintf("PRAGMA foreign_keys = OFF; CREATE TABLE fresh (%s); %s %s%s PRAGMA foreign_keys = ON;",
-		e.definition(), blanks.Replace(copying), blanks.Replace(replacing), children)
+	return unchecked("CREATE TABLE fresh (%s); %s %s%s", e.definition(), blanks.Replace(copying), blanks.Replace(replacing), children)
 }
 
 // renumberChildren keeps each child under its parent. A reference may be part of a key, so it steps out of the way first.

@@ -9,6 +9,9 @@ import (
 
 // references returns the clause by which samples refer to their sites.
 func (w *world) references(table, column string) string {
+	if w.story.has(loose) {
+		return ""
+	}
 	clause := fmt.Sprintf(" REFERENCES %s (%s)", table, column)
 	if w.story.has(cascade) {
 		clause += " ON UPDATE CASCADE"

@@ -132,9 +132,6 @@ func (l *laptop) restore(args string) bool {
 	l.requireRestored(l.tablesAt(source), after, names)
 	l.say("the tables are now:\n%s", after)
 	l.forgetTallies(^model.Events(0))
-	for _, parent := range after.unwritten(before) {
-		l.model.Unwritten(parent)
-	}
 	return l.commit(before, after)
 }
 
@@ -160,7 +157,7 @@ func (l *laptop) undo(edits string) bool {
 	undone := l.events[old]
 	delete(l.events, old)
 	l.plain = slices.DeleteFunc(l.plain, func(c tabletrail.Hash) bool { return c == old })
-	if l.commitEdits(l.tablesAt(l.head()), l.run(edits, l.working())) {
+	if l.commit(l.tablesAt(l.head()), l.run(edits, l.working())) {
 		l.recommit(undone, l.events[l.head()])
 	}
 	return true

@@ -19,6 +19,8 @@ type Search struct {
 	Jobs int
 	// Examples is how many failures of each kind are shrunk and kept.
 	Examples int
+	// Release is that of every story.
+	Release string
 
 	mu sync.Mutex
 	// Stories, Steps, Answers and Holds count what has been played, and Failed the failures of each kind.
@@ -66,6 +68,7 @@ func (s *Search) Sweep(ctx context.Context, first uint64, seeds int, invent func
 
 // Play plays one story, and counts it.
 func (s *Search) Play(ctx context.Context, name string, story Story) Result {
+	story.Release = s.Release
 	result := Play(ctx, s.Dir, story, false)
 	if ctx.Err() != nil || !s.count(result) {
 		return result

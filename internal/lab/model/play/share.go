@@ -21,20 +21,45 @@ func (l *laptop) remote(word string) string {
 }
 
 func (l *laptop) sync(word string) bool {
-	remote, branch := l.remote(word), l.state().Branch()
+	return l.syncWith(tabletrail.SyncOptions{Remote: l.remote(word)})
+}
+
+func (l *laptop) syncWith(options tabletrail.SyncOptions) bool {
+	remote, branch := options.Remote, l.state().Branch()
 	was, shared := l.head(), l.shared[remote+"/"+branch]
 	holds := len(l.holds)
-	report := must.Get(l.db.Sync(l.ctx, tabletrail.SyncOptions{Remote: remote}))
-	l.say("%s syncs %s with %s: %s", l.who, branch, remote, report.Outcome)
+	if l.old != nil {
+		l.syncOld()
+	} else {
+		report := must.Get(l.db.Sync(l.ctx, options))
+		l.say("%s syncs %s with %s: %s", l.who, branch, remote, report.Outcome)
+	}
 	l.observe(remote)
 	if shared != "" && !l.ancestry(shared)[was] {
 		l.result.Shares.note(syncsHeld, len(l.holds) > holds)
 	}
 	if len(l.holds) > holds && slices.Contains(l.answers, none) {
-		l.fail(needless, "%d rows are held", report.HeldRows)
+		l.fail(needless, "the work of %s is held", l.who)
 	}
 	l.checkHead()
 	return l.head() != was || l.shared[remote+"/"+branch] != shared || len(l.holds) > holds
+}
+
+// watch is a merge with someone who committed the edits at once. It is left out while any of the laptop's work is unsettled.
+func (l *laptop) watch(edits string) bool {
+	was, shared := l.head(), l.shared[home+"/"+l.state().Branch()]
+	if !l.ancestry(shared)[was] || len(l.unmerged(was)) > 0 {
+		return false
+	}
+	before := l.tablesAt(was)
+	after := l.run(edits, before)
+	for _, parent := range after.unwritten(before) {
+		l.model.Unwritten(parent)
+	}
+	l.syncWith(tabletrail.SyncOptions{Remote: home, KeepEdits: true})
+	got := l.working()
+	l.judgeSupposed(l.seen(was), model.Changes(before.Version, after.Version), got, nil)
+	return l.commit(l.tablesAt(l.head()), got)
 }
 
 // closeLid leaves the laptop as one that was closed at "saved".
@@ -123,6 +148,7 @@ func (l *laptop) merge(who string) bool {
 	if other == nil || l.ancestry(was)[other.head()] {
 		return false
 	}
+	other.upgrade()
 	ours, theirs := l.show(), other.show()
 	if ours == "" || theirs == "" {
 		return false

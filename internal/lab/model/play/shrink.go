@@ -25,7 +25,7 @@ func Shrink(ctx context.Context, dir string, story Story, failure Failure) Story
 // simpler returns stories that each lack something, those that lack most first. The story fails at a step.
 func (s Story) simpler(failsAt int) (all []Story) {
 	with := func(change func(*Story)) {
-		c := Story{slices.Clone(s.Survey), slices.Clone(s.Steps), s.End}
+		c := Story{slices.Clone(s.Survey), slices.Clone(s.Steps), s.End, s.Release}
 		change(&c)
 		all = append(all, c)
 	}
@@ -64,7 +64,7 @@ func fewerEdits(what string) (all []string) {
 	switch {
 	case verb == "close":
 		all = append(all, "sync")
-	case rest != "" && verb == "twice":
+	case rest != "" && (verb == "twice" || verb == "watch"):
 		all = append(all, rest)
 	case rest != "" && slices.Contains([]string{"undo", "import"}, verb):
 		all = append(all, verb)
@@ -73,7 +73,7 @@ func fewerEdits(what string) (all []string) {
 }
 
 func plainerAnswers(answers []string) (all [][]string) {
-	if len(answers) == 0 || strings.HasPrefix(answers[0], inBulk) || answers[0] == none {
+	if len(answers) == 0 || strings.HasPrefix(answers[0], inBulk) || answers[0] == none || answers[0] == addCells {
 		return nil
 	}
 	all = append(all, []string{inBulk + "ours"}, []string{inBulk + "theirs"})

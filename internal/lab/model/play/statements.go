@@ -59,25 +59,18 @@ func (e editor) upsert() string {
 	return fmt.Sprintf("INSERT INTO %s VALUES (%s) ON CONFLICT DO UPDATE SET %s = %[3]s + excluded.%[3]s;", e.t.name, values, e.t.column(model.Count))
 }
 
-func (e editor) reenter() string {
-	if len(e.t.key) == 0 {
-		return ""
-	}
-	return fmt.Sprintf("REPLACE INTO %s VALUES (%s);", e.t.name, e.rowWith(model.Row{"v": e.fresh("v")}))
-}
-
 // trace notes the parents that children have lost by one edit.
 func (w *world) trace(verb string, before, after tables) {
 	for f, truth := range model.Changes(before.Version, after.Version) {
 		if truth || f.Column != model.Parent {
 			continue
 		}
-		hasAction := strings.HasPrefix(f.Row, letters[jars]) || w.onDelete() != ""
+		hasAction := strings.HasPrefix(f.Row, letters[jars]) || w.onDelete() != "" || verb == "purge"
 		parentIsGone := !w.model.Has(after.Version, model.Fact{Row: f.Value, Column: model.Name, Value: f.Value})
 		switch {
 		case verb == "clear":
 			w.traces.Cleared = append(w.traces.Cleared, f)
-		case hasAction && parentIsGone && (verb == "delete" || verb == "replace"):
+		case hasAction && parentIsGone && slices.Contains([]string{"delete", "replace", "reenter", "purge"}, verb):
 			w.traces.Cascaded = append(w.traces.Cascaded, f)
 		}
 	}

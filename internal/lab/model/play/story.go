@@ -29,6 +29,7 @@ const (
 	childKey = "child-key" // the reference is part of their key
 	deletes  = "deletes"   // they go with their site by ON DELETE CASCADE, whether or not they follow it
 	setNull  = "set-null"  // they lose their site by ON DELETE SET NULL, unless it is part of their key
+	loose    = "loose"     // no foreign key ties them to it, so nobody may renumber the sites
 	noCase   = "nocase"    // the codes ignore case
 	plots    = "plots"     // each site has two samples, so that halves of two jars' references can name a third sample
 	locked   = "locked"    // a rule holds changes to the sites
@@ -37,7 +38,7 @@ const (
 	offline  = "offline"   // there is no host: each person has a branch of one copy
 )
 
-var surveyWords = []string{cascade, byCode, childKey, deletes, setNull, noCase, plots, locked, mostRows, backlog, offline}
+var surveyWords = []string{cascade, byCode, childKey, deletes, setNull, loose, noCase, plots, locked, mostRows, backlog, offline}
 
 // A Story is what some people do.
 type Story struct {
@@ -45,6 +46,8 @@ type Story struct {
 	Steps  []Step
 	// End answers the conflict rows that are met at the end, when all work is brought together.
 	End []string
+	// Release, if it is set, is the program of an older release with which everyone starts. It is not part of the text.
+	Release string
 }
 
 // A Step is one thing that one person does.
@@ -58,6 +61,9 @@ type Step struct {
 
 // none is the answer of a step in which nothing may clash or be held.
 const none = "none"
+
+// addCells is the answer of a step in which only cells may clash. Counts are added, and the others take ours.
+const addCells = "cells"
 
 func (s Step) String() string {
 	if len(s.Answers) == 0 {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"runtime/debug"
@@ -62,6 +63,8 @@ type world struct {
 	model *model.Model
 	history
 	tally
+	// upgraded says that a laptop has left the story's older release, which may no longer sync.
+	upgraded bool
 	// files has the file that each person uses.
 	files map[string]*file
 
@@ -204,6 +207,9 @@ func (w *world) take(step Step) {
 	w.traces = model.Traces{}
 	taken := false
 	l := w.laptop(step.Who)
+	if !isEdit(verb) && (step.What != "sync" || w.upgraded) {
+		l.upgrade()
+	}
 	w.result.Shares.note(stepsDropped, w.model.Full(eventsForTheEnd))
 	switch {
 	case w.model.Full(eventsForTheEnd):
@@ -218,9 +224,11 @@ func (w *world) take(step Step) {
 
 func (w *world) path(name string) string { return filepath.Join(w.dir, name) }
 
+func author(who string) string { return fmt.Sprintf("%s <%[1]s@example.org>", who) }
+
 // open gives a person a copy.
 func (w *world) open(who string, db *tabletrail.DB) *laptop {
-	db.Author = fmt.Sprintf("%s <%[1]s@example.org>", who)
+	db.Author = author(who)
 	w.opened = append(w.opened, db)
 	return &laptop{world: w, who: who, db: db}
 }
@@ -239,12 +247,9 @@ func (w *world) start() {
 	if w.story.has(byCode) {
 		w.referred = model.Code
 	}
-	office := w.open(people[0], must.Get(tabletrail.Init(w.ctx, w.path(people[0]))))
-	must.Get(office.db.Exec(w.ctx, w.firstTables()))
-	w.setRules(office)
+	office := w.found()
 	office.commit(tables{}, office.working())
 	if !w.story.has(offline) {
-		must.Do(office.db.AddRemote(w.ctx, home, w.path("host"), ""))
 		office.sync("")
 	}
 	for _, who := range people {
@@ -257,9 +262,35 @@ func (w *world) start() {
 		case who == office.who:
 			w.laptops[who] = office
 		default:
-			w.laptops[who] = w.open(who, must.Get(tabletrail.Clone(w.ctx, w.path("host"), w.path(who), tabletrail.CloneOptions{})))
+			w.laptops[who] = w.clone(who)
 		}
 	}
+}
+
+// found makes the office's copy, with the first tables and rules in its working set.
+func (w *world) found() *laptop {
+	if w.story.Release != "" {
+		return w.foundOld()
+	}
+	office := w.open(people[0], must.Get(tabletrail.Init(w.ctx, w.path(people[0]))))
+	must.Get(office.db.Exec(w.ctx, w.firstTables()))
+	if rules := w.rules(); len(rules) > 0 {
+		must.Do(office.db.SetRules(w.ctx, rules))
+	}
+	if !w.story.has(offline) {
+		must.Do(office.db.AddRemote(w.ctx, home, w.path(host), ""))
+	}
+	return office
+}
+
+// host is the home's folder.
+const host = "host"
+
+func (w *world) clone(who string) *laptop {
+	if w.story.Release != "" {
+		return w.startOld(who, "clone", w.path(host))
+	}
+	return w.open(who, must.Get(tabletrail.Clone(w.ctx, w.path(host), w.path(who), tabletrail.CloneOptions{})))
 }
 
 // mentions reports whether any step has a word that starts so.
@@ -319,7 +350,7 @@ func (w *world) firstTables() string {
 	return sql
 }
 
-func (w *world) setRules(office *laptop) {
+func (w *world) rules() map[string]string {
 	const curators = "office@example.org, cy@example.org"
 	guarded := sites
 	if w.story.mentions("label") {
@@ -330,9 +361,9 @@ func (w *world) setRules(office *laptop) {
 		mostRows: {"curators": curators, "most-rows": "1"},
 		backlog:  {"hold": "backlog"},
 	}
+	all := map[string]string{}
 	for _, word := range w.story.Survey {
-		if values := rules[word]; values != nil {
-			must.Do(office.db.SetRules(w.ctx, values))
-		}
+		maps.Copy(all, rules[word])
 	}
+	return all
 }
