@@ -105,7 +105,7 @@ func (d desk) answer(word string, conflicts []tabletrail.Conflict) (answers []mo
 	if take, ok := strings.CutPrefix(word, inBulk); ok {
 		answers = d.rehearse(take)
 		d.say("all take %s", take)
-		done, err := d.db.Resolve(d.ctx, tabletrail.ResolveOptions{Take: take})
+		done, err := d.act().Resolve(d.ctx, tabletrail.ResolveOptions{Take: take})
 		d.result.Answers += done.Settled
 		d.noteRefusal(take, err != nil)
 		switch {
@@ -139,7 +139,7 @@ func (d desk) rehearse(take string) (answers []model.Answer) {
 		for _, c := range d.open {
 			answers = append(answers, d.meaning(c, take))
 		}
-		if _, err := d.db.Exec(d.ctx, "UPDATE trail_conflicts SET take = ?", take); d.refused(err) {
+		if _, err := d.act().Exec(d.ctx, "UPDATE trail_conflicts SET take = ?", take); d.refused(err) {
 			break
 		}
 		d.open = d.conflicts()
@@ -176,7 +176,7 @@ func (d desk) answerOne(c tabletrail.Conflict, take string) (answer model.Answer
 		options.Take = ""
 		options.Value = func(c tabletrail.Column) (tabletrail.Value, error) { return c.Parse(text) }
 	}
-	done, err := d.db.Resolve(d.ctx, options)
+	done, err := d.act().Resolve(d.ctx, options)
 	refused := d.refused(err) || done.Settled == 0
 	d.noteRefusal(take, refused)
 	if refused {

@@ -71,7 +71,7 @@ func (w *world) gather() (busy bool) {
 func (l *laptop) goTo(branch string) bool {
 	state := l.state()
 	if state.Branch() != branch && state.Branches()[branch] != "" {
-		must.Do(l.db.Switch(l.ctx, branch, false))
+		must.Do(l.act().Switch(l.ctx, branch, false))
 	}
 	return state.Branches()[branch] != ""
 }

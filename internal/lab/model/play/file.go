@@ -39,14 +39,14 @@ type imported struct {
 
 func (l *laptop) export(format string) bool {
 	f := &file{path: l.path(l.fresh("export") + ".sqlite"), seen: l.seen(l.head()), edited: map[model.Fact]bool{}}
-	if _, err := l.db.ExportAll(l.ctx, f.path, tabletrail.ExportOptions{}); l.refused(err) {
+	if _, err := l.act().ExportAll(l.ctx, f.path, tabletrail.ExportOptions{}); l.refused(err) {
 		return false
 	}
 	f.began = l.tablesAt(l.head())
 	f.now = f.began
 	if format == "csv" {
 		f.sheet = f.path + ".csv"
-		must.Get(l.db.Export(l.ctx, f.began.table(sites).name, f.sheet, tabletrail.ExportOptions{}))
+		must.Get(l.act().Export(l.ctx, f.began.table(sites).name, f.sheet, tabletrail.ExportOptions{}))
 	}
 	for _, who := range people {
 		l.files[who] = f
@@ -154,7 +154,7 @@ func (l *laptop) importFile(edits string) bool {
 
 func (l *laptop) bringIn(f *file, into tables) error {
 	if f.sheet == "" {
-		_, err := l.db.ImportAll(l.ctx, f.path, tabletrail.ImportOptions{})
+		_, err := l.act().ImportAll(l.ctx, f.path, tabletrail.ImportOptions{})
 		return err
 	}
 	t := f.now.table(sites)
@@ -168,7 +168,7 @@ func (l *laptop) bringIn(f *file, into tables) error {
 	var text bytes.Buffer
 	must.Do(csv.NewWriter(&text).WriteAll(lines))
 	must.Do(os.WriteFile(f.sheet, text.Bytes(), 0o600))
-	_, err := l.db.Import(l.ctx, into.table(sites).name, f.sheet, tabletrail.ImportOptions{Mode: tabletrail.Replace})
+	_, err := l.act().Import(l.ctx, into.table(sites).name, f.sheet, tabletrail.ImportOptions{Mode: tabletrail.Replace})
 	return err
 }
 

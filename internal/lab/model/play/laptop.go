@@ -53,7 +53,18 @@ var verbs = map[string]func(*laptop, string) bool{
 // offlineVerbs need no host.
 var offlineVerbs = []string{"merge", "revert", "unmerge", "restore", "undo", "reload", "tally", "export", "keep", "file", "import"}
 
-func (l *laptop) state() *tabletrail.State { return must.Get(l.db.State()) }
+// act returns the copy for one command, which may change its state.
+func (l *laptop) act() *tabletrail.DB {
+	delete(l.states, l.db)
+	return l.db
+}
+
+func (l *laptop) state() *tabletrail.State {
+	if l.states[l.db] == nil {
+		l.states[l.db] = must.Get(l.db.State())
+	}
+	return l.states[l.db]
+}
 
 func (l *laptop) head() tabletrail.Hash {
 	state := l.state()
@@ -84,7 +95,7 @@ func (l *laptop) exec(sql string) bool {
 	if l.old != nil {
 		return !l.refusedTo("edit", l.runOld("sql", sql))
 	}
-	_, err := l.db.Exec(l.ctx, sql)
+	_, err := l.act().Exec(l.ctx, sql)
 	return !l.refusedTo("edit", err)
 }
 
@@ -123,7 +134,7 @@ func (l *laptop) save() bool {
 	if l.old != nil {
 		return l.saveOld()
 	}
-	_, err := l.db.Commit(l.ctx, l.fresh("commit "))
+	_, err := l.act().Commit(l.ctx, l.fresh("commit "))
 	if errors.Is(err, tabletrail.ErrNothingToCommit) {
 		return false
 	}

@@ -48,7 +48,7 @@ func (l *laptop) revertOne(all []tabletrail.Hash, number string, mainline int) b
 		return false
 	}
 	l.say("undoing %v", undoing)
-	if _, err := l.db.Revert(l.ctx, target.String(), mainline); l.refusedTo("revert", err) {
+	if _, err := l.act().Revert(l.ctx, target.String(), mainline); l.refusedTo("revert", err) {
 		return false
 	}
 	l.model.Revert(undone)
@@ -125,7 +125,7 @@ func (l *laptop) restore(args string) bool {
 		names = append(names, name)
 	}
 	source := nth(commits, words[0])
-	if l.refusedTo("restore", l.db.Restore(l.ctx, source.String(), names...)) {
+	if l.refusedTo("restore", l.act().Restore(l.ctx, source.String(), names...)) {
 		return false
 	}
 	after := l.working()
@@ -149,7 +149,7 @@ func (l *laptop) undo(edits string) bool {
 	if slices.Index(l.plain, old) < 1 || l.exported()&l.events[old] != 0 {
 		return false
 	}
-	if _, err := l.db.Undo(l.ctx, tabletrail.UndoOptions{}); l.refusedTo("undo", err) {
+	if _, err := l.act().Undo(l.ctx, tabletrail.UndoOptions{}); l.refusedTo("undo", err) {
 		return false
 	}
 	l.requireRestored(l.tablesAt(old), l.working(), nil)

@@ -66,7 +66,7 @@ func (l *laptop) openReview(number string, accept bool) bool {
 func (l *laptop) reviewAtOnce(sides []side, options tabletrail.ReviewOptions) bool {
 	was := l.head()
 	accepted := l.accepted(sides, options)
-	_, err := l.db.Review(l.ctx, options)
+	_, err := l.act().Review(l.ctx, options)
 	return !l.forbidden(err) && l.settle(was, accepted, sides...)
 }
 
@@ -77,7 +77,7 @@ func (l *laptop) accepted(sides []side, options tabletrail.ReviewOptions) (answe
 	}
 	trial := l.copy()
 	ours := trial.working()
-	if _, err := trial.db.Review(l.ctx, tabletrail.ReviewOptions{Branches: options.Branches}); l.forbidden(err) {
+	if _, err := trial.act().Review(l.ctx, tabletrail.ReviewOptions{Branches: options.Branches}); l.forbidden(err) {
 		return nil
 	}
 	d := desk{laptop: trial, ours: ours, now: ours, sides: sides}
@@ -97,7 +97,7 @@ func (l *laptop) reviewSingly(sides []side, accept bool) tables {
 			continue
 		}
 		ours := l.working()
-		must.Get(l.db.Review(l.ctx, tabletrail.ReviewOptions{Branches: []string{s.source}, Accept: accept}))
+		must.Get(l.act().Review(l.ctx, tabletrail.ReviewOptions{Branches: []string{s.source}, Accept: accept}))
 		l.answerAll(ours, s)
 		l.save()
 	}
@@ -105,7 +105,7 @@ func (l *laptop) reviewSingly(sides []side, accept bool) tables {
 }
 
 func (l *laptop) reject(number string) bool {
-	must.Get(l.db.Fetch(l.ctx, home))
+	must.Get(l.act().Fetch(l.ctx, home))
 	sides := l.waiting(cmp.Or(number, "1"))
 	if len(sides) == 0 {
 		return false
@@ -113,14 +113,14 @@ func (l *laptop) reject(number string) bool {
 	branch := l.state().Branch()
 	was := l.shared[home+"/"+branch]
 	l.say("%s rejects %s", l.who, sides[0].source)
-	rejected, err := l.db.Reject(l.ctx, tabletrail.ReviewOptions{Branches: sources(sides)}, l.fresh("no "))
+	rejected, err := l.act().Reject(l.ctx, tabletrail.ReviewOptions{Branches: sources(sides)}, l.fresh("no "))
 	if l.refusedTo("reject", err) {
 		return false
 	}
 	if len(rejected) == 0 {
 		l.fail(stuck, "%s is neither rejected nor refused", sides[0].source)
 	}
-	must.Get(l.db.Fetch(l.ctx, home))
+	must.Get(l.act().Fetch(l.ctx, home))
 	work := l.seen(sides[0].head) &^ l.seen(was)
 	for _, h := range l.holds {
 		if h.head == sides[0].head {

@@ -15,7 +15,7 @@ func (l *laptop) remote(word string) string {
 		return home
 	}
 	if !slices.ContainsFunc(l.state().Remotes(), func(r tabletrail.Remote) bool { return r.Name == stick }) {
-		must.Do(l.db.AddRemote(l.ctx, stick, l.path(stick), ""))
+		must.Do(l.act().AddRemote(l.ctx, stick, l.path(stick), ""))
 	}
 	return stick
 }
@@ -31,7 +31,7 @@ func (l *laptop) syncWith(options tabletrail.SyncOptions) bool {
 	if l.old != nil {
 		l.syncOld()
 	} else {
-		report := must.Get(l.db.Sync(l.ctx, options))
+		report := must.Get(l.act().Sync(l.ctx, options))
 		l.say("%s syncs %s with %s: %s", l.who, branch, remote, report.Outcome)
 	}
 	l.observe(remote)
@@ -121,7 +121,7 @@ func (l *laptop) pull(word string) bool {
 	if theirs == "" {
 		return false
 	}
-	if _, err := l.db.Pull(l.ctx, remote, branch); l.forbidden(err) {
+	if _, err := l.act().Pull(l.ctx, remote, branch); l.forbidden(err) {
 		return false
 	}
 	return l.settle(was, nil, l.sideAt("", theirs))
@@ -130,8 +130,8 @@ func (l *laptop) pull(word string) bool {
 // show pushes this laptop's head as a branch of its own, and returns a name for that. It returns none if a rule forbids it.
 func (l *laptop) show() string {
 	name := l.fresh(l.who + "-")
-	must.Get(l.db.AddBranch(l.ctx, name, "HEAD"))
-	if _, err := l.db.Push(l.ctx, home, name); l.forbidden(err) {
+	must.Get(l.act().AddBranch(l.ctx, name, "HEAD"))
+	if _, err := l.act().Push(l.ctx, home, name); l.forbidden(err) {
 		return ""
 	}
 	return home + "/" + name
@@ -141,7 +141,7 @@ func (l *laptop) merge(who string) bool {
 	was := l.head()
 	if l.story.has(offline) {
 		theirs := l.state().Branches()[who]
-		must.Get(l.db.Merge(l.ctx, l.fresh("merge "), who))
+		must.Get(l.act().Merge(l.ctx, l.fresh("merge "), who))
 		return l.settle(was, nil, l.sideAt("", theirs))
 	}
 	other := l.laptops[who]
@@ -153,8 +153,8 @@ func (l *laptop) merge(who string) bool {
 	if ours == "" || theirs == "" {
 		return false
 	}
-	must.Get(l.db.Fetch(l.ctx, home))
-	if _, err := l.db.Merge(l.ctx, l.fresh("merge "), theirs); l.forbidden(err) {
+	must.Get(l.act().Fetch(l.ctx, home))
+	if _, err := l.act().Merge(l.ctx, l.fresh("merge "), theirs); l.forbidden(err) {
 		return false
 	}
 	if len(l.unmerged(was)) == 0 { // otherwise the merge may also bring rows that this branch has waiting
@@ -168,15 +168,15 @@ func (l *laptop) merge(who string) bool {
 func (l *laptop) repeat(ours, theirs string, first *laptop) {
 	l = l.copy()
 	branch, aside := first.state().Branch(), l.fresh("aside-")
-	must.Get(l.db.Fetch(l.ctx, home))
-	must.Get(l.db.AddBranch(l.ctx, aside, "HEAD"))
-	must.Do(l.db.Switch(l.ctx, aside, false))
+	must.Get(l.act().Fetch(l.ctx, home))
+	must.Get(l.act().AddBranch(l.ctx, aside, "HEAD"))
+	must.Do(l.act().Switch(l.ctx, aside, false))
 	if l.state().Branches()[branch] != "" {
-		must.Do(l.db.DeleteBranch(l.ctx, branch, true))
+		must.Do(l.act().DeleteBranch(l.ctx, branch, true))
 	}
-	must.Get(l.db.AddBranch(l.ctx, branch, ours))
-	must.Do(l.db.Switch(l.ctx, branch, false))
-	if _, err := l.db.Merge(l.ctx, aside, theirs); l.forbidden(err) {
+	must.Get(l.act().AddBranch(l.ctx, branch, ours))
+	must.Do(l.act().Switch(l.ctx, branch, false))
+	if _, err := l.act().Merge(l.ctx, aside, theirs); l.forbidden(err) {
 		return
 	}
 	if a, b := first.conflictRows(), l.conflictRows(); !slices.Equal(a, b) {
@@ -190,13 +190,14 @@ func (l *laptop) repeat(ours, theirs string, first *laptop) {
 // switchBranch starts lab, if this laptop lacks it, where the host has it or else at the laptop's head.
 func (l *laptop) switchBranch(string) bool {
 	if l.state().Branch() == labBranch {
-		must.Do(l.db.Switch(l.ctx, mainBranch, false))
+		must.Do(l.act().Switch(l.ctx, mainBranch, false))
 		return true
 	}
 	if l.state().Branches()[labBranch] == "" {
-		must.Get(l.db.Fetch(l.ctx, home))
-		must.Get(l.db.AddBranch(l.ctx, labBranch, cmp.Or(l.shared[home+"/"+labBranch], l.head()).String()))
+		must.Get(l.act().Fetch(l.ctx, home))
+		start := cmp.Or(l.shared[home+"/"+labBranch], l.head())
+		must.Get(l.act().AddBranch(l.ctx, labBranch, start.String()))
 	}
-	must.Do(l.db.Switch(l.ctx, labBranch, false))
+	must.Do(l.act().Switch(l.ctx, labBranch, false))
 	return true
 }

@@ -24,7 +24,7 @@ func (l *laptop) addToTally(key string) bool {
 	if l.working().table(tallies).where(model.Key, key) != nil {
 		sql = "UPDATE tallies SET n = n + 1 WHERE id = ?"
 	}
-	if _, err := l.db.Exec(l.ctx, sql, key); l.refused(err) || !l.save() {
+	if _, err := l.act().Exec(l.ctx, sql, key); l.refused(err) || !l.save() {
 		return false
 	}
 	if l.tallied == nil {
@@ -43,7 +43,7 @@ func (t *tally) forgetTallies(events model.Events) {
 
 // answerTally adds the sides up, and reports whether it could. Before any decision, two new rows can also be summed by hand.
 func (l *laptop) answerTally(c tabletrail.Conflict) bool {
-	done, err := l.db.Resolve(l.ctx, tabletrail.ResolveOptions{ID: c.ID, Take: "add"})
+	done, err := l.act().Resolve(l.ctx, tabletrail.ResolveOptions{ID: c.ID, Take: "add"})
 	if !l.refused(err) && done.Settled > 0 {
 		return true
 	}
@@ -53,7 +53,7 @@ func (l *laptop) answerTally(c tabletrail.Conflict) bool {
 	}
 	sum := c.Sides[tabletrail.Ours].Any().(int64) + c.Sides[tabletrail.Theirs].Any().(int64)
 	value := func(tabletrail.Column) (tabletrail.Value, error) { return tabletrail.ValueOf(sum) }
-	must.Get(l.db.Resolve(l.ctx, tabletrail.ResolveOptions{ID: c.ID, Value: value}))
+	must.Get(l.act().Resolve(l.ctx, tabletrail.ResolveOptions{ID: c.ID, Value: value}))
 	return true
 }
 

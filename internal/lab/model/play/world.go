@@ -59,6 +59,8 @@ type world struct {
 	referred string
 	laptops  map[string]*laptop
 	opened   []*tabletrail.DB
+	// states has that of each copy since its last command.
+	states map[*tabletrail.DB]*tabletrail.State
 
 	model *model.Model
 	history
@@ -103,6 +105,7 @@ func Play(ctx context.Context, dir string, story Story, transcribe bool, afterwa
 		story:       story,
 		referred:    model.Key,
 		laptops:     map[string]*laptop{},
+		states:      map[*tabletrail.DB]*tabletrail.State{},
 		files:       map[string]*file{},
 		model:       model.New(),
 		history:     newHistory(),
@@ -237,7 +240,7 @@ func (w *world) open(who string, db *tabletrail.DB) *laptop {
 func (w *world) laptop(who string) *laptop {
 	l := w.laptops[who]
 	if w.story.has(offline) && l.state().Branch() != who {
-		must.Do(l.db.Switch(w.ctx, who, false))
+		must.Do(l.act().Switch(w.ctx, who, false))
 	}
 	return l
 }
@@ -257,7 +260,7 @@ func (w *world) start() {
 		switch {
 		case !named && who != office.who:
 		case w.story.has(offline):
-			must.Get(office.db.AddBranch(w.ctx, who, "HEAD"))
+			must.Get(office.act().AddBranch(w.ctx, who, "HEAD"))
 			w.laptops[who] = office
 		case who == office.who:
 			w.laptops[who] = office
@@ -273,12 +276,12 @@ func (w *world) found() *laptop {
 		return w.foundOld()
 	}
 	office := w.open(people[0], must.Get(tabletrail.Init(w.ctx, w.path(people[0]))))
-	must.Get(office.db.Exec(w.ctx, w.firstTables()))
+	must.Get(office.act().Exec(w.ctx, w.firstTables()))
 	if rules := w.rules(); len(rules) > 0 {
-		must.Do(office.db.SetRules(w.ctx, rules))
+		must.Do(office.act().SetRules(w.ctx, rules))
 	}
 	if !w.story.has(offline) {
-		must.Do(office.db.AddRemote(w.ctx, home, w.path(host), ""))
+		must.Do(office.act().AddRemote(w.ctx, home, w.path(host), ""))
 	}
 	return office
 }
