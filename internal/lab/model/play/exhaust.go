@@ -114,6 +114,14 @@ var Spaces = []Space{
 		},
 	},
 	{
+		Name: "identities", Depth: 3, perPerson: 2, cast: pair, answers: sideAnswers, surveys: []string{"", deletes}, finish: "end: ANSWER",
+		start: "office insert site3; office sync; ann sync; bob sync",
+		moves: []string{
+			"reenter site3", "again site3", "delete site3", "move site3 4", "edit site3", "sample site3", "derive site4", "insert site4",
+			"reload sites", "purge site1", "revert 1: ANSWER", "restore 1",
+		},
+	},
+	{
 		Name: "statements", Depth: 3, perPerson: 2, cast: pair, answers: countAnswers[:3], surveys: []string{"offline"}, finish: "ann merge bob: ANSWER",
 		moves: []string{
 			"recount site1", "recount site1, edit site1 w", "recount site1 taken, edit site2", "zero site1", "upsert site1", "delete site1",
