@@ -45,7 +45,7 @@ var mustNotClash = map[string]string{
 	"a cascading deletion beside other rows":             "survey deletes; ann delete site1; bob sample site2, edit site2; end: none",
 	"additions written as upserts":                       "ann upsert site1; bob upsert site1, add site1; end: none",
 	"edits beside a copy through a staging table":        "ann rebuild sites staging; bob edit site1, insert sites; end: none",
-	"a row typed in again just as it was":                "ann again site1; bob edit site1, add site1, sample site1; end: none",
+	"a row typed in again just as it was":                "ann again site1, edit site2; bob edit site1, add site1, sample site1; end: none",
 	"a table typed in again, and renamed":                "ann remake sites; ann rename sites; bob edit site1, sample site2; end: none",
 	"an edit beside a deletion that was reverted":        "ann delete site2; ann sync; ann revert 1; ann sync; bob edit site2, sample site2; end: none",
 	"an edit beside a deletion that was restored":        "ann delete site2; ann sync; ann restore 1; ann sync; bob edit site2, sample site2; end: none",

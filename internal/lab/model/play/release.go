@@ -71,12 +71,19 @@ func (l *laptop) syncOld() {
 	l.say("%s syncs with the older release", l.who)
 }
 
+// upgrade has a curator go first, if the survey has any.
 func (l *laptop) upgrade() {
-	if l.old != nil {
-		l.say("%s upgrades", l.who)
-		l.db = l.open(l.who, must.Get(tabletrail.Open(l.old.Dir))).db
-		l.old = nil
-		l.upgraded = true
+	if l.old == nil {
+		return
+	}
+	l.say("%s upgrades", l.who)
+	l.db = l.open(l.who, must.Get(tabletrail.Open(l.old.Dir))).db
+	l.old = nil
+	isFirst := !l.upgraded
+	l.upgraded = true
+	if office := l.laptops[people[0]]; isFirst && l.story.hasRules() {
+		office.upgrade()
+		office.sync("")
 	}
 }
 
