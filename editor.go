@@ -43,8 +43,7 @@ func (e *Editor) State() *State { return e.db.stateOf(new(*e.work)) }
 
 // Insert adds a row with these values, by the position of their columns. The other columns get their defaults.
 func (e *Editor) Insert(ctx context.Context, table string, cells map[int]Value) (RowID, error) {
-	inserted := Editor{db: e.db, work: new(*e.work)}
-	id, err := inserted.write(ctx, table, cells, func(t *write.Table) (write.Row, error) {
+	return e.write(ctx, table, cells, func(t *write.Table) (write.Row, error) {
 		values := make([]value.Value, len(t.Columns))
 		for i := range values {
 			fallback, err := t.Default(i)
@@ -58,14 +57,6 @@ func (e *Editor) Insert(ctx context.Context, table string, cells map[int]Value) 
 		}
 		return t.Insert(values, write.Abort, nil)
 	})
-	if err == nil {
-		err = inserted.work.NoteInserts(ctx, e.work.Data)
-	}
-	if err != nil {
-		return nil, err
-	}
-	*e.work = *inserted.work
-	return id, nil
 }
 
 // Update sets cells of one row, by the position of their columns. It returns the row's ID, which is new if its key changed.
@@ -170,8 +161,9 @@ func (e *Editor) stored(table string, id RowID) (write.Row, error) {
 func (e *Editor) write(ctx context.Context, table string, cells map[int]Value, change func(*write.Table) (write.Row, error)) (RowID, error) {
 	defer e.begin()()
 	editor := e.work.Data.Edit()
-	writer := write.New(ctx, editor, write.Rules{Merging: !e.work.Merge.IsZero()})
-	writer.Orphaned = e.work.WatchCascades(ctx, editor)
+	work := *e.work
+	inserts := work.ResumeInserts()
+	writer := write.For(ctx, &work, editor, &inserts, write.Rules{Merging: !work.Merge.IsZero()})
 	t, err := writer.Table(table)
 	if err != nil {
 		return nil, err
@@ -193,10 +185,10 @@ func (e *Editor) write(ctx context.Context, table string, cells map[int]Value, c
 	if err != nil {
 		return nil, withConstraint(err)
 	}
-	data, err := editor.Snapshot(ctx)
-	if err != nil {
+	if work.Data, err = editor.Snapshot(ctx); err != nil {
 		return nil, err
 	}
-	e.work.Data = data
+	work.SuspendInserts(inserts)
+	*e.work = work
 	return id, nil
 }

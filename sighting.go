@@ -30,14 +30,14 @@ func (w Witness) See(id RowID) (Sighting, error) {
 	return Sighting(text), err
 }
 
-// Knows reports whether a row is surely the one that was seen, by the moves and the deletions that were recorded since.
+// Knows reports whether a row is surely the one that was seen.
 // No row is that of a sighting which can't be read.
-func (w Witness) Knows(ctx context.Context, sighting Sighting, id RowID) (bool, error) {
+func (w Witness) Knows(_ context.Context, sighting Sighting, id RowID) (bool, error) {
 	var seen inspect.Sighting
 	if isRead := json.Unmarshal([]byte(sighting), &seen) == nil; !isRead {
 		return false, nil
 	}
-	return w.table.Knows(ctx, seen, id)
+	return w.table.Knows(seen, id)
 }
 
 // ColumnNow returns the [Schema.ColumnID] under which a column goes on. That is another if a merge has joined it with

@@ -177,16 +177,13 @@ func inWork(ctx context.Context, r *repo.Repo, o *ImportOptions, run func(*repo.
 	}
 	result, err := run(w, who)
 	if err == nil {
-		err = w.NoteImported(ctx, before)
+		w.Data, _, err = w.AdoptNamesakes(ctx, before.Catalog, w.Data)
 	}
 	if err != nil && o.Name != "" {
 		err = fmt.Errorf("%s: %w", o.Name, err)
 	}
 	if err != nil {
 		return nil, o.Spell.Reword(err)
-	}
-	if o.Mode != Insert {
-		w.NoteOverwritten(before)
 	}
 	if o.Preview != nil {
 		err = o.Preview(result, before, w.Data)

@@ -14,6 +14,7 @@ import (
 	"tabletrail/internal/query/dml"
 	"tabletrail/internal/query/syntax"
 	"tabletrail/internal/query/write"
+	"tabletrail/internal/repo"
 )
 
 // define carries out CREATE, ALTER or DROP.
@@ -28,6 +29,11 @@ func (s *Session) define(ctx context.Context, sql string) error {
 // complete makes an outcome the transaction's state, and does what it leaves to do.
 func (s *Session) complete(ctx context.Context, outcome ddl.Outcome) error {
 	next := s.txn.state.clone()
+	next.inserts = repo.Inserts{}
+	outcome, err := next.adoptNamesakes(ctx, outcome)
+	if err != nil {
+		return err
+	}
 	if err := next.rekeyAdditions(ctx, outcome.Data); err != nil {
 		return err
 	}
@@ -57,10 +63,7 @@ func (s *Session) reshape(ctx context.Context, sql string) (outcome ddl.Outcome,
 	}
 	defer e.release()
 	defer e.translateError(&err)
-	if outcome, err = ddl.Apply(ctx, e, data, sql); err != nil {
-		return outcome, err
-	}
-	return s.succeed(ctx, data, outcome)
+	return ddl.Apply(ctx, e, data, sql)
 }
 
 // Try implements ddl.Engine.

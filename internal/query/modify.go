@@ -17,6 +17,7 @@ import (
 	"tabletrail/internal/query/lite"
 	"tabletrail/internal/query/syntax"
 	"tabletrail/internal/query/write"
+	"tabletrail/internal/repo"
 )
 
 // A modification is an INSERT, UPDATE or DELETE under way. Its engine reads the state before it.
@@ -29,9 +30,6 @@ type modification struct {
 	next *State
 	// row and oldRow are room to decode rows in.
 	row, oldRow *table.Row
-
-	// copying is set if the statement fills a table from another.
-	copying *copying
 
 	changed   int64
 	returning *sqlite3.Stmt
@@ -90,20 +88,19 @@ func (s *Session) modify(ctx context.Context, sql string, tokens []sqltext.Token
 	defer e.release()
 	next := s.txn.state.clone()
 	m := &modification{Statement: statement, engine: e, params: params, next: next, returned: &Rows{}}
-	w := write.New(ctx, next.Editor, s.rules())
-	w.Orphaned = next.Work.WatchCascades(ctx, next.Editor)
-	w.Removed = next.Work.Departures.Add
+	w := write.For(ctx, next.Work, next.Editor, &next.inserts, s.rules())
 	if err := m.run(next, w); err != nil {
 		return nil, err
 	}
 	if err := s.advance(ctx, next, w); err != nil {
 		return nil, err
 	}
-	if err := s.finishCopy(ctx, m.copying); err != nil {
+	if isCopy, err := m.noteCopy(); err != nil {
 		return nil, err
-	}
-	if err := s.noteRenumberedCopy(ctx, m.Table); err != nil {
-		return nil, err
+	} else if isCopy {
+		if err := s.finishCopy(ctx); err != nil {
+			return nil, err
+		}
 	}
 	s.changes = m.changed
 	s.totalChanges += m.changed
@@ -118,6 +115,7 @@ func (m *modification) run(next *State, w *write.Writer) (err error) {
 	case err != nil:
 		return err
 	case v != nil:
+		next.inserts = repo.Inserts{} // an answer may move any row
 		return m.updateVirtual(v, next)
 	case e.view(table.Fold(m.Table)) >= 0:
 		return fmt.Errorf("cannot modify %s because it is a view", m.Table)
@@ -268,7 +266,7 @@ func (m *modification) change() error {
 	if m.DeletesAll() && !m.table.Referred() {
 		if m.changed, err = m.table.Count(); err == nil {
 			m.table.Clear()
-			m.next.Work.Departures.AddAll()
+			m.next.inserts = repo.Inserts{}
 		}
 		return err
 	}

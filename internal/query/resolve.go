@@ -323,6 +323,7 @@ func (s *Session) sourcesWithQuestions(ctx context.Context, rows iter.Seq2[confl
 func (s *Session) settleRound(ctx context.Context, r Resolution, rows iter.Seq2[conflict.Row, error], asked hash.Hash) (settled int, err error) {
 	catalog := s.txn.state.Editor.Catalog()
 	next := s.txn.state.clone()
+	next.inserts = repo.Inserts{}
 	for row, err := range rows {
 		answer := conflict.Answer{Take: r.Take, Unseen: r.unseen}
 		if err == nil && r.Take == "" {

@@ -7,8 +7,6 @@ import (
 
 	"tabletrail/internal/data/merge/counts"
 	"tabletrail/internal/data/table"
-	"tabletrail/internal/data/vacated"
-	"tabletrail/internal/query/ddl"
 	"tabletrail/internal/repo"
 )
 
@@ -23,11 +21,9 @@ type State struct {
 
 	// added holds what the transaction has added to counts. It joins Work's facts when the state is saved.
 	added counts.Recorder
-	// vacated holds the committed keys under which it has typed rows in, likewise.
-	vacated vacated.Lists
+	// inserts is emptied by whatever changes rows without a write.Writer.
+	inserts repo.Inserts
 	parts   map[string]Part
-	// originals are what a rebuild in this transaction is compared with.
-	originals ddl.Originals
 }
 
 // A Part is what a virtual table adds to a State, such as the conflict rows of an open merge.
@@ -49,7 +45,7 @@ func partMakers() map[string]func(context.Context, *State) (Part, error) {
 
 func newState(ctx context.Context, work *repo.Work) (*State, error) {
 	own := *work
-	s := &State{Work: &own, Editor: work.Data.Edit(), vacated: vacated.Lists{}, parts: map[string]Part{}}
+	s := &State{Work: &own, Editor: work.Data.Edit(), inserts: work.ResumeInserts(), parts: map[string]Part{}}
 	for name, makePart := range partMakers() {
 		if part, err := makePart(ctx, s); err != nil {
 			return nil, err
@@ -65,7 +61,7 @@ func (s *State) Part(name string) Part { return s.parts[name] }
 
 func (s *State) clone() *State {
 	work := *s.Work
-	clone := &State{Work: &work, Editor: s.Editor.Clone(), added: s.added.Clone(), vacated: s.vacated.Clone(), originals: s.originals, parts: maps.Clone(s.parts)}
+	clone := &State{Work: &work, Editor: s.Editor.Clone(), added: s.added.Clone(), inserts: s.inserts, parts: maps.Clone(s.parts)}
 	for name, part := range s.parts {
 		clone.parts[name] = part.Clone()
 	}

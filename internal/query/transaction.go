@@ -83,9 +83,7 @@ func (t *transaction) save(ctx context.Context, approve func(before, after *repo
 	if final.Work.Facts, err = final.added.AddTo(ctx, final.Work.Facts); err != nil {
 		return err
 	}
-	if final.Work.Facts, err = final.vacated.AddTo(ctx, final.Work.Facts); err != nil {
-		return err
-	}
+	final.Work.SuspendInserts(final.inserts)
 	if err := final.eachPart(ctx, Part.Save); err != nil {
 		return err
 	}

@@ -14,7 +14,6 @@ import (
 	"tabletrail/internal/base/remedy"
 	"tabletrail/internal/data/conflict"
 	"tabletrail/internal/data/history"
-	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/rules"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
@@ -126,13 +125,8 @@ func (w *Work) writeAlone(ctx context.Context, draft history.Draft, who Authorsh
 	if who.Refused {
 		return remedy.GiveName.For(fmt.Errorf("colleagues would see this commit as made by %q", who.Author), ": first give your name")
 	}
-	draft.Fields = w.Facts.Without(func(f history.Field) bool { return f.Tag == history.TagTakenBack || f.Tag == history.TagVacated })
-	if draft.Data, err = moves.Prune(ctx, w.Repo.Graph, w.Data, draft, !w.Merge.IsZero()); err != nil {
-		return err
-	}
-	if draft.Fields, err = moves.WithTies(ctx, w.Repo.Graph, draft); err != nil {
-		return err
-	}
+	draft.Fields = w.Facts.Without(func(f history.Field) bool { return f.Tag == history.TagTakenBack || f.Tag == history.TagFilledFrom })
+	draft.Data = w.Data
 	if draft.Fields, err = w.withSamplesChecked(ctx, draft.Fields); err != nil {
 		return err
 	}
@@ -151,7 +145,6 @@ func (w *Work) writeAlone(ctx context.Context, draft history.Draft, who Authorsh
 	w.Head = head
 	w.Merge = chunk.Hash{}
 	w.Facts = nil
-	w.Data.Moves = chunk.Hash{}
 	return nil
 }
 

@@ -63,7 +63,6 @@ func (w *Work) TakeBackDecision() error {
 	if w.Facts, err = history.LoadFields(w.Repo.Store, last.Facts); err != nil {
 		return err
 	}
-	w.Data.Moves = w.Facts.Moves()
 	w.Merge = last.Merge
 	w.ChangeMetadata(func(n *Metadata) error { return n.keepDecisions(all[:len(all)-1]) })
 	return nil

@@ -59,7 +59,6 @@ func (r *Repo) DropDamagedChanges(ctx context.Context) error {
 			return err // the damage is not in the changes, which a repair may yet bring back
 		}
 		s.Working = s.Committed
-		s.Departures.AddAll()
 		s.Merge = chunk.Hash{}
 		s.Facts = chunk.Hash{}
 		s.FactsBeforeMerge = chunk.Hash{}

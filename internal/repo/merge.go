@@ -267,7 +267,6 @@ func (w *Work) AbortMerge(ctx context.Context) error {
 	w.Data = data
 	w.Merge = chunk.Hash{}
 	w.Facts = w.factsBeforeMerge
-	w.Data.Moves = w.Facts.Moves()
 	return nil
 }
 

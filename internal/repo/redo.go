@@ -15,7 +15,7 @@ import (
 // database. It changes nothing if they clash, and reports whether they did.
 func (w *Work) Redo(ctx context.Context, earlier *Work) (clashed bool, err error) {
 	if earlier.Facts.WentBack() && w.Head.Hash != earlier.Head.Hash && w.Head.Movers() > 0 {
-		return true, nil // only a commit says under which other keys the rows that came back may be
+		return true, nil // only a commit says which moves of an earlier release it takes back
 	}
 	if rival, err := w.hasRivalImport(earlier); rival || err != nil {
 		return rival, err // only commits say whether two files brought the same rows
@@ -31,7 +31,7 @@ func (w *Work) Redo(ctx context.Context, earlier *Work) (clashed bool, err error
 	}
 	w.Data = result.Data
 	w.Facts = facts
-	return false, w.respellVacated(ctx, earlier.Head)
+	return false, nil
 }
 
 // hasRivalImport reports whether the branch has gained an import into a table for which an earlier state had one uncommitted.

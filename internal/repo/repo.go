@@ -67,6 +67,7 @@ type Repo struct {
 	activity  activity
 	attaching attaching
 	changed   atomic.Bool
+	spare     atomic.Pointer[spareBirth]
 
 	writable func() error
 }

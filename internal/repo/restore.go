@@ -9,7 +9,6 @@ import (
 
 	"tabletrail/internal/base/remedy"
 	"tabletrail/internal/data/history"
-	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/table"
 )
 
@@ -32,11 +31,9 @@ func (w *Work) Restore(ctx context.Context, c *history.Commit, names ...string) 
 				return err
 			}
 		}
-		if w.Data, err = moves.Retrace(ctx, w.Repo.Graph, w.Head, c, data, nil); err != nil {
-			return err
-		}
+		w.Data = data
 		w.Facts = nil
-		return cmp.Or(w.noteRestore(c), w.takeBackRefills(w.Head, c, w.Data.Catalog.Tables))
+		return w.noteRestore(c)
 	}
 	tables, replaced, err := restored(w.Data, from, names)
 	if err != nil {
@@ -55,25 +52,13 @@ func (w *Work) Restore(ctx context.Context, c *history.Commit, names ...string) 
 	if err := cmp.Or(auditLinks(ctx, w.Data, data), w.auditParents(ctx, c, from, data, restoring)); err != nil {
 		return fmt.Errorf("%w; restore the tables that belong together in one command", err)
 	}
-	if w.Data, err = moves.Retrace(ctx, w.Repo.Graph, w.Head, c, data, restoring); err != nil {
-		return err
-	}
+	w.Data = data
 	var ids []table.ID
 	for _, ref := range replaced {
 		ids = append(ids, ref.ID)
 	}
 	w.Facts = w.Facts.Without(func(f history.Field) bool { return slices.Contains(ids, f.Table) })
-	put := slices.DeleteFunc(slices.Clone(w.Data.Catalog.Tables), func(l *table.Layout) bool { return !restoring(l) })
-	return cmp.Or(w.noteRestore(c, ids...), w.takeBackRefills(w.Head, c, put))
-}
-
-// takeBackRefills records which of some tables get their rows back from before a refill, on the way from one commit to another.
-func (w *Work) takeBackRefills(from, to *history.Commit, tables []*table.Layout) error {
-	facts, err := moves.WithRefillsBetween(w.Repo.Graph, w.Facts, from, to, tables)
-	if err == nil {
-		w.Facts = facts
-	}
-	return err
+	return w.noteRestore(c, ids...)
 }
 
 // withReserved returns a snapshot with the rules and the members of another.
@@ -103,7 +88,7 @@ func (w *Work) noteRestore(from *history.Commit, tables ...table.ID) error {
 	if from.Hash != w.Head.Hash {
 		w.Facts = w.Facts.With(history.Field{Tag: history.TagWentBack})
 	}
-	return w.takeBackImports(w.Head, from, tables...)
+	return cmp.Or(w.takeBackImports(w.Head, from, tables...), w.noteUnmarkedBetween(w.Head, from, tables...))
 }
 
 // restored returns the tables of now, with the named ones as from has them, and all that it replaced

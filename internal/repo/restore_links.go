@@ -1,13 +1,11 @@
 package repo
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
 
 	"tabletrail/internal/data/history"
-	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
@@ -42,21 +40,24 @@ func auditLinks(ctx context.Context, before, now table.Snapshot) error {
 // auditParents is for data, in which some tables are as commit c has them in from. Where a foreign key leads from one of those
 // to a table that stays, or the other way, it checks that no reference comes to mean another row.
 func (w *Work) auditParents(ctx context.Context, c *history.Commit, from, data table.Snapshot, restoring func(*table.Layout) bool) error {
+	old, err := w.unmarkedBetween(w.Head, c)
+	if err != nil {
+		return err
+	}
 	for _, link := range data.Catalog.Links() {
 		if link.Broken != nil || restoring(link.Child) == restoring(link.Target) {
 			continue
-		}
-		isParent := func(l *table.Layout) bool { return l.ID == link.Target.ID }
-		back, err := moves.Retrace(ctx, w.Repo.Graph, w.Head, c, from, isParent)
-		if err != nil {
-			return err
 		}
 		meant := w.Data
 		if restoring(link.Child) {
 			meant = from
 		}
-		check := parentCheck{data.Edit(), link}
-		if err := cmp.Or(check.moved(ctx, back.Moves), check.moved(ctx, w.Data.Moves), check.recoded(ctx, meant, data)); err != nil {
+		check := parentCheck{data: data.Edit(), link: link}
+		if check.isUnmarked, err = w.mayPassKeys(old, link.Target); err == nil {
+			check.isUnmarked = check.isUnmarked || w.Facts.Refilled(link.Target.ID)
+			err = check.run(ctx, meant, data)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -67,39 +68,24 @@ func (w *Work) auditParents(ctx context.Context, c *history.Commit, from, data t
 type parentCheck struct {
 	data *table.Editor
 	link *table.Link
+	// isUnmarked says that any parent which differs may be another row.
+	isUnmarked bool
 }
 
-// moved checks the parents under the keys in a tree of moves.
-func (p parentCheck) moved(ctx context.Context, root chunk.Hash) error {
-	parents, err := p.data.Table(p.link.Target.Name)
-	if err != nil {
-		return err
-	}
-	for move, err := range p.data.Env().OpenMoves(root, parents.KeySpace()).All() {
-		var cells []byte
-		if err == nil {
-			cells, err = parents.Get(move.Key)
-		}
-		if err == nil {
-			err = p.refuseChildren(ctx, rowops.Change{Now: rowops.Row{Key: move.Key, Data: cells}})
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// recoded checks the parents that differ from those which the children were written for.
-func (p parentCheck) recoded(ctx context.Context, meant, data table.Snapshot) error {
+// run checks the parents that differ from those which the children were written for.
+func (p parentCheck) run(ctx context.Context, meant, data table.Snapshot) error {
 	delta, err := table.Diff(ctx, meant, data)
 	at := slices.IndexFunc(delta.Tables, func(t table.TableDelta) bool { return t.From != nil && t.To != nil && t.To.ID == p.link.Target.ID })
 	if at < 0 {
 		return err
 	}
 	for c, err := range delta.Tables[at].Rows {
+		change := rowops.Change{Now: rowops.Row{Key: c.Key, Data: c.New}}
+		if table.SameID(c.Old, c.New) && !p.isUnmarked {
+			change.Was = rowops.Row{Key: c.Key, Data: c.Old}
+		}
 		if err == nil {
-			err = p.refuseChildren(ctx, rowops.Change{Was: rowops.Row{Key: c.Key, Data: c.Old}, Now: rowops.Row{Key: c.Key, Data: c.New}})
+			err = p.refuseChildren(ctx, change)
 		}
 		if err != nil {
 			return err

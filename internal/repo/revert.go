@@ -55,7 +55,7 @@ func (w *Work) revertTo(ctx context.Context, c, parent *history.Commit, who Auth
 	outcome, err := w.adopt(ctx, result)
 	if err == nil {
 		w.Facts = w.Facts.With(history.Reverting(c))
-		err = errors.Join(w.takeBackImports(c, parent), w.takeBackRefills(c, parent, w.Data.Catalog.Tables))
+		err = errors.Join(w.takeBackImports(c, parent), w.noteUnmarkedBetween(c, parent))
 	}
 	if err != nil || outcome.Kind == Conflicted {
 		return outcome, err

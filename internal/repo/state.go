@@ -37,8 +37,8 @@ type State struct {
 	// offline commands have saved since the last collection.
 	Lag    int64 `json:"lag,omitempty"`
 	Litter int64 `json:"litter,omitempty"`
-	// Departures are the working set's.
-	Departures Departures `json:"departed,omitzero"`
+	// Marked says that the working set was last saved in format 5 or later.
+	Marked bool `json:"marked,omitempty"`
 	// Signatures is the root of the tree of a signature.Book.
 	Signatures chunk.Hash `json:"signatures,omitzero"`
 	// Synced is set once work from a host has been saved, a clone aside.

@@ -10,7 +10,6 @@ import (
 	"tabletrail/internal/data/conflict"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/counts"
-	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -83,14 +82,14 @@ func (w *Work) Undo(ctx context.Context, n int) ([]*history.Commit, error) {
 // uncommit moves the head back over some commits, and adds what they recorded to what the working set has.
 func (w *Work) uncommit(ctx context.Context, steps []undoStep) (err error) {
 	oldest := steps[len(steps)-1]
-	if w.Data, err = moves.Rebase(ctx, w.Repo.Graph, oldest.parent, w.Head, w.Data); err != nil {
-		return err
-	}
 	commits := commitsOf(steps)
 	if w.Facts, err = counts.SetAgain(ctx, w.Repo.Graph, history.FactsOf(commits, w.Facts), commits, w.Head); err != nil {
 		return err
 	}
-	if err := w.undoVacated(ctx, steps); err != nil {
+	if slices.ContainsFunc(commits, (*history.Commit).IsOld) {
+		w.Facts = w.Facts.WithMark(history.TagUnmarked, "")
+	}
+	if err := w.doubtKeysOf(commits, w.Data.Catalog.Tables); err != nil {
 		return err
 	}
 	w.Head = oldest.parent

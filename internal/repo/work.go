@@ -26,8 +26,6 @@ type Work struct {
 	Branches, Tags history.Refs
 	// Metadata are for reading; change them with Note.
 	Metadata *Metadata
-	// Departures get the keys that a save takes away. Whoever deletes a row and may fill its key before then adds that key.
-	Departures Departures
 
 	notes []func(*Metadata) error
 	// factsBeforeMerge are the facts to go back to if the open merge is aborted.
@@ -45,7 +43,7 @@ func (r *Repo) View() (*Work, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &Work{Repo: r, Branch: s.Branch, Merge: s.Merge, Metadata: &s.Metadata, Departures: s.Departures, lag: s.Lag, litter: s.Litter}
+	w := &Work{Repo: r, Branch: s.Branch, Merge: s.Merge, Metadata: &s.Metadata, lag: s.Lag, litter: s.Litter}
 	if w.Branches, err = history.LoadRefs(r.Store, s.Branches); err != nil {
 		return nil, err
 	}
@@ -67,7 +65,6 @@ func (r *Repo) View() (*Work, error) {
 		return nil, err
 	}
 	w.saved = w.Head
-	w.Data.Moves = w.Facts.Moves()
 	r.Graph.Anchor(w.Head.Hash)
 	r.indexes.adopt(r.Env.Indexes, s.Indexes)
 	return w, nil
@@ -81,7 +78,15 @@ func (w *Work) loadUncommitted(s *State) (err error) {
 	if w.Facts, err = history.LoadFields(r.Store, s.Facts); err != nil {
 		return err
 	}
-	w.factsBeforeMerge, err = history.LoadFields(r.Store, s.FactsBeforeMerge)
+	if w.factsBeforeMerge, err = history.LoadFields(r.Store, s.FactsBeforeMerge); s.Marked || err != nil {
+		return err
+	}
+	if !s.Merge.IsZero() {
+		w.factsBeforeMerge, err = w.unmarked(w.factsBeforeMerge)
+	}
+	if s.Working != s.Committed && err == nil {
+		w.Facts, err = w.unmarked(w.Facts)
+	}
 	return err
 }
 
@@ -126,11 +131,9 @@ func (w *Work) Save(ctx context.Context) error {
 	w.lag = w.tendIndexes(ctx, written)
 	w.saved = w.Head
 	defer r.activity.newlyWritten(r.Store) // what the indexes took doesn't put them behind
-	w.noteDepartures()
 	changed := false
 	err := r.update(func(s *State) error {
 		s.Lag = w.lag
-		s.Departures = w.Departures
 		r.activity.saved(s, written)
 		before := *s
 		err := r.record(s, w)
@@ -156,6 +159,7 @@ func (w *Work) ChangeMetadata(change func(*Metadata) error) { w.notes = append(w
 func (r *Repo) record(s *State, w *Work) (err error) {
 	w.Branches[w.Branch] = w.Head.Hash
 	s.Branch = w.Branch
+	s.Marked = true
 	s.Committed = w.Head.Snapshot
 	s.Merge = w.Merge
 	if w.Merge.IsZero() {
@@ -183,7 +187,6 @@ func (r *Repo) record(s *State, w *Work) (err error) {
 }
 
 func (w *Work) saveFacts(s *State) (err error) {
-	w.Facts = w.Facts.WithMoves(w.Data.Moves)
 	if w.Merge.IsZero() {
 		w.factsBeforeMerge = nil
 		if err := w.dropIdleFacts(); err != nil {

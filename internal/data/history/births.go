@@ -9,16 +9,9 @@ import (
 
 // A commit lists the stems of the births of the rows that it inserts. So a merge can tell a new row from one that has come back.
 
-// firstWithMarks is the format since which rows keep their IDs.
-const firstWithMarks = 5
-
 // KeepsIDs reports whether the marks of rows tell all that the commit did. If not, it may have moved or replaced rows
 // and left no sign of that in them.
-func (c *Commit) KeepsIDs() bool {
-	return !c.has(TagUnmarked) && slices.ContainsFunc(c.Fields, func(f Field) bool {
-		return f.Tag == TagRules && len(f.Bytes) > 0 && f.Bytes[0] >= firstWithMarks
-	})
-}
+func (c *Commit) KeepsIDs() bool { return !c.IsOld() && !c.has(TagUnmarked) }
 
 // Unmarked passes the commits of which KeepsIDs is false.
 func Unmarked() Filter { return markTrait.only(traitUnmarked) }

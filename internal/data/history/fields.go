@@ -59,6 +59,8 @@ const (
 	TagShifted  Tag = 81 // digests of the keys of a table that rows left, and of the first keys of rows that moved
 	TagUnmarked Tag = 82 // it has changes that were made before format 5, or takes such changes back
 
+	TagFilledFrom Tag = 89 // only in a working set: a new table was filled from a committed one
+
 	TagRules Tag = 40 // the format under whose rules of merging it was made
 )
 

@@ -62,7 +62,7 @@ func (s *shifts) noting(changes tree.Changes, merges bool) tree.Changes {
 
 // noteShifts gives a commit the field for one table. An empty list stands for any key.
 func (c *Commit) noteShifts(l *table.Layout, t tableRecord) {
-	if !c.KeepsIDs() && !c.has(TagUnmarked) || !t.Whole && len(t.shifts) == 0 {
+	if c.IsOld() || !t.Whole && len(t.shifts) == 0 {
 		return
 	}
 	f := Field{Tag: TagShifted, Table: l.ID}

@@ -7,6 +7,7 @@ import (
 	"iter"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/storage/tree"
 )
@@ -101,7 +102,7 @@ func (v *versions) visit(ctx context.Context, i int, yield func(Version, error) 
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return false, err
 		}
-		if v.filter != nil && s.sameKeys && !v.filter(s.Commit, c) || v.repeats(s, c) {
+		if v.filter != nil && s.sameKeys && !v.filter(s.Commit, c) || v.repeats(s, c) || onlyMarks(c) {
 			continue
 		}
 		version := Version{Commit: s.Commit, Key: bytes.Clone(c.Key)}
@@ -151,6 +152,11 @@ func (t *trace) change(ctx context.Context, i int) tree.Changes {
 			yield(c, err)
 		}
 	}
+}
+
+// onlyMarks reports whether a change gives a row another mark, and no more.
+func onlyMarks(c tree.Change) bool {
+	return !history.SameRow(c.Old, c.New) && table.SameCells(c.Old, c.New)
 }
 
 // repeats reports whether a change is a merge's that tells nothing new.

@@ -89,6 +89,14 @@ func (c *Catalog) finish(payload []byte) error {
 // Hash returns the name of the catalog's chunk.
 func (c *Catalog) Hash() chunk.Hash { return c.hash }
 
+// PositionOf returns the position of the table with an ID, or -1.
+func (c *Catalog) PositionOf(id ID) int {
+	return slices.IndexFunc(c.Tables, func(l *Layout) bool { return l.ID == id })
+}
+
+// Has reports whether a table has an ID.
+func (c *Catalog) Has(id ID) bool { return c.PositionOf(id) >= 0 }
+
 // Position returns the place of the named table in Tables, or -1.
 func (c *Catalog) Position(name string) int {
 	i, ok := c.positions[name]

@@ -24,16 +24,8 @@ func (l *Layout) KeyedLike(other *Layout) bool {
 		slices.EqualFunc(l.KeyColumns, other.KeyColumns, func(i, j int) bool { return l.Columns[i].ID == other.Columns[j].ID })
 }
 
-// Has reports whether a table has this identity.
-func (c *Catalog) Has(id ID) bool {
-	return slices.ContainsFunc(c.Tables, func(l *Layout) bool { return l.ID == id })
-}
-
 // untracedMark starts the Rekeyed of a copy for which nothing records which row is which of the original.
 const untracedMark = "untraced "
-
-// UntracedID returns a new Rekeyed for such a copy.
-func UntracedID() ID { return untracedMark + NewID() }
 
 // IsUntraced reports whether the table's Rekeyed came from UntracedID.
 func (l *Layout) IsUntraced() bool { return strings.HasPrefix(string(l.Rekeyed), untracedMark) }

@@ -101,6 +101,13 @@ func (id RowID) Compare(other RowID) int {
 // String returns the ID in letters, digits, - and _.
 func (id RowID) String() string { return base64.RawURLEncoding.EncodeToString(id.appendMark(nil, nil)) }
 
+// SameRowID reports whether two texts are what String wrote for one row.
+func SameRowID(a, b string) bool {
+	first, errFirst := ParseRowID(a)
+	second, errSecond := ParseRowID(b)
+	return errFirst == nil && errSecond == nil && first.Is(second)
+}
+
 // ParseRowID reads what String wrote.
 func ParseRowID(text string) (RowID, error) {
 	mark, err := base64.RawURLEncoding.DecodeString(text)

@@ -80,20 +80,17 @@ func stopClock(c *table.Column) (value.Value, error) {
 	return now, err
 }
 
-// backfillRemade gives a Backfill to each column with a clock in its default that has come by making a committed table
-// again. That is what a row from another laptop gets there.
-func backfillRemade(committed *table.Catalog, data table.Snapshot) (table.Snapshot, error) {
-	for i, source := range table.MatchTables(committed, data.Catalog) {
-		t := data.At(i)
-		was := committed.Table(t.Name)
-		switch {
-		case source >= 0 && IsNewlyMade(committed, t.Layout):
-			was = committed.Tables[source]
-		case was == nil || was.ID == t.ID || data.Catalog.Has(was.ID) && !t.CopyOf(was):
-			continue // it is no committed copy that has taken a table's place
-		}
+// BackfillRemade is for the named tables, which have been made again. It gives a Backfill to each column that has a clock in
+// its default. That is what a row from another laptop gets there, if it lacks the column.
+func BackfillRemade(data table.Snapshot, names []string) (_ table.Snapshot, err error) {
+	for _, name := range names {
+		t := data.At(data.Catalog.Position(name))
 		schema := t.Clone()
-		err := backfillColumns(&schema, was, table.MatchColumns(was, t.Layout))
+		for i := 0; i < len(schema.Columns) && err == nil; i++ {
+			if c := &schema.Columns[i]; c.Backfill == nil && c.HasLateDefault() && !isDrawn(c) {
+				_, err = stopClock(c)
+			}
+		}
 		if err == nil {
 			t.Layout, err = table.Compile(schema)
 		}
@@ -105,22 +102,6 @@ func backfillRemade(committed *table.Catalog, data table.Snapshot) (table.Snapsh
 		}
 	}
 	return data, nil
-}
-
-// backfillColumns is backfillRemade for one table. sources says where its columns are in the committed one.
-func backfillColumns(s *table.Schema, was *table.Layout, sources []int) error {
-	for i, source := range sources {
-		c := &s.Columns[i]
-		if c.Backfill != nil || !c.HasLateDefault() || isDrawn(c) {
-			continue
-		}
-		if source >= 0 {
-			c.Backfill = was.Columns[source].Backfill
-		} else if _, err := stopClock(c); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // fill gives a table a schema with one more column, whose value it asks for by each row's key.

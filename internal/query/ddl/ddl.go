@@ -130,6 +130,10 @@ func (c *change) reshape(at int, s *table.Schema) error {
 		return err
 	}
 	converter := table.NewConverter(c.tables[at].Layout, l)
+	if !converter.SameKeys() && !s.Pinned {
+		s.Pinned = true
+		return c.reshape(at, s)
+	}
 	converter.Fit = func(t value.Type, v value.Value) (value.Value, error) { return c.before.Env.FitNew(c.ctx, t, v) }
 	if err := c.before.Env.CheckFilesKept(c.ctx, converter, c.tables[at].Rows); err != nil {
 		return err

@@ -100,8 +100,8 @@ func (t *Table) act(action string, orphan *table.Violation, row Row) error {
 	if cells == nil {
 		return cmp.Or(err, errGone)
 	}
-	if row.Key == nil && t.writer.Orphaned != nil {
-		if err := t.writer.Orphaned(link, orphan.Key, cells); err != nil {
+	if row.Key == nil {
+		if err := t.writer.orphaned(link, orphan.Key, cells); err != nil {
 			return err
 		}
 	}

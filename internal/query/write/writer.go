@@ -7,6 +7,7 @@ import (
 
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/query/lite"
+	"tabletrail/internal/repo"
 )
 
 // Rules say how strictly a Writer treats constraints.
@@ -23,10 +24,10 @@ type Rules struct {
 
 // A Writer makes the changes of one statement. It is not safe for concurrent use.
 type Writer struct {
-	// Orphaned, if it is set, is told of each child that the deletion of its parent is about to change or delete.
-	Orphaned func(link *table.Link, key, cells []byte) error
-	// Removed, if it is set, is told of each row that is deleted or replaced.
-	Removed func(space table.KeySpace, key []byte)
+	// orphaned is told of each child that the deletion of its parent is about to change or delete.
+	orphaned func(link *table.Link, key, cells []byte) error
+	work     *repo.Work
+	inserts  *repo.Inserts
 
 	ctx      context.Context
 	editor   *table.Editor
@@ -37,7 +38,16 @@ type Writer struct {
 	followed *Followed
 }
 
-// New returns a writer for a statement that runs under ctx.
+// For returns a writer for a statement that runs under ctx, and changes the tables of a working set in an editor.
+func For(ctx context.Context, work *repo.Work, editor *table.Editor, inserts *repo.Inserts, rules Rules) *Writer {
+	w := New(ctx, editor, rules)
+	w.work = work
+	w.inserts = inserts
+	w.orphaned = work.WatchCascades(ctx, editor)
+	return w
+}
+
+// New returns a writer that only checks rows.
 func New(ctx context.Context, editor *table.Editor, rules Rules) *Writer {
 	return &Writer{ctx: ctx, editor: editor, rules: rules, tables: map[string]*Table{}}
 }

@@ -169,13 +169,13 @@ const chunkCost = 96
 // budgetFor returns how much memory the columns of a pack may take, beside its chunks.
 func budgetFor(size int) int { return 3*size + 4<<20 }
 
-func rebuild(data []byte, size int, what string) ([]Chunk, error) {
+func rebuild(data []byte, size int, hasMarks bool, what string) ([]Chunk, error) {
 	want := data[:min(digestSize, len(data))]
 	r := column.NewReader(data[len(want):], budgetFor(size))
 	b := &rebuilder{r: r, sorts: r.Numbers(), refs: newRefReader(r), others: wire.NewReader(r.Bytes()), commits: newCommitReader(r), left: size}
 	count := b.sorts.Len()
 	for n := r.Below(min(count, mostChunks) + 1); n > 0 && r.OK(); n-- {
-		b.families = append(b.families, newFamilyReader(r))
+		b.families = append(b.families, newFamilyReader(r, hasMarks))
 	}
 	r.Require(count <= mostChunks && r.Spend(count*chunkCost))
 	if err := r.End(what); err != nil {

@@ -74,8 +74,8 @@ type familyReader struct {
 	values *valueReader
 }
 
-func newFamilyReader(r *column.Reader) *familyReader {
-	return &familyReader{r, r.Numbers(), newKeyReader(r), newValueReader(r)}
+func newFamilyReader(r *column.Reader, hasMarks bool) *familyReader {
+	return &familyReader{r, r.Numbers(), newKeyReader(r), newValueReader(r, hasMarks)}
 }
 
 // mostKeyWork bounds the bytes of a leaf's whole keys, for each of its own. The rule for where leaves end keeps them under that.

@@ -54,7 +54,7 @@ func FuzzColumns(f *testing.F) {
 		data.Raw(frame)
 		data.Raw(body)
 		var err error
-		used := allocatedBy(func() { _, err = rebuild(data, size, "the pack") })
+		used := allocatedBy(func() { _, err = rebuild(data, size, true, "the pack") })
 		if !errors.Is(err, chunk.ErrCorrupt) || used > mostAllocated(size) {
 			t.Fatalf("it took %d bytes: %v", used, err)
 		}

@@ -100,6 +100,8 @@ func (f forged) encode(size int) []byte {
 		repeatCell(&w, value.AppendCell(nil, value.Blob(f.key)))
 		w.Cells(nil)
 		w.Numbers(nil)
+		repeatCell(&w, value.AppendCell(nil, value.Blob(nil)))
+		w.Cells(nil)
 		repeat(&w, many, shapeCells+f.columns)
 		for range 4 {
 			w.Count(0)

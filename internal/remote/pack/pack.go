@@ -24,7 +24,9 @@ const (
 	// mostInColumns is the largest pack that is written by column. A larger one is mostly one value.
 	mostInColumns = 2 * Target
 	// columnsMark follows the size of a pack by column. A zstd frame starts otherwise.
-	columnsMark = 'C'
+	columnsMark = 'M'
+	// oldColumnsMark is that of formats 2 to 4, whose rows have no marks.
+	oldColumnsMark = 'C'
 )
 
 // A Chunk is a chunk's bytes, and their hash.
@@ -117,8 +119,8 @@ func Decode(data []byte, limit int, what string) (_ []Chunk, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(rest) > 0 && rest[0] == columnsMark && size <= mostInColumns {
-		return rebuild(rest[1:], size, what)
+	if len(rest) > 0 && (rest[0] == columnsMark || rest[0] == oldColumnsMark) && size <= mostInColumns {
+		return rebuild(rest[1:], size, rest[0] == columnsMark, what)
 	}
 	return readPlain(rest, size, what)
 }

@@ -167,7 +167,7 @@ func TestColumnsRebuildAnyRunOfChunks(t *testing.T) {
 			chunks = chunks[r.IntN(len(chunks)):]
 			chunks = chunks[:1+r.IntN(len(chunks))]
 		}
-		back, err := rebuild(appendColumns(nil, chunks), sizeOf(chunks), "the pack")
+		back, err := rebuild(appendColumns(nil, chunks), sizeOf(chunks), true, "the pack")
 		if err != nil || !sameChunks(back, chunks) {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
@@ -201,7 +201,7 @@ func TestATextThatIsCorrectedIsWrittenOnce(t *testing.T) {
 	const rows, length = 100, 500
 	chunks := correctedTexts(t, rand.New(rand.NewPCG(1, 0)), rows, length)
 	data := appendColumns(nil, chunks)
-	if !sameChunks(must.Get(rebuild(data, sizeOf(chunks), "the pack")), chunks) || len(data) > rows*(length+20) {
+	if !sameChunks(must.Get(rebuild(data, sizeOf(chunks), true, "the pack")), chunks) || len(data) > rows*(length+20) {
 		t.Errorf("they take %d bytes", len(data))
 	}
 }
@@ -296,7 +296,7 @@ func TestAStoredPackStillReads(t *testing.T) {
 	}
 	data := must.Get(os.ReadFile(storedPack))
 	_, rest, _ := splitHeader(data, Max, storedPack)
-	if chunks, err := Decode(data, Max, storedPack); err != nil || len(chunks) == 0 || rest[0] != columnsMark {
+	if chunks, err := Decode(data, Max, storedPack); err != nil || len(chunks) == 0 || rest[0] != oldColumnsMark {
 		t.Errorf("%d chunks: %v", len(chunks), err)
 	}
 }

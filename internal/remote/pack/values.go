@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/remote/pack/column"
 	"tabletrail/internal/storage/tree"
@@ -27,6 +28,7 @@ const (
 // new ones that differ.
 type valueWriter struct {
 	edits  bool
+	marks  markWriter
 	shapes []int64
 	// newShapes has 0 for each edit that deletes, and else 1 more than the number of its new cells.
 	newShapes []int64
@@ -55,7 +57,7 @@ func splitEdit(edit []byte) (c tree.Change, ok bool) {
 	c, err := history.DecodeEdit(nil, edit)
 	var room [2 * binary.MaxVarintLen16]byte
 	lengths := appendSideLength(appendSideLength(room[:0], c.Old), c.New)
-	return c, err == nil && len(lengths)+len(c.Old)+len(c.New) == len(edit) && countCells(c.Old) >= 0 && countCells(c.New) >= 0
+	return c, err == nil && len(lengths)+len(c.Old)+len(c.New) == len(edit) && countCells(table.Bare(c.Old)) >= 0 && countCells(table.Bare(c.New)) >= 0
 }
 
 func appendSideLength(dst, row []byte) []byte {
@@ -72,7 +74,7 @@ func (v *valueWriter) add(e tree.LeafEntry) {
 		v.largeSizes = append(v.largeSizes, int64(e.Size))
 	} else if v.edits {
 		shape = v.addEdit(e.Value)
-	} else if countCells(e.Value) >= 0 {
+	} else if countCells(table.Bare(e.Value)) >= 0 {
 		shape = shapeCells + v.addRow(e.Value)
 	}
 	if shape == shapeOpaque {
@@ -93,6 +95,7 @@ func addCell(columns []column.Column, i int, cell []byte) []column.Column {
 }
 
 func (v *valueWriter) addRow(row []byte) (n int) {
+	row = v.marks.add(row)
 	for ; len(row) > 0; n++ {
 		size := value.CellSize(row)
 		v.cells = addCell(v.cells, n, row[:size])
@@ -122,6 +125,8 @@ func (v *valueWriter) addEdit(edit []byte) (shape int) {
 
 func (v *valueWriter) addChanges(old, row []byte) (n int) {
 	var kept int64
+	row = v.marks.addChange(old, row)
+	old = table.Bare(old)
 	for ; len(row) > 0; n++ {
 		was, cell := old[:value.CellSize(old)], row[:value.CellSize(row)]
 		old, row = old[len(was):], row[len(cell):]
@@ -145,6 +150,7 @@ func (v *valueWriter) addChanges(old, row []byte) (n int) {
 }
 
 func (v *valueWriter) write(w *column.Writer) {
+	v.marks.write(w)
 	w.Numbers(v.shapes)
 	w.Numbers(v.newShapes)
 	w.Numbers(v.kept)
@@ -162,6 +168,7 @@ type valueReader struct {
 	r                                   *column.Reader
 	edits                               bool
 	shapes, newShapes, kept, largeSizes *column.Numbers
+	marks                               markReader
 	opaque                              *column.Cells
 	cells, changed                      []*column.Cells
 	value, old, row                     []byte
@@ -170,8 +177,8 @@ type valueReader struct {
 // rowRoom is the capacity that a row starts with. It is never nil, which would mean no row.
 const rowRoom = 128
 
-func newValueReader(r *column.Reader) *valueReader {
-	v := &valueReader{r: r, shapes: r.Numbers(), newShapes: r.Numbers(), kept: r.Numbers(), largeSizes: r.Numbers(), opaque: r.Cells()}
+func newValueReader(r *column.Reader, hasMarks bool) *valueReader {
+	v := &valueReader{r: r, marks: newMarkReader(r, hasMarks), shapes: r.Numbers(), newShapes: r.Numbers(), kept: r.Numbers(), largeSizes: r.Numbers(), opaque: r.Cells()}
 	v.edits = v.newShapes.Len() > 0
 	v.cells = readColumns(r)
 	v.changed = readColumns(r)
@@ -211,7 +218,7 @@ func (v *valueReader) next() ([]byte, int) {
 
 // appendRow gives up once the row is too long for a leaf.
 func (v *valueReader) appendRow(dst []byte, n int) []byte {
-	return column.AppendRow(dst, v.cells[:max(n, 0)], tree.MaxInline)
+	return column.AppendRow(v.marks.appendNext(dst), v.cells[:max(n, 0)], tree.MaxInline)
 }
 
 func (v *valueReader) nextEdit(shape int) {
@@ -226,7 +233,7 @@ func (v *valueReader) nextEdit(shape int) {
 		v.row = v.appendRow(v.row[:0], min(n, len(v.cells)))
 		c.New = v.row
 	default:
-		v.row = v.appendChanged(v.row[:0], c.Old, n)
+		v.row = v.appendChanged(v.marks.appendChanged(v.row[:0], c.Old), table.Bare(c.Old), n)
 		c.New = v.row
 	}
 	v.value = append(appendSideLength(v.value[:0], c.Old), c.Old...)

@@ -51,6 +51,7 @@ type ViewDiff struct {
 
 // A TableDiff is one table whose schema or rows differ.
 type TableDiff struct {
+	// TableDelta lacks the changes that only replace a row by an equal one.
 	table.TableDelta
 	// whole returns the version that holds the table's rows, if only one is known to have any, and gained says that it is the later.
 	whole  func() (table.Snapshot, error)
@@ -152,6 +153,7 @@ func newDiff(delta table.Delta, from, to func() (table.Snapshot, error)) (*Diff,
 	d := &Diff{Views: diffViews(delta.From.Views, delta.To.Views), delta: delta}
 	for _, changes := range delta.Tables {
 		t := TableDiff{TableDelta: changes}
+		t.Rows = table.Visible(t.Rows)
 		switch t.Kind() {
 		case Added:
 			t.whole = to

@@ -17,7 +17,7 @@ const mostCommitsBack = 5000
 func (w *Witness) ColumnNow(id table.ID) (table.ID, error) {
 	for tried := []table.ID{}; columnWith(w.now.Layout, id) == nil && !slices.Contains(tried, id); {
 		tried = append(tried, id)
-		next, err := w.joinedBy(w.at.Commit, id)
+		next, err := w.joinedBy(w.head, id)
 		if err != nil {
 			return id, err
 		}

@@ -58,6 +58,14 @@ func (r *Reader) Cells() *Cells {
 	return c
 }
 
+// CellsOrNil is Cells, but returns nil for an empty column.
+func (r *Reader) CellsOrNil() *Cells {
+	if c := r.Cells(); c.forms != nil || c.ids != nil {
+		return c
+	}
+	return nil
+}
+
 func (c *Cells) readEntries(size int) {
 	forms := c.r.byForm(size)
 	if !c.r.Spend(8 * min(size, math.MaxInt32/8)) {

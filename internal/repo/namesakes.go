@@ -1,0 +1,170 @@
+package repo
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/tree"
+)
+
+// A table that takes the name of one that is gone takes its ID too, and its columns take those of their namesakes. So to
+// history and merges, a rebuild is one table that was altered. Its rows are new ones, unless they equal committed rows.
+
+// NoteCopy records that a table which isn't committed has been filled from one that is. If it takes that one's name, it
+// takes its ID, even if the original is kept under another name.
+func (w *Work) NoteCopy(copied, original table.ID) {
+	if !w.isCopy(copied, original) {
+		w.Facts = w.Facts.With(history.Field{Tag: history.TagFilledFrom, Table: copied, Bytes: []byte(original)})
+	}
+}
+
+func (w *Work) isCopy(copied, original table.ID) bool {
+	return slices.ContainsFunc(w.Facts, func(f history.Field) bool {
+		return f.Tag == history.TagFilledFrom && f.Table == copied && string(f.Bytes) == string(original)
+	})
+}
+
+// AdoptNamesakes returns the tables after a change, with those IDs passed on, and the names of the tables that got other IDs.
+func (w *Work) AdoptNamesakes(ctx context.Context, before *table.Catalog, data table.Snapshot) (_ table.Snapshot, renewed []string, err error) {
+	committed, err := w.Repo.Graph.Catalog(w.Head)
+	if err != nil {
+		return data, nil, err
+	}
+	for _, t := range data.Tables() {
+		former, err := w.formerOwner(committed, before, data.Catalog, t.Layout)
+		if err != nil {
+			return data, nil, err
+		}
+		if former == nil {
+			continue
+		}
+		if at := data.Catalog.PositionOf(former.ID); at >= 0 {
+			kept := data.At(at)
+			renewed = append(renewed, kept.Name)
+			if data, err = withNewID(data, kept); err != nil {
+				return data, nil, err
+			}
+		}
+		renewed = append(renewed, t.Name)
+		if data, err = w.succeed(ctx, data, t, former); err != nil {
+			return data, nil, err
+		}
+	}
+	return data, renewed, nil
+}
+
+// formerOwner returns the table whose ID one is to take, or nil. Only a table that has just got its name is looked for in history.
+func (w *Work) formerOwner(committed, before, now *table.Catalog, l *table.Layout) (former *table.Layout, err error) {
+	former = committed.Table(l.Name)
+	if holder := before.Table(l.Name); former == nil && (holder == nil || holder.ID != l.ID) {
+		former, err = w.lastTable(func(old *table.Layout) bool { return sameName(old, l) })
+	}
+	switch {
+	case former == nil || former.ID == l.ID || l.IsReserved():
+		return nil, err
+	case now.Has(former.ID) && !w.isCopy(l.ID, former.ID):
+		return nil, nil // it was renamed
+	case committed.Has(l.ID) && !committed.Has(former.ID):
+		return nil, fmt.Errorf("another table was once called %s, and colleagues may still have work for that one: "+
+			"choose another name, or make %s again and copy the rows into it", l.Name, l.Name)
+	}
+	return former, nil
+}
+
+func sameName(a, b *table.Layout) bool { return table.Fold(a.Name) == table.Fold(b.Name) }
+
+// lastTable returns the newest version of any wanted table in the branch's history, or nil.
+func (w *Work) lastTable(wanted func(*table.Layout) bool) (*table.Layout, error) {
+	seen := map[chunk.Hash]bool{}
+	for c, err := range w.Repo.Graph.LogOf(history.Reshaping(), w.Head) {
+		if err != nil {
+			return nil, err
+		}
+		if seen[c.Catalog] {
+			continue
+		}
+		seen[c.Catalog] = true
+		catalog, err := w.Repo.Graph.Catalog(c)
+		if err != nil {
+			return nil, err
+		}
+		if at := slices.IndexFunc(catalog.Tables, wanted); at >= 0 {
+			return catalog.Tables[at], nil
+		}
+	}
+	return nil, nil
+}
+
+func withNewID(data table.Snapshot, t table.Table) (_ table.Snapshot, err error) {
+	schema := t.Clone()
+	schema.ID = table.NewID()
+	if t.Layout, err = table.Compile(schema); err != nil {
+		return data, err
+	}
+	return data.With(t)
+}
+
+// succeed returns the tables with one of them as the next version of a former one.
+func (w *Work) succeed(ctx context.Context, data table.Snapshot, t table.Table, former *table.Layout) (_ table.Snapshot, err error) {
+	rows := t.Rows
+	t.Rows = data.Env.Trees.Open(chunk.Hash{})
+	if t.Layout, err = inherit(t.Layout, former); err != nil {
+		return data, err
+	}
+	if data, err = data.With(t); err != nil {
+		return data, err
+	}
+	empty, err := data.Edit().Table(t.Name)
+	if err != nil {
+		return data, err
+	}
+	newcomers, err := w.Newcomers(ctx, empty, FromQuery, nil)
+	if err != nil {
+		return data, err
+	}
+	t.Rows, err = t.Rows.Apply(ctx, func(yield func(tree.Edit, error) bool) {
+		cursor := rows.Cursor()
+		for cursor.Next() {
+			cells, err := newcomers.Mark(ctx, cursor.Key(), cursor.Value())
+			if !yield(tree.Edit{Key: cursor.Key(), Value: cells}, err) || err != nil {
+				return
+			}
+		}
+		if cursor.Err() != nil {
+			yield(tree.Edit{}, cursor.Err())
+		}
+	})
+	if err != nil {
+		return data, err
+	}
+	return data.With(t)
+}
+
+// inherit returns a layout with the identities of a former one.
+func inherit(l, former *table.Layout) (*table.Layout, error) {
+	schema := l.Clone()
+	schema.ID = former.ID
+	schema.Rekeyed = former.Rekeyed
+	for i := range schema.Columns {
+		c := &schema.Columns[i]
+		c.ID = table.NewID()
+		if at := former.Position(c.Name); at >= 0 {
+			was := former.Columns[at]
+			c.Remade = c.ID
+			c.ID = was.ID
+			if c.Default == was.Default {
+				c.Backfill = was.Backfill
+			}
+		}
+	}
+	heir, err := table.Compile(schema)
+	if err != nil {
+		return nil, err
+	}
+	schema.Pinned = former.Pinned || !table.NewConverter(former, heir).SameKeys()
+	return table.Compile(schema)
+}
