@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"tabletrail"
 	"tabletrail/internal/lab/model"
 )
 
@@ -17,6 +18,41 @@ import (
 //
 // The one exception asks more of the product. A row that a query has copied keeps its name, though it may get a new ID,
 // since its author still means that row. The product can't follow it there, and so must ask.
+
+// copyingVerbs are the edits that copy rows by a query.
+var copyingVerbs = []string{"rebuild", "renumber", "reorder"}
+
+// noteBirths remembers the IDs of the rows that a person has just made.
+func (w *world) noteBirths(before, after tables) {
+	for first, t := range after.byStem {
+		for name, id := range t.ids {
+			if before.table(first).ids[name] == "" {
+				w.born[name] = append(w.born[name], id)
+			}
+		}
+	}
+}
+
+// checkIDs demands that each row has an ID that it was born with. The rows of an older release have only their keys.
+func (w *world) checkIDs(got tables, where string) {
+	for _, t := range got.byStem {
+		for name, id := range t.ids {
+			if t.name != tallies && w.story.Release == "" && !w.wasBornAs(name, id) {
+				w.say("%s:\n%s", where, got)
+				w.fail(reborn, "%s: %s has the ID %s, and was born as %s", where, name, id, w.born[name])
+			}
+		}
+	}
+}
+
+func (w *world) wasBornAs(name string, id tabletrail.Identity) bool {
+	for other, ids := range w.born {
+		if w.model.Same(name, other) && slices.ContainsFunc(ids, id.Is) {
+			return true
+		}
+	}
+	return false
+}
 
 // joinByKey takes each row that is gone for the new one that has its key.
 func (w *world) joinByKey(before, after tables) {
@@ -108,17 +144,25 @@ func (l *laptop) reload(name string) bool {
 	}
 	early, late := rows[:len(rows)-1], rows[len(rows)-1]
 	if before.hasChildren(late, l.referred) {
-		return l.exec(e.fromList(rows, true)) && l.commit(before, l.working())
+		return l.commitCopy(e.fromList(rows, true))
 	}
-	if !l.exec(e.fromList(early, true)) || !l.commit(before, l.working()) {
+	if !l.commitCopy(e.fromList(early, true)) {
 		return false
 	}
 	l.plain = l.plain[:len(l.plain)-1] // to revert this half alone would be to ask for the last row twice
 	late[model.Key] = l.fresh("2")
-	if half := l.tablesAt(l.head()); l.exec(e.fromList([]model.Row{late}, false)) {
-		l.commit(half, l.working())
-	}
+	l.commitCopy(e.fromList([]model.Row{late}, false))
 	return true
+}
+
+func (l *laptop) commitCopy(sql string) bool {
+	before := l.tablesAt(l.head())
+	if !l.exec(sql) {
+		return false
+	}
+	after := l.working()
+	l.noteBirths(tables{}, after)
+	return l.commit(before, after)
 }
 
 // fromList returns the statements by which a query puts rows in the table, from a list that doesn't look like a copy of it.

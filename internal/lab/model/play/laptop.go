@@ -81,7 +81,12 @@ func (l *laptop) run(edits string, now tables) tables {
 		if sql != "" && l.exec(sql) {
 			was := now
 			now = l.working()
-			l.trace(strings.Fields(edit)[0], was, now)
+			verb := strings.Fields(edit)[0]
+			l.trace(verb, was, now)
+			if slices.Contains(copyingVerbs, verb) {
+				was = tables{}
+			}
+			l.noteBirths(was, now)
 		}
 	}
 	l.noteAddedAgain(first)
@@ -126,6 +131,7 @@ func (l *laptop) commit(before, after tables) bool {
 	}
 	l.record(model.Changes(before.Version, after.Version))
 	l.versions[l.head()] = after
+	l.checkIDs(after, "on the laptop")
 	return true
 }
 

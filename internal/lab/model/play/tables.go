@@ -44,6 +44,8 @@ type table struct {
 	key     []string
 	// rows have their cells by the columns' stems, in the order of their names.
 	rows []model.Row
+	// ids has the product's own for each name. A file has none.
+	ids map[string]tabletrail.Identity
 }
 
 // column returns the present name of the column with a stem, or nothing.
@@ -185,12 +187,13 @@ func (ts tables) withParent(row model.Row, referred string) model.Row {
 func readTables(ctx context.Context, snapshot *tabletrail.Snapshot, referred string) tables {
 	var all []*table
 	for _, stored := range snapshot.Tables() {
-		t := &table{name: stored.Name, columns: stored.Columns}
+		t := &table{name: stored.Name, columns: stored.Columns, ids: map[string]tabletrail.Identity{}}
 		for _, i := range stored.Key {
 			t.key = append(t.key, stem(t.columns[i].Name))
 		}
 		for _, row := range must.Get(stored.Find(ctx, tabletrail.Search{Limit: 1000}, time.Hour)).Rows {
 			t.add(texts(row.Values))
+			t.ids[t.rows[len(t.rows)-1][model.Name]] = row.Identity
 		}
 		all = append(all, t)
 	}

@@ -25,6 +25,7 @@ const (
 	unlike    = "unlike"         // a review of many ended otherwise than one at a time
 	stuck     = "stuck"          // answers or reviews never came to an end
 	dropped   = "dropped"        // a commit never reached the shared branch
+	reborn    = "reborn"         // a row has an ID that no statement gave it
 	broken    = "error"          // a command failed that has no reason to
 )
 
@@ -67,6 +68,8 @@ type world struct {
 	tally
 	// upgraded says that a laptop has left the story's older release, which may no longer sync.
 	upgraded bool
+	// born has the IDs that people's statements have given to each name.
+	born map[string][]tabletrail.Identity
 	// files has the file that each person uses.
 	files map[string]*file
 
@@ -106,6 +109,7 @@ func Play(ctx context.Context, dir string, story Story, transcribe bool, afterwa
 		referred:    model.Key,
 		laptops:     map[string]*laptop{},
 		states:      map[*tabletrail.DB]*tabletrail.State{},
+		born:        map[string][]tabletrail.Identity{},
 		files:       map[string]*file{},
 		model:       model.New(),
 		history:     newHistory(),
@@ -251,6 +255,7 @@ func (w *world) start() {
 		w.referred = model.Code
 	}
 	office := w.found()
+	w.noteBirths(tables{}, office.working())
 	office.commit(tables{}, office.working())
 	if !w.story.has(offline) {
 		office.sync("")
