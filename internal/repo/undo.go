@@ -93,9 +93,6 @@ func (w *Work) uncommit(ctx context.Context, steps []undoStep) (err error) {
 		return err
 	}
 	w.Head = oldest.parent
-	if err := w.undoCascades(ctx, commits); err != nil {
-		return err
-	}
 	w.Merge = oldest.ended.Merge
 	w.factsBeforeMerge, err = history.LoadFields(w.Repo.Store, oldest.ended.FactsBeforeMerge)
 	if !w.Merge.IsZero() {

@@ -52,8 +52,7 @@ const (
 	TagVacated  Tag = 66 // only in a working set: the committed keys of a table under which rows have been inserted
 	TagRetyped  Tag = 71 // a row of a table was deleted, and one was typed in under its key
 
-	TagReassigned Tag = 70 // a parent's deletion reached a row of a table, which had another parent before the commit, or none
-	TagCascaded   Tag = 75 // a parent's deletion reached a row of a table, and by what action from which table
+	TagCascaded Tag = 75 // a parent's deletion reached a row of a table
 
 	TagBirths   Tag = 80 // the stem of the births of the rows that it inserts
 	TagShifted  Tag = 81 // digests of the keys of a table that rows left, and of the first keys of rows that moved

@@ -130,7 +130,6 @@ func addsToUnchangedRow(g *history.Graph, input merge.Input, change table.Delta)
 
 // addLevelRows adds the level rows among the reasons to the listing's changes.
 func (l *listing) addLevelRows(ctx context.Context) error {
-	tables := lazily(func() (table.Snapshot, error) { return l.graph.Snapshot(ctx, l.review) })
 	for _, layout := range l.change.To.Tables {
 		keys, err := l.levelKeys(layout)
 		if err != nil {
@@ -139,11 +138,11 @@ func (l *listing) addLevelRows(ctx context.Context) error {
 		if len(keys) == 0 {
 			continue
 		}
-		editor, err := tables()
+		data, err := l.graph.Snapshot(ctx, l.review)
 		if err != nil {
 			return err
 		}
-		rows, err := editor.Table(layout.Name)
+		rows, err := data.Edit().Table(layout.Name)
 		level := map[string][]byte{}
 		for i := 0; i < len(keys) && err == nil; i++ {
 			level[keys[i]], err = rows.Get([]byte(keys[i]))

@@ -115,7 +115,7 @@ func (r *returned) findIn(changes tree.Changes) error {
 			if err != nil {
 				return err
 			}
-			if cells := history.CellsDigest(c.New); len(c.New) > 0 && (c.Old == nil) == inserted && lost[cells] > 0 {
+			if cells := history.CellsDigest(c.New); len(table.Bare(c.New)) > 0 && (c.Old == nil) == inserted && lost[cells] > 0 {
 				lost[cells]--
 				r.add(c)
 			}

@@ -143,7 +143,7 @@ func (r Branch) describe(ctx context.Context, breaches []rules.Breach) (holds []
 // holding returns the branch as a backlog of which just these breaches are picked.
 func (r Branch) holding(ctx context.Context, breaches ...rules.Breach) (*backlog, error) {
 	b := *r.backlog
-	b.held = b.newSelection(ctx)
+	b.held = b.newSelection()
 	b.turnsDown = true
 	return &b, b.holdBreaches(ctx, breaches)
 }

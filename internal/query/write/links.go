@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/storage/tree"
@@ -100,10 +101,8 @@ func (t *Table) act(action string, orphan *table.Violation, row Row) error {
 	if cells == nil {
 		return cmp.Or(err, errGone)
 	}
-	if row.Key == nil {
-		if err := t.writer.orphaned(link, orphan.Key, cells); err != nil {
-			return err
-		}
+	if work := t.writer.work; row.Key == nil { // so that a split holds the cascade with its cause
+		work.Facts = work.Facts.WithMark(history.TagCascaded, link.Child.ID)
 	}
 	return t.actOn(child, cells, action, orphan, row)
 }

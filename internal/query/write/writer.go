@@ -24,10 +24,8 @@ type Rules struct {
 
 // A Writer makes the changes of one statement. It is not safe for concurrent use.
 type Writer struct {
-	// orphaned is told of each child that the deletion of its parent is about to change or delete.
-	orphaned func(link *table.Link, key, cells []byte) error
-	work     *repo.Work
-	inserts  *repo.Inserts
+	work    *repo.Work
+	inserts *repo.Inserts
 
 	ctx      context.Context
 	editor   *table.Editor
@@ -43,7 +41,6 @@ func For(ctx context.Context, work *repo.Work, editor *table.Editor, inserts *re
 	w := New(ctx, editor, rules)
 	w.work = work
 	w.inserts = inserts
-	w.orphaned = work.WatchCascades(ctx, editor)
 	return w
 }
 
