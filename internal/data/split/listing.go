@@ -5,13 +5,13 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 	"sync"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
 	"tabletrail/internal/data/merge/bases"
 	"tabletrail/internal/data/merge/dispute"
-	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/merge/schemaops"
@@ -112,8 +112,8 @@ type listing struct {
 	change       table.Delta
 	// virtualBase says that the change is from no commit's tables, so that parts of its base may be unknown.
 	virtualBase bool
-	// route leads from its base to the shared head.
-	route *moves.Route
+	// sharedChange leads from its base to the shared head. It is read only to find a row that has left its key there.
+	sharedChange func() (table.Delta, error)
 	// reasons are by record.RowPlace, and otherwise is for what they lack.
 	reasons   tree.Tree
 	otherwise string
@@ -169,9 +169,7 @@ func (l *listing) open(ctx context.Context, shared *history.Commit, untried bool
 		return err
 	}
 	base := append(input.Bases, shared)[0]
-	if l.route, err = moves.Between(l.graph, moves.Position{Commit: base}, moves.Position{Commit: shared}); err != nil {
-		return err
-	}
+	l.sharedChange = sync.OnceValues(func() (table.Delta, error) { return l.graph.Delta(ctx, base, shared) })
 	switch {
 	case l.review.WaitsForReview():
 		l.reasons = l.graph.Env.Trees.Open(l.review.Holding().Reasons)
@@ -255,10 +253,7 @@ func (l *listing) eachIn(ctx context.Context, t table.TableDelta, shared *table.
 			return err
 		}
 	}
-	sharedRow, err := l.sharedRows(layout, shared)
-	if err != nil {
-		return err
-	}
+	sharedRow := l.sharedRows(layout, shared)
 	for change, err := range t.Rows {
 		if err != nil {
 			return err
@@ -291,27 +286,41 @@ func definitionOf(l *table.Layout) string {
 }
 
 // sharedRows returns a function that gives the shared branch's version of a changed row, as JSON. It may have moved there.
-func (l *listing) sharedRows(own, shared *table.Layout) (func(tree.Change) (string, error), error) {
+func (l *listing) sharedRows(own, shared *table.Layout) func(tree.Change) (string, error) {
 	if shared == nil {
-		return func(tree.Change) (string, error) { return "", nil }, nil
+		return func(tree.Change) (string, error) { return "", nil }
 	}
 	to := table.NewLenientConverter(own, shared)
 	rows := l.shared.At(l.shared.Catalog.Position(shared.Name)).Rows.Edit().Finder()
-	trail, err := l.route.Trail(shared, own)
+	moved := sync.OnceValues(func() (map[string][]byte, error) { return l.movedOnShared(shared) })
 	return func(change tree.Change) (string, error) {
 		key := keyIn(to, change.Key, change.Old, change.New)
-		if went, err := trail.Went(key); err != nil {
-			return "", err
-		} else if went != nil && change.Old != nil {
-			key = went
-		}
 		cells, found, err := rows.Get(key)
-		if !found {
+		if change.Old != nil && (!found || !table.SameID(change.Old, cells)) && err == nil {
+			went, errMoved := moved()
+			if other := went[string(key)]; other != nil {
+				key = other
+			}
+			cells, found, err = rows.Get(key)
+			err = cmp.Or(errMoved, err)
+		}
+		if !found || err != nil {
 			return "", err
 		}
 		values, err := rowops.Decode(shared, key, append([]byte{}, cells...))
 		return string(rowops.RowAsJSON(shared, values)), err
-	}, err
+	}
+}
+
+// movedOnShared returns the keys that the shared branch has given to rows of one of its tables, by those that they had.
+func (l *listing) movedOnShared(shared *table.Layout) (map[string][]byte, error) {
+	change, err := l.sharedChange()
+	at := slices.IndexFunc(change.Tables, func(t table.TableDelta) bool { return table.SameSchema(t.To, shared) })
+	if at < 0 || err != nil {
+		return nil, err
+	}
+	moves, err := table.KeyChangesIn(change.Tables[at].Rows)
+	return destinations(moves), err
 }
 
 func (l *listing) emitWithReason(row Row, emit func(Row) error) error {

@@ -37,12 +37,7 @@ func (l *listing) addRehomed(ctx context.Context, input merge.Input) error {
 
 // passedValues returns the values of a link that one parent had, and that another has after some changes.
 func passedValues(link *table.Link, t table.TableDelta, moves []table.KeyChange) (passed [][]value.Value, err error) {
-	went := map[string][]byte{}
-	for _, move := range moves {
-		if !move.Replaced {
-			went[string(move.From)] = move.To
-		}
-	}
+	went := destinations(moves)
 	moved := table.KeysOf(moves)
 	untraced := t.To.MayRenumber(t.From)
 	// heirs has, by each value that a parent lost, the key that this row has now.
@@ -68,6 +63,17 @@ func passedValues(link *table.Link, t table.TableDelta, moves []table.KeyChange)
 		}
 	})
 	return passed, err
+}
+
+// destinations returns the keys to which rows have moved, by those that they had.
+func destinations(moves []table.KeyChange) map[string][]byte {
+	went := map[string][]byte{}
+	for _, move := range moves {
+		if !move.Replaced {
+			went[string(move.From)] = move.To
+		}
+	}
+	return went
 }
 
 // eachTarget visits the values by which a link refers to each changed parent. They are in memory of their own.

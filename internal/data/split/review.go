@@ -10,7 +10,6 @@ import (
 	"tabletrail/internal/data/merge"
 	"tabletrail/internal/data/rules"
 	"tabletrail/internal/data/table"
-	"tabletrail/internal/storage/chunk"
 )
 
 // A curator answers each of the rules' holds on a review branch by itself. Those that are not accepted are taken out
@@ -189,9 +188,6 @@ func (b *backlog) findAuthors(ctx context.Context, h *Hold) error {
 		return err
 	}
 	everyone, err := b.graph.AuthorsIn(b.input.Brought)
-	if len(everyone) > 1 && err == nil {
-		err = b.held.findSteps(b.graph, b.input.Brought)
-	}
 	if err != nil {
 		return err
 	}
@@ -271,7 +267,6 @@ func (b *backlog) takeAllOut(ctx context.Context, shared *history.Commit) (*hist
 		return nil, err
 	}
 	d.Parents = []*history.Commit{shared, b.tip()}
-	d.Data.Moves = chunk.Hash{}
 	d.Message = "Take out work that a curator turned down"
 	d.Fields = history.Fields{{Tag: history.TagTurnsDown}}
 	return b.graph.Write(ctx, d)

@@ -147,7 +147,12 @@ func (s *Splitter) bearsOn(ctx context.Context, b *backlog, review *history.Comm
 	if err != nil {
 		return false, err
 	}
-	if bears, err = mayRefer(ctx, held, b.change, !review.Fields.Moves().IsZero()); !bears && err == nil {
+	work, err := s.Graph.WorkBehind(review)
+	if err != nil {
+		return false, err
+	}
+	unmarked := slices.ContainsFunc(work, func(c *history.Commit) bool { return !c.KeepsIDs() })
+	if bears, err = mayRefer(ctx, held, b.change, unmarked); !bears && err == nil {
 		bears, err = held.Touches(ctx, b.change)
 	}
 	if !bears && err == nil {
@@ -164,8 +169,8 @@ func (s *Splitter) bearsOn(ctx context.Context, b *backlog, review *history.Comm
 }
 
 // mayRefer reports whether a changed row refers, or did refer, to one that a review holds. The branch may have another row
-// under a held one's key. It hasn't where only other cells wait, unless the review has moves.
-func mayRefer(ctx context.Context, held *dispute.Holdings, change table.Delta, hasMoves bool) (bool, error) {
+// under a held one's key. It hasn't where only other cells wait, unless the held work left no marks.
+func mayRefer(ctx context.Context, held *dispute.Holdings, change table.Delta, unmarked bool) (bool, error) {
 	for _, t := range change.Tables {
 		for _, link := range change.To.Links() {
 			if link.Child.ID != t.Layout().ID {
@@ -173,7 +178,7 @@ func mayRefer(ctx context.Context, held *dispute.Holdings, change table.Delta, h
 			}
 			refers, err := held.HasTable(link.Parent)
 			if refers && link.Broken == nil {
-				refers, err = refersToHeld(ctx, held, link, t, hasMoves)
+				refers, err = refersToHeld(ctx, held, link, t, unmarked)
 			}
 			if refers || err != nil {
 				return refers, err
@@ -183,7 +188,7 @@ func mayRefer(ctx context.Context, held *dispute.Holdings, change table.Delta, h
 	return false, nil
 }
 
-func refersToHeld(ctx context.Context, held *dispute.Holdings, link *table.Link, children table.TableDelta, hasMoves bool) (bool, error) {
+func refersToHeld(ctx context.Context, held *dispute.Holdings, link *table.Link, children table.TableDelta, unmarked bool) (bool, error) {
 	waiting, err := held.Change(ctx)
 	at := slices.IndexFunc(waiting.Tables, func(t table.TableDelta) bool {
 		return table.SameSchema(t.From, link.Target) && table.SameSchema(t.To, link.Target)
@@ -198,7 +203,7 @@ func refersToHeld(ctx context.Context, held *dispute.Holdings, link *table.Link,
 		}
 		referred[c] = true
 	}
-	for c, err := range newTie(link.Target, link.TargetColumns, link.TargetColumns, false).claimsIn(waiting.Tables[at], hasMoves) {
+	for c, err := range newTie(link.Target, link.TargetColumns, link.TargetColumns, false).claimsIn(waiting.Tables[at], unmarked) {
 		if referred[c] || err != nil {
 			return err == nil, err
 		}

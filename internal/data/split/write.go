@@ -157,14 +157,12 @@ func (b *backlog) drafts(ctx context.Context, d *draft) (drafts [2]history.Draft
 	} else {
 		first.Fields = first.Fields.With(history.Field{Tag: history.TagHeldAtHome})
 	}
-	if first.Data, err = b.withLandingMoves(ctx, d.data); err != nil {
-		return drafts, err
-	}
+	first.Data = d.data
 	holding.Waits = true
 	second.Message = "Held for review: " + what
 	second.Fields = sourcesOf(work).With(holding.Field())
-	second.Data, err = b.held.withMoves(ctx, d.tip.Edit(), true)
-	return [2]history.Draft{first, second}, err
+	second.Data = d.tip
+	return [2]history.Draft{first, second}, nil
 }
 
 func (b *backlog) holding(ctx context.Context, d *draft) (h history.Holding, err error) {
@@ -209,42 +207,10 @@ func (s *selection) saveReasons(ctx context.Context, env *table.Env) (tree.Tree,
 	})
 }
 
-// sourcesOf returns the records of where some commits took rows from: files, and older versions.
+// sourcesOf returns the records of where some commits took rows from: files and, before format 5, older versions.
 func sourcesOf(work []*history.Commit) (facts history.Fields) {
 	for _, c := range work {
 		facts = facts.With(c.Fields.Tagged(history.TagImport)...).With(c.Fields.Tagged(history.TagTies)...)
 	}
 	return facts
-}
-
-// withLandingMoves returns the first commit's tables with their moves. If some of the backlog's moves wait, those are
-// all the others, from the base: a move that put one row in another's place can't be played backwards.
-func (b *backlog) withLandingMoves(ctx context.Context, data table.Snapshot) (table.Snapshot, error) {
-	if !slices.ContainsFunc(b.held.parts, func(p *part) bool { return len(p.movesThat(true)) > 0 || p.holdsNewKey() }) {
-		return data, nil
-	}
-	e, err := b.input.EditFromBase(ctx, b.graph, data)
-	if err != nil {
-		return data, err
-	}
-	return b.held.withMoves(ctx, e, false)
-}
-
-// holdsNewKey reports whether a table waits that has another key. Its moves under the old one are not among the part's.
-func (p *part) holdsNewKey() bool {
-	return p.whole != "" && p.From != nil && p.To != nil && p.From.KeySpace() != p.To.KeySpace()
-}
-
-// withMoves returns an editor's tables, with a record of the moves that wait, or of those that don't.
-func (s *selection) withMoves(ctx context.Context, e *table.Editor, wait bool) (table.Snapshot, error) {
-	for _, p := range s.parts {
-		if err := e.RecordMoves(p.Layout(), p.movesThat(wait)...); err != nil {
-			return table.Snapshot{}, err
-		}
-	}
-	return e.Snapshot(ctx)
-}
-
-func (p *part) movesThat(wait bool) []table.KeyChange {
-	return slices.DeleteFunc(slices.Clone(p.moves), func(move table.KeyChange) bool { return p.holds(move.From) != wait })
 }
