@@ -39,7 +39,7 @@ const jobsForARule = 4
 // takeOut fails unless something notices that each of these rules, or of all, is gone.
 func (o Options) takeOut(names []string) error {
 	if len(names) == 0 {
-		for _, r := range slices.Concat(rules, plainRules) {
+		for _, r := range allRules() {
 			names = append(names, r.name)
 		}
 	}
@@ -67,10 +67,14 @@ func (o Options) catch(name string) (string, error) {
 		return "", err
 	}
 	defer os.RemoveAll(dir)
-	if slices.ContainsFunc(plainRules, func(r rule) bool { return r.name == name }) {
-		return findTest(dir, name)
+	switch isNamed := func(r rule) bool { return r.name == name }; {
+	case slices.ContainsFunc(plainRules, isNamed):
+		return findTest(dir, name, remotePackage)
+	case slices.ContainsFunc(identityRules, isNamed):
+		return findTest(dir, name, playPackage)
+	default:
+		return o.findSeed(dir, name)
 	}
-	return o.findSeed(dir, name)
 }
 
 // only returns the options that play one seed.
@@ -104,27 +108,27 @@ func (o Options) findSeed(dir, rule string) (_ string, err error) {
 	return fmt.Sprintf("seed %-6d %s", seed, all.failures[seed]), nil
 }
 
-// findTest returns a test of package remote that fails without the rule.
-func findTest(dir, rule string) (string, error) {
+// findTest returns a test of the package in a folder that fails without the rule.
+func findTest(dir, rule, folder string) (string, error) {
 	list, err := overlay{}.write(dir, rule)
 	if err != nil {
 		return "", err
 	}
-	program := filepath.Join(dir, "remote.test")
-	if out, err := exec.Command("go", "test", "-c", "-o", program, "-vet=off", "-overlay", list, "./"+remotePackage).CombinedOutput(); err != nil {
+	program := filepath.Join(dir, "mutant.test")
+	if out, err := exec.Command("go", "test", "-c", "-o", program, "-vet=off", "-overlay", list, "./"+folder).CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building the tests: %w\n%s", err, out)
 	}
-	if name, err := firstFailure(program, "^"+witnessOf(rule)+"$"); err == nil {
+	if name, err := firstFailure(program, folder, "^"+witnessOf(rule)+"$"); err == nil {
 		return name, nil
 	}
-	return firstFailure(program, ".")
+	return firstFailure(program, folder, ".")
 }
 
 // firstFailure runs the tests that match a pattern. It ends them as soon as one has failed, since another may never
 // end without the rule.
-func firstFailure(program, pattern string) (string, error) {
+func firstFailure(program, folder, pattern string) (string, error) {
 	tests := exec.Command(program, "-test.short", "-test.timeout=10m", "-test.run", pattern)
-	tests.Dir = remotePackage
+	tests.Dir = folder
 	tests.Env = append(os.Environ(), long.Variable+"=1")
 	out, err := tests.StdoutPipe()
 	if err == nil {

@@ -12,8 +12,10 @@ type rule struct {
 	functions []function
 }
 
+func allRules() []rule { return slices.Concat(rules, plainRules, identityRules) }
+
 func findRule(name string) (rule, error) {
-	rules := slices.Concat(rules, plainRules)
+	rules := allRules()
 	i := slices.IndexFunc(rules, func(r rule) bool { return r.name == name })
 	if i < 0 {
 		return rule{}, fmt.Errorf("there is no rule %s: see internal/lab/simulate/rules.go", name)
@@ -24,6 +26,7 @@ func findRule(name string) (rule, error) {
 // The packages that hold rules.
 const (
 	simPackage      = "internal/lab/sim"
+	playPackage     = "internal/lab/model/play"
 	storePackage    = "internal/storage/store"
 	historyPackage  = "internal/data/history"
 	mergePackage    = "internal/data/merge"

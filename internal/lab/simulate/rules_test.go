@@ -1,13 +1,10 @@
 package simulate
 
-import (
-	"slices"
-	"testing"
-)
+import "testing"
 
 // That each of them compiles, and is caught, takes minutes: "simulate rules" checks it.
 func TestEveryRuleNamesItsFunctions(t *testing.T) {
-	for _, r := range slices.Concat(rules, plainRules) {
+	for _, r := range allRules() {
 		if err := (overlay{}).takeOut("../../..", r); err != nil {
 			t.Errorf("%s: %v", r.name, err)
 		}
