@@ -95,12 +95,8 @@ func (s *Session) modify(ctx context.Context, sql string, tokens []sqltext.Token
 	if err := s.advance(ctx, next, w); err != nil {
 		return nil, err
 	}
-	if isCopy, err := m.noteCopy(); err != nil {
+	if err := s.finishFilling(ctx, m); err != nil {
 		return nil, err
-	} else if isCopy {
-		if err := s.finishCopy(ctx); err != nil {
-			return nil, err
-		}
 	}
 	s.changes = m.changed
 	s.totalChanges += m.changed

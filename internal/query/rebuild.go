@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"tabletrail/internal/data/table"
@@ -14,33 +15,56 @@ func (m *modification) selectsRows() bool {
 	return m.Source != nil && slices.ContainsFunc(m.Source.Cores, func(core *syntax.Core) bool { return len(core.Sources) > 0 })
 }
 
-// noteCopy records from which committed tables an INSERT has filled a new one, and reports whether there are any.
-func (m *modification) noteCopy() (isCopy bool, err error) {
+// finishFilling follows an INSERT ... SELECT, which may be a step of a rebuild.
+func (s *Session) finishFilling(ctx context.Context, m *modification) error {
 	if m.table == nil || m.Verb != syntax.Insert || !m.selectsRows() {
-		return false, nil
+		return nil
 	}
 	work := m.next.Work
-	committed, err := work.Repo.Graph.Catalog(work.Head)
-	if err != nil || committed.Has(m.table.ID) {
-		return false, err
+	head, err := work.Repo.Graph.Snapshot(ctx, work.Head)
+	if err != nil {
+		return err
 	}
-	catalog := m.next.Editor.Catalog()
-	for name := range namedIn(catalog, m.SourceQuery(), map[string]bool{}) {
-		if l := catalog.Table(name); l != nil && committed.Has(l.ID) {
-			work.NoteCopy(m.table.ID, l.ID)
-			isCopy = true
-		}
+	due := false
+	if at := head.Catalog.PositionOf(m.table.ID); at < 0 {
+		due = m.noteCopy(head.Catalog)
+	} else if due, err = m.refillsKeyless(head.At(at)); err != nil {
+		return err
 	}
-	return isCopy, nil
-}
-
-// finishCopy follows such an INSERT, whose table may have the name that its original was committed with.
-func (s *Session) finishCopy(ctx context.Context) error {
-	data, err := s.txn.state.Editor.Snapshot(ctx)
+	if !due {
+		return nil
+	}
+	data, err := m.next.Editor.Snapshot(ctx)
+	if err == nil {
+		data, err = work.FindReturned(ctx, data, m.table.Name)
+	}
 	if err != nil {
 		return err
 	}
 	return s.complete(ctx, ddl.Outcome{Data: data})
+}
+
+// noteCopy records from which committed tables the INSERT has filled a new one, and reports whether there are any.
+func (m *modification) noteCopy(committed *table.Catalog) (isCopy bool) {
+	catalog := m.next.Editor.Catalog()
+	read := namedIn(catalog, m.SourceQuery(), map[string]bool{})
+	for _, l := range catalog.Tables {
+		if read[table.Fold(l.Name)] && committed.Has(l.ID) {
+			m.next.Work.NoteCopy(m.table.ID, l.ID)
+			isCopy = true
+		}
+	}
+	return isCopy
+}
+
+// refillsKeyless reports whether the INSERT found a table without a key with fewer rows than it was committed with.
+func (m *modification) refillsKeyless(committed table.Table) (bool, error) {
+	if !m.table.Keyless() {
+		return false, nil
+	}
+	had, errHad := committed.Rows.Count()
+	has, err := m.table.Count()
+	return has-m.changed < had, errors.Join(errHad, err)
 }
 
 // adoptNamesakes completes the outcome of a statement that may have put one table in another's place.

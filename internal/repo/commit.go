@@ -125,6 +125,9 @@ func (w *Work) writeAlone(ctx context.Context, draft history.Draft, who Authorsh
 	if who.Refused {
 		return remedy.GiveName.For(fmt.Errorf("colleagues would see this commit as made by %q", who.Author), ": first give your name")
 	}
+	if err := w.forgetUncommittedKeys(ctx); err != nil {
+		return err
+	}
 	draft.Fields = w.Facts.Without(func(f history.Field) bool { return f.Tag == history.TagTakenBack || f.Tag == history.TagFilledFrom })
 	draft.Data = w.Data
 	if draft.Fields, err = w.withSamplesChecked(ctx, draft.Fields); err != nil {

@@ -138,10 +138,13 @@ func (w *Work) succeed(ctx context.Context, data table.Snapshot, t table.Table, 
 			yield(tree.Edit{}, cursor.Err())
 		}
 	})
+	if err == nil {
+		data, err = data.With(t)
+	}
 	if err != nil {
 		return data, err
 	}
-	return data.With(t)
+	return w.FindReturned(ctx, data, t.Name)
 }
 
 // inherit returns a layout with the identities of a former one.

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/tree"
 )
@@ -54,7 +55,9 @@ func (w *Work) Newcomers(ctx context.Context, rows *table.Rows, source RowSource
 		return n, err
 	}
 	former, err := w.lastTable(func(l *table.Layout) bool { return l.ID == rows.ID || sameName(l, rows.Layout) })
-	n.isFirst = former == nil
+	if n.isFirst = former == nil; n.isFirst {
+		w.Facts = w.Facts.WithMark(history.TagBirths, rows.ID)
+	}
 	return n, err
 }
 
@@ -133,12 +136,7 @@ type committedRows struct {
 // findCommitted returns nil if no row can be told by its cells, since a column has gone or the keys say nothing.
 func findCommitted(ctx context.Context, env *table.Env, was table.Table, now *table.Layout) (_ *committedRows, err error) {
 	c := &committedRows{rows: was.Rows, converter: table.NewLenientConverter(was.Layout, now), was: now.NewRow(), now: now.NewRow()}
-	for i, source := range c.converter.Sources {
-		if source >= 0 {
-			c.kept = append(c.kept, i)
-		}
-	}
-	if len(c.kept) < len(was.Columns) || now.Keyless() || was.Rows.Root().IsZero() {
+	if c.kept = keptColumns(was.Layout, now); c.kept == nil || now.Keyless() || was.Rows.Root().IsZero() {
 		return nil, nil
 	}
 	if !c.converter.SameKeys() {
@@ -149,6 +147,19 @@ func findCommitted(ctx context.Context, env *table.Env, was table.Table, now *ta
 	}
 	c.finder = c.rows.Edit().Finder()
 	return c, err
+}
+
+// keptColumns returns where a table now has its committed columns, or nil if one has gone.
+func keptColumns(was, now *table.Layout) (kept []int) {
+	for i, source := range table.MatchColumns(was, now) {
+		if source >= 0 {
+			kept = append(kept, i)
+		}
+	}
+	if len(kept) < len(was.Columns) {
+		return nil
+	}
+	return kept
 }
 
 // equalTo returns the ID of the row under a key, if it has these cells in all its columns.

@@ -54,7 +54,7 @@ const (
 
 	TagCascaded Tag = 75 // a parent's deletion reached a row of a table
 
-	TagBirths   Tag = 80 // the stem of the births of the rows that it inserts
+	TagBirths   Tag = 80 // the stem of the births of the rows that it inserts; or, with a table, that it has its first load
 	TagShifted  Tag = 81 // digests of the keys of a table that rows left, and of the first keys of rows that moved
 	TagUnmarked Tag = 82 // it has changes that were made before format 5, or takes such changes back
 

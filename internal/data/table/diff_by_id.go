@@ -62,17 +62,25 @@ func DiffByID(changes tree.Changes) iter.Seq2[RowChange, error] {
 func halves(changes tree.Changes) iter.Seq2[RowChange, error] {
 	return func(yield func(RowChange, error) bool) {
 		for c, err := range changes {
-			more := true
-			if err != nil || SameID(c.Old, c.New) {
-				more = yield(RowChange{c.Key, c.Old, c.Key, c.New}, err)
-			} else {
-				more = (c.Old == nil || yield(RowChange{OldKey: c.Key, Old: c.Old}, nil)) && (c.New == nil || yield(RowChange{NewKey: c.Key, New: c.New}, nil))
+			if err != nil {
+				yield(RowChange{}, err)
+				return
 			}
-			if !more || err != nil {
+			if !yieldHalves(c, yield) {
 				return
 			}
 		}
 	}
+}
+
+func yieldHalves(c tree.Change, yield func(RowChange, error) bool) (more bool) {
+	if SameID(c.Old, c.New) {
+		return yield(RowChange{c.Key, c.Old, c.Key, c.New}, nil)
+	}
+	if c.Old != nil && !yield(RowChange{OldKey: c.Key, Old: c.Old}, nil) {
+		return false
+	}
+	return c.New == nil || yield(RowChange{NewKey: c.Key, New: c.New}, nil)
 }
 
 // strays has the halves that may be of moves, by their rows' first keys.

@@ -110,11 +110,24 @@ func randomRow(r *rand.Rand, columns []func() value.Value, like []value.Value) (
 	return values
 }
 
+// randomMarks returns a source of rows' marks, in which they may all be empty.
+func randomMarks(r *rand.Rand) func() []byte {
+	births := 1 + r.IntN(2)*r.IntN(50)
+	return func() []byte {
+		id := table.RowID{Birth: table.Birth(r.IntN(births)) * 0x123456789abcdef}
+		if births%4 == 0 && r.IntN(4) == 0 {
+			id.First = string(randomBytes(r, r.IntN(20)))
+		}
+		return table.WithID(nil, []byte{}, id)
+	}
+}
+
 // randomTree holds rows or edits, with now and then a value that is large, or is neither.
 func randomTree(t testing.TB, r *rand.Rand, rows int) []Chunk {
 	parts := randomColumns(r, 1+r.IntN(3)*r.IntN(6))
 	columns := randomColumns(r, r.IntN(3)*r.IntN(12))
 	edits := r.IntN(2) == 0
+	marks := randomMarks(r)
 	entries := map[string][]byte{}
 	for range rows {
 		var key, entry []byte
@@ -129,14 +142,14 @@ func randomTree(t testing.TB, r *rand.Rand, rows int) []Chunk {
 			entry = [][]byte{{2, 5, 0}, {1, 5}, {0x11, 20}, {0x10, 0x80, 0}}[r.IntN(4)] // numbers as no row spells them
 		case edits:
 			for _, values := range [][]value.Value{old, randomRow(r, columns, old)} {
-				row := value.AppendCells([]byte{}, values)
+				row := value.AppendCells(marks(), values)
 				if r.IntN(3) == 0 {
 					row = nil
 				}
 				entry = append(appendSideLength(entry, row), row...)
 			}
 		default:
-			entry = value.AppendCells(nil, old)
+			entry = value.AppendCells(marks(), old)
 		}
 		entries[string(key)] = entry
 	}
