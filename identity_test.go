@@ -133,7 +133,7 @@ func TestNoCommitHasAKeyThatWasNeverCommitted(t *testing.T) {
 	for _, steps := range []string{
 		insert + "; " + rekey,
 		insert + " | commit | " + rekey + " | commit | undo | undo",
-		insert + "; ALTER TABLE t DROP PRIMARY KEY; " + rekey,
+		insert + "; ALTER TABLE t DROP PRIMARY KEY; ALTER TABLE t ADD PRIMARY KEY (name); " + rekey,
 		"ALTER TABLE t RENAME TO s; CREATE TABLE u (id TEXT PRIMARY KEY, name TEXT); INSERT INTO u SELECT * FROM (VALUES ('secret', 'Ann')); " +
 			"UPDATE u SET id = 'P1'; ALTER TABLE u RENAME TO t",
 	} {
