@@ -3,13 +3,12 @@ package history
 import (
 	"encoding/binary"
 	"hash/crc32"
-	"slices"
 
 	"tabletrail/internal/data/table"
 )
 
-// A commit lists digests of the keys that it deleted, in a field for each table. So a merge sees that a key was not
-// used again without reading the commit's edits.
+// A commit of format 3 or 4 lists digests of the keys that it deleted, in a field for each table. Later ones list what
+// they shift instead, unless they are made again as an earlier release wrote them.
 
 // mostListed is the most keys of one table that a commit lists. If it deleted more, the field is empty.
 const mostListed = 64
@@ -27,9 +26,7 @@ func (c *Commit) DeletedKeys(id table.ID) (digests []uint32, listed bool) {
 		if f.Tag != TagDeleted || f.Table != id {
 			continue
 		}
-		for digest := range slices.Chunk(f.Bytes[:len(f.Bytes)/digestSize*digestSize], digestSize) {
-			digests = append(digests, binary.BigEndian.Uint32(digest))
-		}
+		digests = readDigests(f.Bytes)
 		return digests, len(digests) > 0
 	}
 	return nil, listed

@@ -75,10 +75,10 @@ func replacedRows(was tree.Tree, now int64) (table.Counts, error) {
 // fewLeft is the share of its rows below which a table's changes are counted from the rows that are left.
 const fewLeft = 16
 
-// countSmallRows counts the changes between two trees. It gives up at a large cell, which edits send for less than a
+// countSmallRows counts some changes. It gives up at a large cell, which edits send for less than a
 // whole table does, and returns no rows.
-func countSmallRows(ctx context.Context, was, now tree.Tree) (n table.Counts, err error) {
-	for c, err := range tree.Diff(was, now) {
+func countSmallRows(ctx context.Context, changes tree.Changes) (n table.Counts, err error) {
+	for c, err := range changes {
 		if err != nil || hasLargeCell(c) {
 			return table.Counts{}, err
 		}
@@ -116,8 +116,9 @@ func looksRewritten(was, now tree.Tree, most int64) bool {
 	return true
 }
 
-// countRows counts the changes to a table that the commit holds whole.
-func (c *Commit) countRows(ctx context.Context, was, now tree.Tree) (n table.Counts, err error) {
+// countRows counts the changes to a table that the commit holds whole, and notes their shifts if it reads them all.
+func (c *Commit) countRows(ctx context.Context, was, now tree.Tree, shifted *shifts) (n table.Counts, err error) {
+	shifted.tooMany = true
 	before, err := was.Count()
 	if len(c.Parents) > 1 || err != nil {
 		return n, err
@@ -127,7 +128,7 @@ func (c *Commit) countRows(ctx context.Context, was, now tree.Tree) (n table.Cou
 		return n, err
 	}
 	if left > before/fewLeft {
-		return table.CountChanges(ctx, tree.Diff(was, now))
+		return table.CountChanges(ctx, shifted.noting(tree.Diff(was, now)))
 	}
 	old, rows := was.Sweeper(), now.Cursor() // so that the many rows that went are not read
 	for rows.Next() {

@@ -9,50 +9,76 @@ import (
 )
 
 // A commit lists digests of the keys that it shifts, in a field for each table. Those are the keys whose rows it deletes,
-// replaces or moves away, and the first keys of the rows that it brings to other keys. So a merge sees that a large side
-// has left the other's rows where they were, without reading its edits.
+// replaces or moves away, the keys to which it moves rows, and the first keys of the rows that it moves. So a merge sees
+// that a large side has left the other's rows where they were, without reading its edits.
 
 // Shifting passes the commits that may shift any key.
 func Shifting() Filter { return Tagged(TagShifted) }
 
-// MayShift reports whether a commit that KeepsIDs may have shifted a key of a table whose digest is wanted.
-func (c *Commit) MayShift(id table.ID, wanted func(digest uint32) bool) bool {
+// Shifted returns the digests of the keys that a commit shifted in a table. If those were too many, listed is false.
+// A commit from before format 5 lists none.
+func (c *Commit) Shifted(id table.ID) (digests []uint32, listed bool) {
 	at := slices.IndexFunc(c.Fields, func(f Field) bool { return f.Tag == TagShifted && f.Table == id })
 	if at < 0 {
-		return false
+		return nil, true
 	}
-	list := c.Fields[at].Bytes
-	for digest := range slices.Chunk(list[:len(list)/digestSize*digestSize], digestSize) {
-		if wanted(binary.BigEndian.Uint32(digest)) {
-			return true
-		}
-	}
-	return len(list) == 0
+	digests = readDigests(c.Fields[at].Bytes)
+	return digests, len(digests) > 0
 }
 
-// shifts are the digests for one table. If there are too many to list, it stops at one more than that.
-type shifts []uint32
+func readDigests(list []byte) (digests []uint32) {
+	for ; len(list) >= digestSize; list = list[digestSize:] {
+		digests = append(digests, binary.BigEndian.Uint32(list))
+	}
+	return digests
+}
 
-// note adds the keys that an edit shifts. A merge's own edit may keep a row from a move that it borrows.
-func (s *shifts) note(c tree.Change, merges bool) {
-	stays := table.SameID(c.Old, c.New)
-	if len(*s) > mostListed || stays && !merges {
-		return
+// AppendShifted appends the digests of the keys that an edit shifts.
+func AppendShifted(digests []uint32, c tree.Change) []uint32 {
+	if table.SameID(c.Old, c.New) {
+		return digests
 	}
-	if c.Old != nil && !stays {
-		*s = append(*s, KeyDigest(c.Key))
+	if c.Old != nil || len(table.FormerKey(c.New)) > 0 {
+		digests = append(digests, KeyDigest(c.Key))
 	}
-	if first := table.FormerKey(c.New); len(first) > 0 {
-		*s = append(*s, KeyDigest(first))
+	for _, cells := range [...][]byte{c.Old, c.New} {
+		if first := table.FormerKey(cells); len(first) > 0 {
+			digests = append(digests, KeyDigest(first))
+		}
+	}
+	return digests
+}
+
+// shifts are the digests for one table.
+type shifts struct {
+	digests []uint32
+	// tooMany says that any key may have been shifted.
+	tooMany bool
+}
+
+func (s *shifts) note(c tree.Change) {
+	if !s.tooMany {
+		s.digests = AppendShifted(s.digests, c)
+		s.tooMany = len(s.digests) > mostListed
+	}
+}
+
+// noteOverruled is for the edits of one key that a merge borrows, and the cells that it has there in the end. Whoever has
+// only those edits has another row under the key.
+func (s *shifts) noteOverruled(borrowed []step, cells []byte) {
+	for _, edit := range borrowed {
+		if edit.New != nil && cells != nil {
+			s.note(tree.Change{Key: edit.Key, Old: edit.New, New: cells})
+		}
 	}
 }
 
 // noting returns the same changes, which leave their shifts in s each time that they are read.
-func (s *shifts) noting(changes tree.Changes, merges bool) tree.Changes {
+func (s *shifts) noting(changes tree.Changes) tree.Changes {
 	return func(yield func(tree.Change, error) bool) {
-		*s = nil
+		*s = shifts{}
 		for c, err := range changes {
-			s.note(c, merges)
+			s.note(c)
 			if !yield(c, err) {
 				return
 			}
@@ -61,13 +87,13 @@ func (s *shifts) noting(changes tree.Changes, merges bool) tree.Changes {
 }
 
 // noteShifts gives a commit the field for one table. An empty list stands for any key.
-func (c *Commit) noteShifts(l *table.Layout, t tableRecord) {
-	if c.IsOld() || !t.Whole && len(t.shifts) == 0 {
+func (c *Commit) noteShifts(l *table.Layout, s shifts) {
+	if c.IsOld() || len(s.digests) == 0 && !s.tooMany {
 		return
 	}
 	f := Field{Tag: TagShifted, Table: l.ID}
-	if !t.Whole && len(t.shifts) <= mostListed {
-		for _, digest := range slices.Compact(slices.Sorted(slices.Values(t.shifts))) {
+	if !s.tooMany {
+		for _, digest := range slices.Compact(slices.Sorted(slices.Values(s.digests))) {
 			f.Bytes = binary.BigEndian.AppendUint32(f.Bytes, digest)
 		}
 	}

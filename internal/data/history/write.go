@@ -196,7 +196,7 @@ func (g *Graph) recordTables(ctx context.Context, c *Commit, from, to table.Snap
 		rows.Add(t.rows)
 	}
 	for i := 0; i < len(records) && err == nil; i++ {
-		c.noteShifts(to.Catalog.Tables[i], records[i])
+		c.noteShifts(to.Catalog.Tables[i], records[i].shifts)
 		err = g.noteDeleted(c, to.Catalog.Tables[i], records[i])
 	}
 	c.noteRows(rows)
@@ -215,6 +215,7 @@ func (g *Graph) recordTable(ctx context.Context, c *Commit, was, now table.Table
 	whole := tableRecord{TableChange: TableChange{Whole: true, Root: now.Rows.Root()}, weight: count}
 	start, err := g.Env.Carry(ctx, was, now.Layout)
 	if errors.Is(err, table.ErrRekey) || err == nil && start.Root().IsZero() && count > Bulk {
+		whole.shifts.tooMany = err != nil
 		whole.rows, err = replacedRows(was.Rows, count)
 		return whole, err
 	}
@@ -223,13 +224,13 @@ func (g *Graph) recordTable(ctx context.Context, c *Commit, was, now table.Table
 	}
 	most := max(Bulk, count/2)
 	if len(c.Parents) < 2 && looksRewritten(start, now.Rows, most) { // then writing edits would most likely be in vain
-		if whole.rows, err = countSmallRows(ctx, start, now.Rows); whole.rows.Total() > most || err != nil {
+		if whole.rows, err = countSmallRows(ctx, whole.shifts.noting(tree.Diff(start, now.Rows))); whole.rows.Total() > most || err != nil {
 			return whole, err
 		}
 	}
 	record, err := g.editsOf(ctx, c, start, now, borrowed, most)
 	if errors.Is(err, errMostRows) {
-		whole.rows, err = c.countRows(ctx, start, now.Rows)
+		whole.rows, err = c.countRows(ctx, start, now.Rows, &whole.shifts)
 		return whole, err
 	}
 	if start.Root() != was.Rows.Root() {
@@ -242,7 +243,7 @@ func (g *Graph) recordTable(ctx context.Context, c *Commit, was, now table.Table
 func (g *Graph) editsOf(ctx context.Context, c *Commit, start tree.Tree, now table.Table, borrowed []source, most int64) (tableRecord, error) {
 	var rows table.Counts
 	var shifted shifts
-	changes := shifted.noting(counted(overrides(start, now.Rows, g.steps(borrowed)), &rows), len(c.Parents) > 1)
+	changes := shifted.noting(counted(overrides(start, now.Rows, g.steps(borrowed), &shifted), &rows))
 	edits, weight, err := g.recordEdits(ctx, changes, most)
 	if errors.Is(err, errLargeCell) {
 		edits, weight, err = g.spliceEdits(ctx, &splicer{commit: c, layout: now.Layout, from: start, to: now.Rows}, changes, most)
@@ -273,12 +274,13 @@ func (g *Graph) recordEdits(ctx context.Context, changes tree.Changes, most int6
 }
 
 // overrides yields the changes between two trees that the borrowed edits don't make by themselves. For a row that
-// they edit and that must stay as it is, it yields a change whose two sides are equal.
-func overrides(from, to tree.Tree, borrowed iter.Seq2[[]step, error]) tree.Changes {
+// they edit and that must stay as it is, it yields a change whose two sides are equal. It notes the keys
+// under which they have another row.
+func overrides(from, to tree.Tree, borrowed iter.Seq2[[]step, error], shifted *shifts) tree.Changes {
 	return func(yield func(tree.Change, error) bool) {
 		next, stop := iter.Pull2(borrowed)
 		defer stop()
-		b := &borrowedRows{from: from.Sweeper(), next: next}
+		b := &borrowedRows{from: from.Sweeper(), next: next, shifted: shifted}
 		b.advance()
 		for c, err := range tree.Diff(from, to) {
 			if err != nil {
@@ -303,6 +305,8 @@ type borrowedRows struct {
 	row  []step
 	err  error
 	more bool
+
+	shifted *shifts
 }
 
 func (b *borrowedRows) advance() { b.row, b.err, b.more = b.next() }
@@ -319,6 +323,9 @@ func (b *borrowedRows) covers(c tree.Change) bool {
 		return false
 	}
 	covered := b.amountsTo(c)
+	if !covered {
+		b.shifted.noteOverruled(b.row, c.New)
+	}
 	b.advance()
 	return covered
 }
@@ -336,6 +343,7 @@ func (b *borrowedRows) cancelBefore(key []byte, yield func(tree.Change, error) b
 		if err == nil && b.amountsTo(unchanged) {
 			continue
 		}
+		b.shifted.noteOverruled(b.row, cells)
 		if !yield(unchanged, err) || err != nil {
 			return false
 		}
