@@ -99,3 +99,6 @@ func (c *Commit) noteShifts(l *table.Layout, s shifts) {
 	}
 	c.Fields = c.Fields.With(f)
 }
+
+// Shifts reports whether a commit passes Shifting.
+func (c *Commit) Shifts() bool { return c.has(TagShifted) }

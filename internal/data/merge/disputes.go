@@ -6,6 +6,7 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/bases"
 	"tabletrail/internal/data/merge/dispute"
+	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/table"
 )
 
@@ -71,5 +72,9 @@ func (m *Merger) movesBetween(ctx context.Context, from, to *history.Commit, del
 	if from == nil {
 		return make([][]table.KeyChange, len(delta.Tables)), nil
 	}
-	return Input{Base: Version{Commit: from}, Theirs: Version{Commit: to}, Bases: []*history.Commit{from}}.Moves(ctx, m.graph, delta)
+	brought, err := m.graph.Ancestry(from).MissingOf(moves.Logged(), to)
+	if err != nil {
+		return nil, err
+	}
+	return Input{Brought: brought}.Moves(ctx, m.graph, delta)
 }

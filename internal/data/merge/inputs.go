@@ -59,27 +59,6 @@ func (in Input) BaseTables(ctx context.Context, g *history.Graph) (table.Snapsho
 	return in.Base.Snapshot(ctx, g)
 }
 
-// Moves returns, for each table of Changes, the changes of key that theirs made, and the keys that it used again.
-func (in Input) Moves(ctx context.Context, g *history.Graph, changes table.Delta) ([][]table.KeyChange, error) {
-	all := make([][]table.KeyChange, len(changes.Tables))
-	if len(in.Bases) == 0 {
-		return all, nil
-	}
-	base, err := moves.At(g, in.Bases[0], in.Base.Moves())
-	if err != nil {
-		return nil, err
-	}
-	tip := moves.Position{Commit: in.Theirs.Commit}
-	if len(in.Bases) == 1 && in.Base.Data == nil && base.Commit.Movers() == tip.Commit.Movers() {
-		tip = base
-	}
-	route, err := moves.Between(g, base, tip)
-	for i := 0; i < len(all) && err == nil; i++ {
-		all[i], err = route.Changes(ctx, g, in.Brought, changes.Tables[i])
-	}
-	return all, err
-}
-
 // EditFromBase returns an editor of some tables, whose record of moves says that their rows are where the base has
 // them. Only the first commit of a split may have such a record.
 func (in Input) EditFromBase(ctx context.Context, g *history.Graph, data table.Snapshot) (*table.Editor, error) {

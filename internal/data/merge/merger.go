@@ -32,8 +32,8 @@ type Merger struct {
 	known *history.Ancestry
 	// former holds what ours has removed from the tables in which a source has deleted rows.
 	former map[table.ID]*formerRows
-	// deletions has the keys that ours and the sources have deleted since the bases so far.
-	deletions *moves.Log
+	// log has the keys that ours and the sources have shifted since the bases so far.
+	log *moves.ShiftLog
 	// joining says that this merge is itself one of those that make a virtual base.
 	joining bool
 	*memory
@@ -48,8 +48,6 @@ type Merger struct {
 	editor    *table.Editor
 	conflicts *record.Ledger
 	sources   []source
-	// handled says that a source clashed or was passed over, so that the tables may have what no commit says.
-	handled bool
 }
 
 // A source is something that was merged in.
@@ -103,7 +101,7 @@ func (mem *memory) startFrom(ctx context.Context, ours Version) (*Merger, error)
 		known:     g.Ancestry(),
 		memory:    mem,
 		since:     &history.Finder{},
-		deletions: &moves.Log{},
+		log:       moves.NewLog(g),
 		former:    map[table.ID]*formerRows{},
 		converted: definitions.Conversions{},
 		editor:    data.Edit(),
@@ -138,7 +136,7 @@ func (m *Merger) TryAdd(ctx context.Context, theirs *history.Commit) (clashes in
 // Pass enters a commit as merged, and takes nothing from it.
 func (m *Merger) Pass(theirs *history.Commit, name string) {
 	m.sources = append(m.sources, source{name: name, base: Version{Commit: theirs}, theirs: Version{Commit: theirs}})
-	m.handled = true
+	m.log.Add([]*history.Commit{theirs})
 	m.advanceBase(theirs)
 }
 
@@ -223,11 +221,10 @@ func (m *Merger) runStep(ctx context.Context, src source, trying bool) (clashes 
 	if trying && clashes > 0 {
 		return clashes, nil
 	}
-	m.handled = m.handled || clashes > 0
 	m.editor = s.merged
 	m.conflicts = s.found
 	m.sources = append(m.sources, s.source)
-	m.deletions.Add(s.brought)
+	s.logSource()
 	return clashes, nil
 }
 

@@ -1,7 +1,6 @@
 package merge
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -23,8 +22,6 @@ type tablePlan struct {
 	writtenBytes int
 	rewritten    bool
 
-	// contested says that both sides changed a row.
-	contested bool
 	// moves is what package moves knows of the table.
 	moves *moves.Table
 }
@@ -43,7 +40,6 @@ func (s *step) definitions() definitions.Input {
 		Unmatched:      s.unmatched,
 		Changes:        s.changesOf,
 		Rows:           s.treeOf,
-		MayChange:      func(*definitions.Table) bool { return !s.routes[Theirs].IsEmpty() },
 	}
 }
 
@@ -66,7 +62,10 @@ func (s *step) plan(ctx context.Context) ([]table.View, error) {
 
 // catalogsOf returns the catalogs that a side's commits have made.
 func (s *step) catalogsOf(side Side) (catalogs []*table.Catalog, err error) {
-	commits, err := s.reshapersOf(side)
+	commits, err := s.commitsOf(side, history.Reshaping().Or(history.Moving()))
+	if err == nil {
+		commits, err = s.graph.WorkIn(commits)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -101,13 +100,4 @@ func (s *step) mayHaveCounted(p *definitions.Table, side Side) (bool, error) {
 		}
 	}
 	return false, nil
-}
-
-// movesOf returns the net changes of key that a side made in a table, and the keys that it used again.
-func (s *step) movesOf(ctx context.Context, p *definitions.Table, side Side) ([]table.KeyChange, error) {
-	commits, err := s.commitsOf(side, nil)
-	if err != nil {
-		return nil, err
-	}
-	return s.routes[side].Changes(ctx, s.graph, commits, table.TableDelta{From: p.Sides[Base], To: cmp.Or(p.Layout, p.Sides[side])})
 }

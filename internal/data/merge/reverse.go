@@ -30,6 +30,8 @@ func (m *Merger) runReversed(ctx context.Context, src source, trying bool) (clas
 	if err != nil {
 		return 0, false, err
 	}
+	m.log.Add(slices.Concat(own, src.brought))
+	reversed.log = m.log
 	ours := source{base: src.base, theirs: m.ours, bases: src.bases, brought: own, twins: src.twins}
 	clashes, err = reversed.runStep(ctx, ours, trying)
 	if err != nil || trying && clashes > 0 {
@@ -40,35 +42,20 @@ func (m *Merger) runReversed(ctx context.Context, src source, trying bool) (clas
 		return 0, false, nil
 	}
 	if err == nil {
-		m.handled = clashes > 0
 		m.editor = reversed.editor
 		m.conflicts = conflicts
 		m.sources = append(m.sources, src)
-		m.deletions.Add(src.brought)
-		err = m.startFromTheirs(ctx, src)
 	}
 	return clashes, true, err
 }
 
 // worthReversing reports whether to merge in the other direction, and then returns the commits that only ours has.
-//
-// Besides the cost, there is a reason to if theirs has answered a tangle and ours has not. No moves lead from our rows
-// through that answer, so a later merge with work that has it would find them all replaced. From theirs, they do lead.
 func (m *Merger) worthReversing(src source) (own []*history.Commit, pays bool, err error) {
-	if len(m.sources) > 0 {
-		return nil, false, nil
-	}
-	theirs := m.graph.Ancestry(src.theirs.Commit)
-	if len(src.bases) == 1 && slices.ContainsFunc(src.brought, hasKnots) {
-		if own, err = theirs.Missing(m.ours.Commit); !slices.ContainsFunc(own, hasKnots) || err != nil {
-			return own, err == nil && len(own) > 0, err
-		}
-	}
 	weight := history.Weigh(src.brought)
-	if weight < reversalWeight {
+	if len(m.sources) > 0 || weight < reversalWeight {
 		return nil, false, nil
 	}
-	return theirs.MissingUpTo(weight/2, m.ours.Commit)
+	return m.graph.Ancestry(src.theirs.Commit).MissingUpTo(weight/2, m.ours.Commit)
 }
 
 // swapSides puts their side of each conflict in the tables, and returns the conflicts with their sides swapped.
@@ -98,17 +85,14 @@ func (m *Merger) putOurs(ctx context.Context, c *record.Conflict) error {
 	}
 	writes := []rowops.Row{{Key: c.Sides[Theirs].Key}, c.Sides[Ours]}
 	if c.Kind == record.Cell {
-		row, err := rowops.Read(rows, c.Key)
+		cells, err := rows.Get(c.Key)
+		if err == nil {
+			cells, err = rowops.WithCell(c.Table, rowops.Row{Key: c.Key, Data: cells}, c.Column, rowops.DecodeCell(c.Sides[Ours].Data))
+		}
 		if err != nil {
 			return err
 		}
-		row[c.Column] = rowops.DecodeCell(c.Sides[Ours].Data)
-		writes = []rowops.Row{{Key: c.Key, Data: c.Table.AppendCells(nil, row)}}
-	}
-	if was, now := c.Sides[Theirs].Key, c.Sides[Ours].Key; was != nil && now != nil && !rowops.Same(was, now) {
-		if err := m.editor.RecordMoves(c.Table, table.KeyChange{From: was, To: now}); err != nil {
-			return err
-		}
+		writes = []rowops.Row{{Key: c.Key, Data: cells}}
 	}
 	for _, w := range writes {
 		if w.Key != nil {

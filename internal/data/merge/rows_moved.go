@@ -1,12 +1,10 @@
 package merge
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
 
-	"tabletrail/internal/data/merge/definitions"
 	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
@@ -16,11 +14,7 @@ import (
 
 // mergeMoves hands the rows that can't be merged by key to package moves.
 func (s *step) mergeMoves(ctx context.Context, mergers []*rowMerger) (err error) {
-	in := moves.Input{Graph: s.graph, Merged: s.merged, Routes: s.routes, Commits: s.commitsOf, Log: s.logOf, Clash: s.clash, Trying: s.trying}
-	in.Undoes = s.base.Commit != nil && s.theirs.Commit != nil && s.theirs.Commit.Height < s.base.Commit.Height
-	in.Committed = s.brought != nil && !s.withdraws
-	in.Refills = s.reshapersOf
-	in.IsLong[Ours] = s.oursIsLong()
+	in := moves.Input{Graph: s.graph, Merged: s.merged, Commits: s.commitsOf, Past: s.pastOf, Bore: s.bore, Clash: s.clash, Trying: s.trying}
 	for _, p := range s.plans {
 		if p.moves, err = s.movesTable(ctx, p); err != nil {
 			return err
@@ -29,9 +23,6 @@ func (s *step) mergeMoves(ctx context.Context, mergers []*rowMerger) (err error)
 	}
 	for _, r := range mergers {
 		r.describe(ctx, r.plan.moves)
-	}
-	if err := cmp.Or(s.findKnots(Ours), s.findKnots(Theirs)); err != nil {
-		return err
 	}
 	err = moves.Merge(ctx, in)
 	if unmatched, ok := errors.AsType[*moves.UnmatchedError](err); ok {
@@ -69,7 +60,7 @@ func (s *step) noteOrphans() error {
 // movesTable describes a table to package moves. One that is taken whole from a side is all new rows of that side,
 // unless the other side merely left it alone.
 func (s *step) movesTable(ctx context.Context, p *tablePlan) (t *moves.Table, err error) {
-	t = &moves.Table{Layout: p.Layout, Unmatched: p.Unmatched, Orphans: s.orphans[p.Layout.ID]}
+	t = &moves.Table{Layout: p.Layout, New: p.Sides[Base] == nil, Unmatched: p.Unmatched, Orphans: s.orphans[p.Layout.ID]}
 	t.Ours = func(key []byte) ([]byte, error) {
 		rows, err := s.unmerged.Table(p.Layout.Name)
 		if err != nil || p.Only == Theirs {
@@ -99,23 +90,19 @@ func (s *step) movesTable(ctx context.Context, p *tablePlan) (t *moves.Table, er
 		if p.misleadsByValues(side) {
 			return nil, s.giveUpOn(p)
 		}
-		if p.Only == side.Other() || !p.hasBase() || p.Sides[Base] == nil || p.Realigned(side) {
+		if t.Traced[side] = p.hasBase() && !p.Realigned(side); !t.Traced[side] {
 			continue
 		}
-		t.Layouts[side] = []*table.Layout{p.Sides[Base], p.Sides[side]}
 		if t.Untraced[side], err = s.isUntraced(ctx, p, side); err != nil {
 			return nil, err
 		}
 	}
-	if err := s.checkRevived(p); err != nil {
-		return nil, err
-	}
-	return t, s.checkNewRows(ctx, p)
+	return t, nil
 }
 
 // misleadsByValues reports whether a side's rows would be recognised by values that may be other rows' old ones.
 func (p *tablePlan) misleadsByValues(side Side) bool {
-	return p.Realigned(side) && p.Sides[side].IsUntraced() && hidesAKey(p.Sides[Base], p.Sides[side])
+	return p.Realigned(side) && p.Sides[side].IsUntraced() && p.Sides[Base].Rekeyed != p.Sides[side].Rekeyed
 }
 
 // hasBase reports whether the table's rows can be told from the base's by their keys.
@@ -128,9 +115,7 @@ func (p *tablePlan) hasBase() bool {
 
 // describe adds what is known only of a table that was merged row by row.
 func (r *rowMerger) describe(ctx context.Context, t *moves.Table) {
-	t.Contested = r.contested
-	t.Removals = r.removals
-	t.BothAdded = r.bothAdded
+	t.Sightings = r.seen
 	t.Misfits = r.misfits()
 	if base := r.plan.Sides[Base]; base != nil && r.twins[base.ID] != nil {
 		t.Twins = map[string]bool{}
@@ -150,7 +135,6 @@ func (r *rowMerger) describe(ctx context.Context, t *moves.Table) {
 				t.Lacked[side] = append(t.Lacked[side], i)
 			}
 		}
-		t.Rebuilt[side] = slices.ContainsFunc(r.plan.Columns, func(c *definitions.Column) bool { return c.IsRemadeBy(side) })
 	}
 }
 

@@ -187,7 +187,11 @@ func (r *rowMerger) addMismatch(c *record.Conflict, side Side, written bool) err
 		row[c.Column] = value.Value{}
 	}
 	c.Sides[side.Other()].Data = rowops.EncodeCell(row[c.Column])
-	if err := r.rewrite(c.Key, r.rows.AppendCells(nil, row)); err != nil {
+	cells, err := rowops.Rewrite(r.rows, c.Key, row)
+	if err == nil {
+		err = r.rewrite(c.Key, cells)
+	}
+	if err != nil {
 		return err
 	}
 	return r.clash(c)

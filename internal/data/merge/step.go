@@ -35,15 +35,15 @@ type step struct {
 	// deltas lead from the base to each side. Ours is nil until something needs it.
 	deltas [3]*table.Delta
 	plans  []*tablePlan
-	// routes lead from the base to each side, and logs have the keys that each deleted, once they are needed.
+	// pasts are each side's commits, and births says by their stems which of those it bore, once they are needed.
+	pasts  [3]moves.Past
+	births [3]map[uint32]bool
+	// routes lead from the base to each side.
 	routes [3]*moves.Route
-	logs   [3]*moves.Log
 	// stops lead from the base to any commit.
 	stops *moves.Stops
 	// trueCounts has the counts that were changed in the base, since both sides hold their work.
 	trueCounts counts.TrueCounts
-	// reshapers are the commits that may have lost track of a table on each side, once they are needed.
-	reshapers [3][]*history.Commit
 	// unmatched are the tables whose rows turned out not to be found on both sides: the base's, or ours if it lacks one.
 	unmatched []table.ID
 	// keepers has, for each of the base's tables that was given a side's new key, the other side.
@@ -132,13 +132,7 @@ func (s *step) reshape(ctx context.Context, views []table.View) error {
 	if err != nil {
 		return err
 	}
-	if data.Moves, err = s.merged.Moves(ctx); err != nil {
-		return err
-	}
 	s.merged = data.Edit()
-	if err := s.retraceTheirTables(); err != nil {
-		return err
-	}
 	return s.moveConflicts()
 }
 
@@ -198,7 +192,7 @@ func (s *step) snapshotOf(ctx context.Context, side Side) (table.Snapshot, error
 	if side == Ours {
 		return s.editor.Snapshot(ctx)
 	}
-	return [3]Version{Base: s.base, Theirs: s.theirs}[side].Snapshot(ctx, s.graph)
+	return s.version(side).Snapshot(ctx, s.graph)
 }
 
 // mergeUntilDone merges the tables, and starts again whenever that has taught the step something.
@@ -227,7 +221,7 @@ func (s *step) planOf(l *table.Layout) *tablePlan {
 // that only the base has, since what confuses rows on the way there does so on the way back. It may leave out those that
 // don't pass a filter.
 func (s *step) commitsOf(side Side, filter history.Filter) ([]*history.Commit, error) {
-	own := [3]*history.Commit{Ours: s.ours.Commit, Theirs: s.theirs.Commit}[side]
+	own := s.version(side).Commit
 	switch {
 	case s.brought == nil && (own == nil || s.base.Commit == nil):
 		return nil, nil

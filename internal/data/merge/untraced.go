@@ -6,38 +6,53 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
 	"tabletrail/internal/data/table"
 )
 
-// This file says what becomes of a table of whose rows a side has lost track (track.go).
+// This file says what becomes of a table in which old commits have left it unknown which row is which (see package moves).
 
 // isUntraced reports whether the rows that a side changed in a table may be any of the base's. If not even its unchanged
 // rows are known, and the other changed any row, or if the children are unmatched, the step gives up on the table instead.
 func (s *step) isUntraced(ctx context.Context, p *tablePlan, side Side) (bool, error) {
-	kept, err := s.keptTrack(ctx, p, side)
-	untraced := !kept
-	if kept {
-		untraced, err = s.changesFormerKey(ctx, p, side)
-	}
-	if !untraced && err == nil {
-		untraced, err = s.refillsUnderFormerKey(p, side)
+	untraced, err := s.lostTrack(ctx, p, side)
+	lacksAColumn := func(l *table.Layout) bool {
+		return l != nil && slices.Contains(table.MatchColumns(l, p.Sides[Base]), -1)
 	}
 	switch {
-	case err != nil:
+	case !untraced || err != nil:
 		return false, err
-	case untraced && !p.Unmatched && s.hasUnmatchedChild(p):
+	case !p.Unmatched && s.hasUnmatchedChild(p):
 		return true, s.giveUpOn(p)
-	case kept || p.Only != Base:
-		return untraced, nil
-	}
-	if knows, err := s.knowsUnchangedRows(ctx, p, side); knows || err != nil {
-		return true, err
+	case p.Only != Base || p.Sides[Base] == nil || !p.Layout.Keyless() && !slices.ContainsFunc(p.Sides[:], lacksAColumn):
+		return true, nil
 	}
 	worker, isConverted := s.keepers[p.Sides[Base].ID]
 	if !isConverted {
 		worker = side.Other()
 	}
 	return true, s.giveUpIfChanged(ctx, p, worker)
+}
+
+// lostTrack reports whether a side's rows may have other IDs than they had in the base. That is so after an old commit's new
+// key, on either side. And a column that a side dropped can't be given back to rows that its old commits moved.
+func (s *step) lostTrack(ctx context.Context, p *tablePlan, side Side) (bool, error) {
+	if p.Rekeyed && !p.Layout.Pinned || p.Sides[side] != nil && s.version(side).Facts.Refilled(p.Sides[side].ID) {
+		return true, nil
+	}
+	past, err := s.pastOf(side)
+	if err != nil {
+		return false, err
+	}
+	if untraced, err := past.Untraces(p.Layout); untraced || err != nil || !p.Materialize {
+		return untraced, err
+	}
+	changes, err := s.mergedChanges(ctx, p, side)
+	if err != nil {
+		return false, err
+	}
+	old, err := past.OldChanges(ctx, p.Layout, changes)
+	return len(old) > 0, err
 }
 
 // giveUpIfChanged gives up on a table if a side changed any of its rows.

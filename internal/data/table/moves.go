@@ -241,3 +241,18 @@ func (env *Env) MovesStart(root chunk.Hash) (commit chunk.Hash, err error) {
 	copy(commit[:], data)
 	return commit, err
 }
+
+// RecordedMoves yields the moves and replacements that a tree has in one key space. The caller may keep them.
+func (env *Env) RecordedMoves(root chunk.Hash, space KeySpace) iter.Seq2[KeyChange, error] {
+	return func(yield func(KeyChange, error) bool) {
+		for move, err := range env.OpenMoves(root, space).All() {
+			change := KeyChange{From: move.Key, To: move.Went}
+			if move.Went == nil {
+				change = Replacement(move.Key)
+			}
+			if !yield(change, err) {
+				return
+			}
+		}
+	}
+}

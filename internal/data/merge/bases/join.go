@@ -109,25 +109,35 @@ func markConflict(e *table.Editor, c *record.Conflict) error {
 	return rowops.MarkUnknown(rows, c.Key, involved)
 }
 
-// markRows makes the rows of a conflict unknown, where ours has them or last had them. The moves lead from there to
-// whichever each side kept. Where a move was only guessed they don't, and so each side's key is marked.
+// markRows makes the rows of a conflict unknown. Each keeps its ID, and so leads to whichever version a side kept. Where
+// the sides of a conflict are only guessed to be one row, each is marked.
 func markRows(e *table.Editor, c *record.Conflict) error {
 	for _, m := range c.Rows() {
 		rows, err := e.Table(m.Table.Name)
 		if err != nil {
 			return err
 		}
-		keys := [][]byte{m.Sides[record.Ours].Key, m.Vacated, m.Sides[record.Base].Key, m.Sides[record.Theirs].Key}
-		keys = slices.DeleteFunc(keys, func(key []byte) bool { return key == nil })
-		if c.Kind == record.Tangle || c.OverTrackedRow() {
-			keys = keys[:1]
-		}
-		for i := 0; i < len(keys) && err == nil; i++ {
-			err = rows.Set(keys[i], rowops.UnknownRow(m.Table))
-		}
-		if err != nil {
-			return err
+		versions := []rowops.Row{m.Sides[record.Ours], m.Sides[record.Base], m.Sides[record.Theirs]}
+		for _, row := range slices.DeleteFunc(versions, func(row rowops.Row) bool { return row.Key == nil }) {
+			if err := markRow(rows, row); err != nil {
+				return err
+			}
+			if c.Kind == record.Tangle || c.OverTrackedRow() {
+				break
+			}
 		}
 	}
 	return nil
+}
+
+// markRow makes the row under a key unknown, and gives the key to this one if it is free.
+func markRow(rows *table.Rows, row rowops.Row) error {
+	cells, err := rows.Get(row.Key)
+	if err != nil {
+		return err
+	}
+	if cells == nil {
+		cells = row.Data
+	}
+	return rows.Set(row.Key, table.WithID(row.Key, rowops.UnknownRow(rows.Layout), table.IDOf(row.Key, cells)))
 }

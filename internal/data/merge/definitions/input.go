@@ -43,8 +43,6 @@ type Input struct {
 	Former func(Side) ([]*table.Catalog, error)
 	// MayHaveCounted reports whether a side may have changed a table's counts by work of its own.
 	MayHaveCounted func(*Table, Side) (bool, error)
-	// MayChange reports whether a table must be merged row by row even though theirs changed none of its rows.
-	MayChange func(*Table) bool
 }
 
 func (in Input) isUnknown(id table.ID) bool { return in.Unknown[id] != 0 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"tabletrail/internal/data/merge/record"
@@ -68,7 +69,7 @@ func (in Input) withoutDisputedValues(ctx context.Context, p *Table, base tree.T
 		for _, i := range columns {
 			row[i] = rowops.Unknown()
 		}
-		return p.Layout.AppendCells(nil, row), nil
+		return p.Layout.Recode(stored.Data, row), nil
 	}))
 }
 
@@ -121,7 +122,7 @@ func realign(ctx context.Context, env *table.Env, t table.Table, base tree.Tree,
 		if e.Key[chunk.HashSize] == rowRemoved {
 			free = append(free, bytes.Clone(e.Value))
 		} else if len(free) > 0 {
-			if err := moveEntry(rows, e.Value, free[0]); err != nil {
+			if err := moveEntry(rows, e.Value, base, free[0]); err != nil {
 				return tree.Tree{}, err
 			}
 			free = free[1:]
@@ -163,13 +164,12 @@ func addByContent(sorter *extsort.Sorter, l *table.Layout, changes tree.Changes,
 	return nil
 }
 
-func moveEntry(rows *tree.Editor, from, to []byte) error {
-	cells, _, err := rows.Get(from)
-	if err == nil {
-		err = rows.Put(to, cells)
-	}
-	if err != nil {
+// moveEntry gives a row the key and the ID of one of the base's.
+func moveEntry(rows *tree.Editor, from []byte, base tree.Tree, to []byte) error {
+	cells, _, errOwn := rows.Get(from)
+	old, _, err := base.Get(to)
+	if err := errors.Join(errOwn, err); err != nil {
 		return err
 	}
-	return rows.Delete(from)
+	return cmp.Or(rows.Put(to, table.WithID(to, cells, table.IDOf(to, old))), rows.Delete(from))
 }

@@ -27,7 +27,7 @@ func (k *rekeying) underOldKey(ctx context.Context) (table.Table, error) {
 			return table.Table{}, table.ErrRekey
 		}
 	}
-	l, err := keyed(changed.Layout, nil, key)
+	l, err := k.keyed(changed.Layout, nil, key)
 	if err != nil {
 		return table.Table{}, err
 	}
@@ -63,7 +63,7 @@ func (k *rekeying) complete(l, wide *table.Layout, row rowops.Row) (cells []byte
 	if err != nil {
 		return nil, err
 	}
-	return wide.AppendCells(nil, append(values, added...)), nil
+	return wide.Recode(row.Data, append(values, added...)), nil
 }
 
 // addedCells returns a row's values in the added key columns: those that the changer gave it, or else made up or by default.

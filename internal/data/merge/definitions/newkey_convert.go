@@ -85,7 +85,7 @@ func (k *rekeying) convertBase(ctx context.Context) (table.Table, error) {
 
 // patch makes, in the converted base, changes that were made under the old key. Old rows go first, to free their keys.
 func (k *rekeying) patch(ctx context.Context, base table.Table, changes tree.Changes) (table.Table, error) {
-	wide, err := keyed(base.Layout, nil, k.tables[Base].KeyColumns)
+	wide, err := k.keyed(base.Layout, nil, k.tables[Base].KeyColumns)
 	if err != nil {
 		return base, err
 	}
@@ -126,10 +126,11 @@ func (k *rekeying) patchRow(rows *tree.Editor, to *table.Converter, row rowops.R
 }
 
 // keyed compiles a table's schema with more columns and another key, whose columns are given by position.
-func keyed(l *table.Layout, more []table.Column, key []int) (*table.Layout, error) {
+func (k *rekeying) keyed(l *table.Layout, more []table.Column, key []int) (*table.Layout, error) {
 	schema := l.Clone()
 	schema.Columns = append(schema.Columns, more...)
 	schema.Key = nil
+	schema.Pinned = schema.Pinned || k.tables[k.changer].Pinned
 	for _, i := range key {
 		if i < 0 {
 			return nil, table.ErrRekey
@@ -158,12 +159,12 @@ func (k *rekeying) convert(ctx context.Context, t table.Table) (table.Table, err
 			more = append(more, changed.Columns[i])
 		}
 	}
-	l, err := keyed(t.Layout, more, key)
+	l, err := k.keyed(t.Layout, more, key)
 	if err != nil {
 		return t, err
 	}
 	if len(more) > 0 { // the new columns are filled in under the old key
-		wide, err := keyed(t.Layout, more, t.KeyColumns)
+		wide, err := k.keyed(t.Layout, more, t.KeyColumns)
 		if err == nil {
 			t.Rows, err = t.Rows.Apply(ctx, k.completed(t, wide))
 		}

@@ -116,8 +116,3 @@ type Column struct {
 func (c *Column) isFilledTwice() bool {
 	return c.Sides[Base] == nil && c.Sides[Ours] != nil && c.Sides[Theirs] != nil && c.Merged.HasLateDefault()
 }
-
-// IsRemadeBy reports whether a side made the base's column again.
-func (c *Column) IsRemadeBy(side Side) bool {
-	return c.Sides[Base] != nil && c.Sides[side] != nil && c.Sides[Base].Making() != c.Sides[side].Making()
-}

@@ -84,7 +84,7 @@ func (m *merger) planIfChanged(ctx context.Context, p *Table, onlyRows bool) (ke
 		return false, err
 	}
 	untouched := onlyRows && changes.Rows == nil && keyChanger(p.Sides) == Base
-	if !untouched || p.Sides[Ours] == nil || m.MayChange(p) || len(m.Unmatched) > 0 {
+	if !untouched || p.Sides[Ours] == nil || len(m.Unmatched) > 0 {
 		return m.planTable(ctx, p)
 	}
 	p.takeWhole(Ours)
@@ -143,6 +143,7 @@ func (m *merger) planName(p *Table) {
 	p.schema.Name = p.Sides[keep].Name
 	p.schema.ID = chooseID(was.ID, p.Sides[Ours].ID, p.Sides[Theirs].ID)
 	p.schema.Rekeyed = chooseID(was.Rekeyed, p.Sides[Ours].Rekeyed, p.Sides[Theirs].Rekeyed)
+	p.schema.Pinned = p.Sides[Ours].Pinned || p.Sides[Theirs].Pinned
 	if clash {
 		p.Clashes |= record.OfName
 	}

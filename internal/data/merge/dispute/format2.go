@@ -2,6 +2,7 @@ package dispute
 
 import (
 	"context"
+
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/bases"
 	"tabletrail/internal/storage/wire"

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/storage/chunk"

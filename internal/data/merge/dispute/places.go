@@ -4,6 +4,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/bases"
 	"tabletrail/internal/data/merge/record"

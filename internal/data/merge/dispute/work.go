@@ -3,6 +3,7 @@ package dispute
 import (
 	"cmp"
 	"context"
+
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/bases"
 	"tabletrail/internal/data/merge/rowops"

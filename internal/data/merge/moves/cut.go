@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/tree"

@@ -15,8 +15,8 @@ type group struct {
 	leader *row
 	// joined says that the group has more than one row, and tangled that something in it clashes. The leader's count.
 	joined, tangled bool
-	// hasNewRow says which sides have a new row of their own in the group. That may be a row of the base which lost its
-	// trail, or the one that the other side has.
+	// hasNewRow says which sides have a new row of their own in the group. That may stand for a row of the base, or for
+	// the one that the other side has.
 	hasNewRow [3]bool
 	// cause says that the clash was found in this very row.
 	cause bool
@@ -73,11 +73,6 @@ func (m *merger) judge(ctx context.Context) error {
 		rows = append(rows, t.rows...)
 	}
 	findClashes(rows)
-	for _, r := range rows {
-		if err := r.checkStranded(); err != nil {
-			return err
-		}
-	}
 	for again := true; again; {
 		again = false
 		for _, r := range rows {
@@ -118,21 +113,6 @@ func findClashes(rows []*row) {
 	}
 }
 
-// checkStranded is for a row that only theirs has, and that its parent takes to another key. Unless a move can say so,
-// a later merge would not know the two keys for one row's.
-func (r *row) checkStranded() error {
-	if r.has(Base) || r.has(Ours) {
-		return nil
-	}
-	was := r.table.slots[string(r.sides[Theirs].Key)]
-	if now := r.table.slots[string(r.key(Theirs, as(Ours)))]; now != nil && now.chain == was.chain {
-		return nil
-	}
-	from, err := r.ourKey()
-	r.stranded = from == nil
-	return err
-}
-
 // trackNeeds tracks the keys that a row may come to. If an answer may put it, it also tracks the parents that are gone.
 func (r *row) trackNeeds(ctx context.Context) error {
 	for _, key := range r.keys() {
@@ -143,7 +123,7 @@ func (r *row) trackNeeds(ctx context.Context) error {
 	for _, side := range bothSides {
 		for i := 0; i < len(r.table.links) && r.has(side) && (r.needy || r.isTangled()); i++ {
 			l := r.table.links[i]
-			if err := l.trackIfGone(rowops.Pick(r.sides[side].values, l.ChildColumns)); err != nil {
+			if err := l.trackIfGone(ctx, rowops.Pick(r.sides[side].values, l.ChildColumns)); err != nil {
 				return err
 			}
 		}
@@ -201,7 +181,7 @@ func (r *row) mayBeAnother() bool {
 
 // isDisputed reports whether two sides that both changed a row disagree on its key, a parent or what its children refer to.
 func (r *row) isDisputed() bool {
-	if !bytes.Equal(r.key(Theirs, as(Ours)), r.sides[Ours].Key) && !r.onlyRenumbered() {
+	if !bytes.Equal(r.key(Theirs, as(Ours)), r.sides[Ours].Key) && !r.table.Keyless() {
 		return true
 	}
 	for n := range r.table.links {
@@ -217,12 +197,6 @@ func (r *row) isDisputed() bool {
 // differs reports whether the sides have different values in a column, however they name the row's parents.
 func (r *row) differs(i int) bool {
 	return !r.value(Theirs, i, as(Ours)).Equal(r.sides[Ours].values[i])
-}
-
-// onlyRenumbered reports whether each side that moved a row rebuilt a table without a key. Any other move of a hidden
-// key is an import's guess that one row became another.
-func (r *row) onlyRenumbered() bool {
-	return r.table.Keyless() && !r.isGuessed(Ours) && !r.isGuessed(Theirs)
 }
 
 // goes reports whether a row is in no version of the merge.
@@ -279,7 +253,7 @@ func (r *row) canFollow(side Side, link int) bool {
 	p := r.sides[side].parents[link]
 	other := side.Other()
 	switch {
-	case r.stranded, !p.has(other) && (p.isTangled() || r.isTangled() && p.has(Base)):
+	case !p.has(other) && (p.isTangled() || r.isTangled() && p.has(Base)):
 		return false
 	case !r.gave(side, link) && !r.needy:
 		return true

@@ -1,7 +1,6 @@
 package moves
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -10,6 +9,7 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/tree"
 )
 
@@ -38,8 +38,8 @@ func (g *guesser) likeness(row rowops.Row) (like likeness, err error) {
 type deletion struct {
 	// plain says that it added nothing like that row. A row that came in another commit is another row.
 	plain bool
-	// successors are the keys of the rows that it may have typed in that row's place, whatever has become of them since.
-	successors [][]byte
+	// successors are the first keys of the rows that it may have typed in that row's place, whatever has become of them since.
+	successors []string
 }
 
 // deletionsBy returns, by key, how a side removed some rows. It returns nothing if the side's changes are those of one commit.
@@ -53,29 +53,21 @@ func (g *guesser) deletionsBy(ctx context.Context, side Side, batch []removal) (
 		return nil, err
 	}
 	deleted := map[string]*deletion{}
-	// A row may have moved before it was deleted, and its successor may have been typed again in its turn.
-	sought := map[string][][]byte{}
+	// Rows are sought by their first keys. A successor may have been typed again in its turn.
+	sought := map[string][]string{}
 	for _, row := range batch {
-		key := row.Versions[Base].Key
-		last, err := g.trails[side].Went(key)
-		if err != nil {
-			return nil, err
-		}
-		sought[string(key)] = [][]byte{key, last}
+		base := row.Versions[Base]
+		sought[string(base.Key)] = []string{table.IDOf(base.Key, base.Data).First}
 	}
 	for len(sought) > 0 {
 		found, err := g.findDeletions(work, sought)
 		if err != nil {
 			return nil, err
 		}
-		next := map[string][][]byte{}
+		next := map[string][]string{}
 		for row, keys := range sought {
-			for _, heir := range extendDeletion(deleted, row, keys, found) {
-				last, err := g.trails[side].Went(heir)
-				if err != nil {
-					return nil, err
-				}
-				next[row] = append(next[row], last)
+			if heirs := extendDeletion(deleted, row, keys, found); len(heirs) > 0 {
+				next[row] = heirs
 			}
 		}
 		sought = next
@@ -87,6 +79,7 @@ func (g *guesser) deletionsBy(ctx context.Context, side Side, batch []removal) (
 // A hold removes the rows that its backlog added, and so does a rejection. Those come first, since work may overrule them.
 func (g *guesser) deletersIn(ctx context.Context, commits []*history.Commit) (edits []tree.Changes, err error) {
 	graph := g.merger.Graph
+	versions := newVersions(graph, g.Layout)
 	var holds []*history.Commit
 	for _, c := range commits {
 		if c.Holding() != nil && !c.WaitsForReview() {
@@ -97,14 +90,14 @@ func (g *guesser) deletersIn(ctx context.Context, commits []*history.Commit) (ed
 			return nil, err
 		}
 		for _, own := range rejected {
-			edits = append(edits, rowops.Inverses(editsOf(ctx, graph, own, g.Layout)))
+			edits = append(edits, rowops.Inverses(versions.editsOf(ctx, own)))
 		}
 	}
 	work, err := graph.WorkIn(commits)
 	for _, c := range append(holds, work...) {
 		var own tree.Changes
 		if c.MayDelete() {
-			own = editsOf(ctx, graph, c, g.Layout)
+			own = versions.editsOf(ctx, c)
 		}
 		edits = append(edits, own)
 	}
@@ -112,11 +105,11 @@ func (g *guesser) deletersIn(ctx context.Context, commits []*history.Commit) (ed
 }
 
 // findDeletions returns how some commits removed the keys in some lists.
-func (g *guesser) findDeletions(work []tree.Changes, sought map[string][][]byte) (map[string]*deletion, error) {
+func (g *guesser) findDeletions(work []tree.Changes, sought map[string][]string) (map[string]*deletion, error) {
 	found := map[string]*deletion{}
 	for _, keys := range sought {
 		for _, key := range keys {
-			found[string(key)] = nil
+			found[key] = nil
 		}
 	}
 	for _, edits := range work {
@@ -131,17 +124,17 @@ func (g *guesser) findDeletions(work []tree.Changes, sought map[string][][]byte)
 }
 
 // extendDeletion adds to a row's deletion those that were found under some later keys of it, and returns its new successors.
-func extendDeletion(deleted map[string]*deletion, row string, keys [][]byte, found map[string]*deletion) (heirs [][]byte) {
+func extendDeletion(deleted map[string]*deletion, row string, keys []string, found map[string]*deletion) (heirs []string) {
 	for _, key := range keys {
-		d := found[string(key)]
-		if d == nil || d.plain && string(key) != row {
+		d := found[key]
+		if d == nil || d.plain && deleted[row] != nil {
 			continue
 		}
 		own := cmp.Or(deleted[row], &deletion{plain: true})
 		deleted[row] = own
 		own.plain = own.plain && d.plain
 		for _, heir := range d.successors {
-			if !slices.ContainsFunc(own.successors, func(known []byte) bool { return bytes.Equal(known, heir) }) {
+			if !slices.Contains(own.successors, heir) {
 				own.successors = append(own.successors, heir)
 				heirs = append(heirs, heir)
 			}
@@ -150,22 +143,22 @@ func extendDeletion(deleted map[string]*deletion, row string, keys [][]byte, fou
 	return heirs
 }
 
-// noteDeletes fills in those of the keys in deleted that one commit removes.
+// noteDeletes fills in those of the first keys in deleted whose rows one commit ends.
 func (g *guesser) noteDeletes(changes tree.Changes, deleted map[string]*deletion) error {
 	removed := map[uint64][]*deletion{}
-	for c, err := range changes {
+	for c, err := range table.DiffByID(changes) {
 		if err != nil {
 			return err
 		}
-		if _, wanted := deleted[string(c.Key)]; !wanted || c.New != nil {
+		if _, wanted := deleted[c.ID().First]; !wanted || c.New != nil {
 			continue
 		}
-		like, err := g.likeness(rowops.Row{Key: c.Key, Data: c.Old})
+		like, err := g.likeness(rowops.Row{Key: c.OldKey, Data: c.Old})
 		if err != nil {
 			return err
 		}
 		d := &deletion{plain: true}
-		deleted[string(c.Key)] = d
+		deleted[c.ID().First] = d
 		for _, digest := range like.all() {
 			removed[digest] = append(removed[digest], d)
 		}
@@ -176,15 +169,15 @@ func (g *guesser) noteDeletes(changes tree.Changes, deleted map[string]*deletion
 // noteInserts completes the deletions of one commit, which are given by their rows' likenesses, with the rows that it adds.
 func (g *guesser) noteInserts(changes tree.Changes, removed map[uint64][]*deletion) error {
 	var telling []uint64
-	added := map[uint64][][]byte{}
-	for c, err := range changes {
+	added := map[uint64][]string{}
+	for c, err := range table.DiffByID(changes) {
 		if err != nil || len(removed) == 0 {
 			return err
 		}
 		if c.Old != nil {
 			continue
 		}
-		like, err := g.likeness(rowops.Row{Key: c.Key, Data: c.New})
+		like, err := g.likeness(rowops.Row{Key: c.NewKey, Data: c.New})
 		if err != nil {
 			return err
 		}
@@ -192,7 +185,7 @@ func (g *guesser) noteInserts(changes tree.Changes, removed map[uint64][]*deleti
 			if removed[digest] == nil {
 				continue
 			}
-			if added[digest] = append(added[digest], bytes.Clone(c.Key)); len(added[digest]) == 1 && n < len(like.close) {
+			if added[digest] = append(added[digest], c.ID().First); len(added[digest]) == 1 && n < len(like.close) {
 				telling = append(telling, digest)
 			}
 		}
@@ -202,7 +195,7 @@ func (g *guesser) noteInserts(changes tree.Changes, removed map[uint64][]*deleti
 }
 
 // noteSuccessors is given one commit's deletions and new keys by their likenesses, and those that are close, in order.
-func noteSuccessors(removed map[uint64][]*deletion, added map[uint64][][]byte, telling []uint64) {
+func noteSuccessors(removed map[uint64][]*deletion, added map[uint64][]string, telling []uint64) {
 	for digest := range added {
 		for _, d := range removed[digest] {
 			d.plain = false

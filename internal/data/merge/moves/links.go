@@ -28,7 +28,7 @@ type link struct {
 	holders [3]map[string]*row
 	// hasUnknown says that the base doesn't know the values of one of those.
 	hasUnknown bool
-	// scanned is one more than the number of the parent's chains when their children were last gone through.
+	// scanned is one more than the number of the parent's tracked keys when their children were last gone through.
 	scanned int
 	// searched has the values whose children have been looked up.
 	searched map[string]bool
@@ -107,9 +107,8 @@ func (l *link) isCalm(ctx context.Context, side Side) (bool, error) {
 		passed, err := l.passedBy(ctx, side)
 		return len(passed) == 0, err
 	}
-	deleted, err := l.parent.deleted(ctx, side)
-	tied := l.parent.Untraced[side] || l.parent.knots[side] != nil || l.parent.refills[side] != nil
-	return l.parent.trails[side] == nil && len(deleted) == 0 && !tied, err
+	may, err := l.parent.mayDisturb(ctx, side)
+	return !may, err
 }
 
 // trackParents tracks the parents with these values, if one of the sides disturbs those. It reports whether some side has a
@@ -129,7 +128,7 @@ func (l *link) trackParents(ctx context.Context, values []value.Value, sides ...
 		passed, err := l.passedBy(ctx, side)
 		for i := 0; err == nil && passed[text] != nil && i < len(passed[text].keys); i++ {
 			tracked = true
-			err = l.parent.track(passed[text].keys[i])
+			err = l.parent.track(ctx, passed[text].keys[i])
 		}
 		if err != nil {
 			return false, err
@@ -140,7 +139,7 @@ func (l *link) trackParents(ctx context.Context, values []value.Value, sides ...
 
 // trackIfGone tracks the key of a reference's parent, if the merged table lacks that. Any other values that are gone
 // count as disturbed.
-func (l *link) trackIfGone(values []value.Value) error {
+func (l *link) trackIfGone(ctx context.Context, values []value.Value) error {
 	if !l.byKey || rowops.HasNull(values) {
 		return nil
 	}
@@ -152,7 +151,7 @@ func (l *link) trackIfGone(values []value.Value) error {
 	if cells, err := parents.Get(key); cells != nil || err != nil {
 		return err
 	}
-	return l.parent.track(key)
+	return l.parent.track(ctx, key)
 }
 
 // parentOf returns the tracked row that a side has for the values of a reference, or nil.
@@ -226,7 +225,7 @@ func (l *link) trackRivals(ctx context.Context, key []byte, values []value.Value
 		isOther := func(other []byte) bool { return !bytes.Equal(other, key) }
 		if rivals := passed[l.AsParent(values)]; rivals != nil && slices.ContainsFunc(rivals.keys, isOther) {
 			_, err := l.trackParents(ctx, values, Ours, Theirs)
-			return cmp.Or(err, l.parent.track(key))
+			return cmp.Or(err, l.parent.track(ctx, key))
 		}
 	}
 	return nil
@@ -247,15 +246,15 @@ func changeOf(c tree.Change) rowops.Change {
 // trackTheirChildren goes through their changes to the child table.
 func (l *link) trackTheirChildren(ctx context.Context) error {
 	changes, err := l.child.Changes(Theirs)
-	if changes == nil || err != nil || l.scanned > len(l.parent.chains) {
+	if changes == nil || err != nil || l.scanned > len(l.parent.tracked) {
 		return err
 	}
-	l.scanned = 1 + len(l.parent.chains)
+	l.scanned = 1 + len(l.parent.tracked)
 	calm, err := l.isCalm(ctx, Ours)
 	if calm && err == nil && len(l.child.Contested) > 0 {
 		calm, err = l.isCalm(ctx, Theirs)
 	}
-	if calm && len(l.parent.chains) == 0 || err != nil {
+	if calm && len(l.parent.tracked) == 0 || err != nil {
 		return err
 	}
 	return l.trackChanged(ctx, changes, l.child.sidesThatMatter)
@@ -306,7 +305,7 @@ func (l *link) trackChild(ctx context.Context, key []byte, sides []Side, version
 			return err
 		}
 		if tracked {
-			return l.child.track(key)
+			return l.child.track(ctx, key)
 		}
 	}
 	return nil
@@ -335,7 +334,7 @@ func (l *link) trackOurChildren(ctx context.Context) (err error) {
 		l.searched[text] = true
 		for key, err := range l.child.merger.Merged.Children(ctx, l.Link, values) {
 			if err == nil {
-				err = l.child.track(key)
+				err = l.child.track(ctx, key)
 			}
 			if err != nil {
 				return err
@@ -354,22 +353,15 @@ func (l *link) disturbedByThem(ctx context.Context) (all [][]value.Value, err er
 		}
 		return all, err
 	}
-	reused, err := l.parent.reusedBy(ctx, Theirs)
+	keys, err := l.parent.disturbedKeys(ctx, Theirs)
 	if err != nil {
 		return nil, err
 	}
-	keys := slices.Sorted(maps.Keys(reused))
-	for key, err := range l.parent.trails[Theirs].keys() {
-		if err != nil {
-			return nil, err
-		}
-		keys = append(keys, string(key))
-	}
 	for _, key := range keys {
-		cells, err := l.parent.Ours([]byte(key))
+		cells, err := l.parent.Ours(key)
 		var row []value.Value
 		if err == nil {
-			row, err = rowops.Decode(l.Target, []byte(key), cells)
+			row, err = rowops.Decode(l.Target, key, cells)
 		}
 		if err != nil {
 			return nil, err

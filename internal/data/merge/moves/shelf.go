@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/storage/chunk"
@@ -51,7 +52,7 @@ func (t *tracker) shelve(key, cells []byte) ([]byte, error) {
 			err = cmp.Or(err, m.shelf.Put(m.shelved[sum].key, cell))
 		}
 	}
-	return t.AppendCells([]byte{}, row), err
+	return t.Recode(cells, row), err
 }
 
 func (t *tracker) isLinked(column int) bool {
@@ -85,7 +86,7 @@ func (t *tracker) unshelve(row rowops.Row) (rowops.Row, error) {
 	if err != nil {
 		return row, err
 	}
-	return rowops.Row{Key: row.Key, Data: t.AppendCells(nil, values)}, nil
+	return rowops.Row{Key: row.Key, Data: t.Recode(row.Data, values)}, nil
 }
 
 // unshelveAll is unshelve for each version of a row.
@@ -122,4 +123,4 @@ func refuseLarge(rows []*row) error {
 }
 
 // canClashWhole reports whether the table is merged row by row, from a base.
-func (t *tracker) canClashWhole() bool { return t.MergeCells != nil && t.Layouts[Ours] != nil }
+func (t *tracker) canClashWhole() bool { return t.MergeCells != nil && t.Traced[Ours] && !t.New }

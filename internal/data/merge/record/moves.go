@@ -104,7 +104,8 @@ func (c *Conflict) HasTwoRows() bool {
 
 // Changed reports whether a side has the row otherwise than the base.
 func (m Member) Changed(side Side) bool {
-	return m.Rehomed[side] || !m.Sides[side].Equal(m.Sides[Base])
+	own, base := m.Sides[side], m.Sides[Base]
+	return m.Rehomed[side] || !rowops.Same(own.Key, base.Key) || !rowops.Unchanged(own.Data, base.Data)
 }
 
 // underAnotherTable is In for a tangle whose table is gone. It stands as long as it has rows in any other.

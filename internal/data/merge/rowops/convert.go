@@ -96,7 +96,7 @@ func Rearranged(ctx context.Context, rows tree.Tree, changes []table.KeyChange) 
 	for _, c := range changes {
 		cells, found, err := rows.Get(c.From)
 		if found && !c.Replaced {
-			err = moved.Put(c.To, cells)
+			err = moved.Put(c.To, table.WithID(c.To, cells, table.IDOf(c.From, cells)))
 		}
 		if err != nil {
 			return rows, err
@@ -125,7 +125,7 @@ func CopyColumns(ctx context.Context, t table.Table, from tree.Tree, columns []i
 				row[i] = cellOrFill(t.Layout, other, i)
 			}
 		}
-		return t.AppendCells(nil, row), others.Err()
+		return t.Recode(stored.Data, row), others.Err()
 	}))
 }
 

@@ -66,7 +66,7 @@ func WithMisfits(l *table.Layout, cells []byte, written Row) ([]byte, error) {
 			row[i] = v
 		}
 	}
-	return l.AppendCells(nil, row), nil
+	return l.Recode(cells, row), nil
 }
 
 // plainNumber reports whether text says no more than the number that it was read as. A code such as 007 does, and

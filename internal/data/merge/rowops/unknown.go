@@ -42,15 +42,19 @@ func UnknownRow(l *table.Layout) []byte {
 
 // MarkUnknown makes some cells of a row unknown, if the row is there.
 func MarkUnknown(rows *table.Rows, key []byte, columns []int) error {
-	row, err := Read(rows, key)
-	if row == nil {
+	cells, err := rows.Get(key)
+	if cells == nil {
 		return err
 	}
 	if len(CellColumns(rows.Layout)) == 0 {
-		return rows.Set(key, UnknownRow(rows.Layout))
+		return rows.Set(key, table.WithID(key, UnknownRow(rows.Layout), table.IDOf(key, cells)))
+	}
+	row, err := Decode(rows.Layout, key, cells)
+	if err != nil {
+		return err
 	}
 	for _, i := range columns {
 		row[i] = Unknown()
 	}
-	return rows.Set(key, rows.AppendCells(nil, row))
+	return rows.Set(key, rows.Recode(cells, row))
 }

@@ -1,0 +1,213 @@
+package moves
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
+)
+
+// A ShiftLog knows which keys some commits may have shifted, so that a merge need not read the changes of a large side. It
+// only grows, and so a merge of many sources reads each commit once. Forks of a merge share it.
+type ShiftLog struct {
+	graph *history.Graph
+	// floor is a commit below which nothing has been read. It is nil until Reach is called.
+	floor   *history.Commit
+	commits []*history.Commit
+	entered map[chunk.Hash]bool
+	// old is the unmarked work in the first few commits, and that which they may take back (see old.go).
+	old     []oldWork
+	scanned int
+	tables  map[table.KeySpace]*tableLog
+}
+
+// A tableLog is what a ShiftLog's commits did to one table.
+type tableLog struct {
+	layout *table.Layout
+	// shifted has the commits that shifted a key, by its digest, and anyKey those that may have shifted any.
+	shifted map[uint32][]*history.Commit
+	anyKey  []*history.Commit
+	read    int
+
+	oldTable
+}
+
+// Logged passes the commits that a ShiftLog needs.
+func Logged() history.Filter {
+	return history.Shifting().Or(history.Reshaping(), history.Unmarked(), history.Deciding(), history.Tagged(history.TagHolding))
+}
+
+// NewLog returns the log of some commits.
+func NewLog(g *history.Graph, commits ...*history.Commit) *ShiftLog {
+	log := &ShiftLog{graph: g, entered: map[chunk.Hash]bool{}, tables: map[table.KeySpace]*tableLog{}}
+	log.Add(commits)
+	return log
+}
+
+// Add enters more commits.
+func (log *ShiftLog) Add(commits []*history.Commit) {
+	for _, c := range commits {
+		if log.isWanted(c) && !log.entered[c.Hash] {
+			log.entered[c.Hash] = true
+			log.commits = append(log.commits, c)
+		}
+	}
+}
+
+func (log *ShiftLog) isWanted(c *history.Commit) bool {
+	if c.Shifts() || !c.KeepsIDs() || judges(c) {
+		return true
+	}
+	reshapes, err := log.graph.Reshapes(c)
+	return reshapes || err != nil // whoever reads it next will say why
+}
+
+// Reach makes the log have all that is behind heads and not behind base. It may have more.
+func (log *ShiftLog) Reach(base *history.Commit, heads func() []*history.Commit) (err error) {
+	g := log.graph
+	if log.floor != nil {
+		if base, err = g.Ancestry(log.floor).FirstBase(base); err != nil || base != nil && base.Hash == log.floor.Hash {
+			return err
+		}
+	}
+	known := g.Ancestry()
+	if base != nil {
+		known.Add(base)
+	}
+	commits, err := known.MissingOf(Logged(), heads()...)
+	if err == nil {
+		log.floor = base
+		log.Add(commits)
+	}
+	return err
+}
+
+// Note enters keys that were shifted while a commit was merged, as its rows followed their parents.
+func (log *ShiftLog) Note(l *table.Layout, merged *history.Commit, digests []uint32) {
+	log.table(l).enter(merged, digests)
+}
+
+func (log *ShiftLog) table(l *table.Layout) *tableLog {
+	if log.tables[l.KeySpace()] == nil {
+		log.tables[l.KeySpace()] = &tableLog{layout: l, shifted: map[uint32][]*history.Commit{}}
+	}
+	return log.tables[l.KeySpace()]
+}
+
+func (t *tableLog) enter(c *history.Commit, digests []uint32) {
+	for _, digest := range digests {
+		t.shifted[digest] = append(t.shifted[digest], c)
+	}
+}
+
+// readShifts brings a table's log up to date.
+func (log *ShiftLog) readShifts(ctx context.Context, t *tableLog) error {
+	versions := newVersions(log.graph, t.layout)
+	for ; t.read < len(log.commits); t.read++ {
+		c := log.commits[t.read]
+		was, now, err := versions.around(c)
+		switch {
+		case err != nil:
+			return err
+		case was != nil && (now == nil || was.From.KeySpace() != now.From.KeySpace()):
+			t.anyKey = append(t.anyKey, c)
+		case now != nil:
+			if err := t.readCommit(ctx, log.graph, c, now); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// readCommit enters what one commit shifted in its version of the table. It reads the edits only if they aren't listed.
+func (t *tableLog) readCommit(ctx context.Context, g *history.Graph, c *history.Commit, own *table.Converter) error {
+	digests, listed := c.Shifted(own.From.ID)
+	if c.IsOld() {
+		digests, listed = c.DeletedKeys(own.From.ID)
+		listed = listed || !c.MayDelete() && !judges(c)
+	}
+	switch {
+	case listed && (len(digests) == 0 || own.SameKeys()):
+		t.enter(c, digests)
+	case !own.SameKeyColumns() || len(c.Parents) > 1 && !c.IsOld():
+		t.anyKey = append(t.anyKey, c)
+	default:
+		for edit, err := range convertedEdits(ctx, g, c, own) {
+			if err != nil {
+				return err
+			}
+			t.enter(c, history.AppendShifted(nil, edit))
+		}
+	}
+	return nil
+}
+
+// A Past is the commits that one side has made since the base.
+type Past struct {
+	// Log has at least those.
+	Log *ShiftLog
+	// Has reports whether a commit of the log is one of them. If it is nil, all are.
+	Has func(*history.Commit) (bool, error)
+	// Partial says that the side has changes which are in none of them.
+	Partial bool
+}
+
+func (p Past) hasAny(commits ...*history.Commit) (has bool, err error) {
+	if p.Has == nil {
+		return len(commits) > 0, nil
+	}
+	for _, c := range slices.Backward(commits) {
+		if has, err = p.Has(c); has || err != nil {
+			break
+		}
+	}
+	return has, err
+}
+
+// A tablePast is a side's Past in one table. It is read only as far as questions need it.
+type tablePast struct {
+	find   func() (Past, error)
+	layout *table.Layout
+
+	Past
+	*tableLog
+	// shiftsAny is known once the shifts have been read.
+	shiftsAny, hasShifts bool
+}
+
+func (p *tablePast) open() (err error) {
+	if p.tableLog == nil {
+		if p.Past, err = p.find(); err == nil {
+			p.tableLog = p.Log.table(p.layout)
+		}
+	}
+	return err
+}
+
+// openShifts reports whether the side may have shifted any key at all.
+func (p *tablePast) openShifts(ctx context.Context) (some bool, err error) {
+	if !p.hasShifts {
+		if err = p.open(); err == nil {
+			err = p.Log.readShifts(ctx, p.tableLog)
+		}
+		if err != nil {
+			return false, err
+		}
+		p.shiftsAny, err = p.hasAny(p.anyKey...)
+		p.shiftsAny = cmp.Or(p.shiftsAny, p.Partial)
+		p.hasShifts = err == nil
+	}
+	return p.shiftsAny || len(p.shifted) > 0, err
+}
+
+// mayShift reports whether the side may have shifted a key with some digest.
+func (p *tablePast) mayShift(ctx context.Context, digest uint32) (bool, error) {
+	if some, err := p.openShifts(ctx); !some || p.shiftsAny {
+		return some, err
+	}
+	return p.hasAny(p.shifted[digest]...)
+}

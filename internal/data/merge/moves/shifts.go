@@ -1,0 +1,109 @@
+package moves
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/table"
+)
+
+// shifts are all that one side did to a table but edit its rows, as their IDs tell. The zero value has nothing.
+type shifts struct {
+	// went and came have both ends of each move.
+	went, came map[string][]byte
+	// ended has the keys of the base's rows that are gone. It is true where another row has the key now.
+	ended map[string]bool
+	// strays has, by their first keys, the keys of the new rows that have moved.
+	strays map[string][][]byte
+	// copies are the keys of the new rows that may stand for ended ones (see copies.go), once they are needed.
+	copies [][]byte
+	// byQuery says that a query made one of the new rows, and endedByQuery one of the ended.
+	byQuery, endedByQuery bool
+}
+
+// shiftsOf returns a side's shifts, and reads its changes if it must.
+func (t *tracker) shiftsOf(side Side) (*shifts, error) {
+	if t.shifts[side] != nil {
+		return t.shifts[side], nil
+	}
+	s := &shifts{}
+	if t.Traced[side] && (side == Ours || t.Shifted) {
+		s = &shifts{went: map[string][]byte{}, came: map[string][]byte{}, ended: map[string]bool{}, strays: map[string][][]byte{}}
+		if err := s.read(t, side); err != nil {
+			return nil, err
+		}
+	}
+	t.shifts[side] = s
+	return s, nil
+}
+
+func (s *shifts) read(t *tracker, side Side) error {
+	for c, err := range table.DiffByID(t.changesOf(side)) {
+		if err != nil {
+			return err
+		}
+		s.note(c)
+	}
+	if len(s.ended) == 0 {
+		return nil
+	}
+	for c, err := range t.changesOf(side) {
+		if err != nil {
+			return err
+		}
+		if _, isEnded := s.ended[string(c.Key)]; isEnded && c.New != nil {
+			s.ended[string(c.Key)] = true
+		}
+	}
+	return nil
+}
+
+func (s *shifts) note(c table.RowChange) {
+	switch {
+	case c.Moved():
+		s.went[string(c.OldKey)] = c.NewKey
+		s.came[string(c.NewKey)] = c.OldKey
+	case c.New == nil:
+		s.ended[string(c.OldKey)] = false
+		s.endedByQuery = s.endedByQuery || c.ID().ByQuery()
+	case c.Old == nil:
+		id := c.ID()
+		s.byQuery = s.byQuery || id.ByQuery()
+		if id.MovedFrom(c.NewKey) {
+			s.strays[id.First] = append(s.strays[id.First], bytes.Clone(c.NewKey))
+		}
+	}
+}
+
+// shiftsAt is shiftsOf for a caller that asks about one key. Our changes may be many, so it reads them only if our
+// commits say that they may have shifted that key.
+func (t *tracker) shiftsAt(ctx context.Context, side Side, key []byte) (*shifts, error) {
+	if side == Ours && t.shifts[Ours] == nil {
+		if may, err := t.past[Ours].mayShift(ctx, history.KeyDigest(key)); !may {
+			return &shifts{}, err
+		}
+	}
+	return t.shiftsOf(side)
+}
+
+// touches reports whether a row moved from or to a key, or took another's place there.
+func (s *shifts) touches(key []byte) bool {
+	return s.went[string(key)] != nil || s.came[string(key)] != nil || s.ended[string(key)]
+}
+
+func (s *shifts) hasEnded(key []byte) bool {
+	_, isEnded := s.ended[string(key)]
+	return isEnded
+}
+
+func (s *shifts) isEmpty() bool { return len(s.went)+len(s.ended) == 0 }
+
+// keys returns, in order, the keys that a row moved from or to, and those whose rows have ended.
+func (s *shifts) keys() []string {
+	keys := slices.AppendSeq(slices.AppendSeq(slices.Collect(maps.Keys(s.went)), maps.Keys(s.came)), maps.Keys(s.ended))
+	slices.Sort(keys)
+	return slices.Compact(keys)
+}
