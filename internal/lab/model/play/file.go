@@ -141,7 +141,7 @@ func (l *laptop) importFile(edits string) bool {
 	answers := l.answerAll(before, side{tables: f.now})
 	got := l.working()
 	l.say("the tables are now:\n%s", got)
-	l.noteBirths(before, got)
+	l.noteMade(before, got)
 	past, says := l.news(f, got)
 	l.judgeSupposed(past, says, got, answers)
 	after := l.run(edits, got)

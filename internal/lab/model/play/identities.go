@@ -22,11 +22,22 @@ import (
 // copyingVerbs are the edits that copy rows by a query.
 var copyingVerbs = []string{"rebuild", "renumber", "reorder"}
 
-// noteBirths remembers the IDs of the rows that a person has just made.
-func (w *world) noteBirths(before, after tables) {
+// noteMade remembers the rows that a person has just made.
+func (w *world) noteMade(before, after tables) {
 	for first, t := range after.byStem {
-		for name, id := range t.ids {
+		for name := range t.ids {
 			if before.table(first).ids[name] == "" {
+				w.made = append(w.made, name)
+			}
+		}
+	}
+}
+
+// noteBirths remembers the IDs with which those were committed.
+func (w *world) noteBirths(committed tables) {
+	for _, t := range committed.byStem {
+		for name, id := range t.ids {
+			if slices.Contains(w.made, name) {
 				w.born[name] = append(w.born[name], id)
 			}
 		}
@@ -161,7 +172,7 @@ func (l *laptop) commitCopy(sql string) bool {
 		return false
 	}
 	after := l.working()
-	l.noteBirths(tables{}, after)
+	l.noteMade(tables{}, after)
 	return l.commit(before, after)
 }
 

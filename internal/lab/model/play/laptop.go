@@ -86,7 +86,7 @@ func (l *laptop) run(edits string, now tables) tables {
 			if slices.Contains(copyingVerbs, verb) {
 				was = tables{}
 			}
-			l.noteBirths(was, now)
+			l.noteMade(was, now)
 		}
 	}
 	l.noteAddedAgain(first)
@@ -130,8 +130,8 @@ func (l *laptop) commit(before, after tables) bool {
 		l.model.Unwritten(parent)
 	}
 	l.record(model.Changes(before.Version, after.Version))
-	l.versions[l.head()] = after
-	l.checkIDs(after, "on the laptop")
+	l.noteBirths(l.tablesAt(l.head()))
+	l.checkIDs(l.tablesAt(l.head()), "on the laptop")
 	return true
 }
 

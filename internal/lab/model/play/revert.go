@@ -153,6 +153,7 @@ func (l *laptop) undo(edits string) bool {
 		return false
 	}
 	l.requireRestored(l.tablesAt(old), l.working(), nil)
+	l.noteMade(l.tablesAt(l.head()), l.working())
 	l.forgetTallies(l.events[old])
 	undone := l.events[old]
 	delete(l.events, old)

@@ -68,7 +68,8 @@ type world struct {
 	tally
 	// upgraded says that a laptop has left the story's older release, which may no longer sync.
 	upgraded bool
-	// born has the IDs that people's statements have given to each name.
+	// made has the rows that the present step has made, and born the IDs that such steps have given to each name.
+	made []string
 	born map[string][]tabletrail.Identity
 	// files has the file that each person uses.
 	files map[string]*file
@@ -212,6 +213,7 @@ func (w *world) take(step Step) {
 	w.clashed = false
 	verb, rest, _ := strings.Cut(step.What, " ")
 	w.traces = model.Traces{}
+	w.made = nil
 	taken := false
 	l := w.laptop(step.Who)
 	if !isEdit(verb) && (step.What != "sync" || w.upgraded) {
@@ -255,7 +257,7 @@ func (w *world) start() {
 		w.referred = model.Code
 	}
 	office := w.found()
-	w.noteBirths(tables{}, office.working())
+	w.noteMade(tables{}, office.working())
 	office.commit(tables{}, office.working())
 	if !w.story.has(offline) {
 		office.sync("")
