@@ -1,0 +1,8 @@
+#!/usr/bin/env bash
+# 0.4.0 splits Ben's sync, which clashes with Ana's edits. The new release reviews what waits.
+. "$(dirname "$0")/lib.sh"
+begin
+ana_edits; sends ana
+ben_shuffles; sends ben
+upgrade
+judge
