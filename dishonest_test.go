@@ -69,7 +69,8 @@ func withRow(data table.Snapshot, name, k, v string) table.Snapshot {
 	editor := data.Edit()
 	rows := must(editor.Table(name))
 	values := []value.Value{value.Text(k), value.Text(v)}
-	check(rows.Set(must(rows.AppendKey(nil, values)), rows.AppendCells(nil, values)))
+	key := must(rows.AppendKey(nil, values))
+	check(rows.Set(key, rows.Recode(must(rows.Get(key)), values)))
 	return must(editor.Snapshot(context.Background()))
 }
 

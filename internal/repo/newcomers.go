@@ -51,7 +51,7 @@ func (w *Work) Newcomers(ctx context.Context, rows *table.Rows, source RowSource
 		return n, err
 	}
 	count, err := rows.Count()
-	if count > 0 || source == Typed || err != nil {
+	if count > 0 || source == Typed || rows.IsReserved() || err != nil {
 		return n, err
 	}
 	former, err := w.lastTable(func(l *table.Layout) bool { return l.ID == rows.ID || sameName(l, rows.Layout) })
@@ -63,7 +63,7 @@ func (w *Work) Newcomers(ctx context.Context, rows *table.Rows, source RowSource
 
 // Mark returns the cells of a row that is being inserted, with its ID. They are valid until the next call.
 func (n *Newcomers) Mark(ctx context.Context, key, cells []byte) ([]byte, error) {
-	if n.isFirst {
+	if n.isFirst || n.rows.IsReserved() { // a rule or a member is known by its name
 		return cells, nil
 	}
 	id, isOld, err := n.committedID(ctx, key, cells)

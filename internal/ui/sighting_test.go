@@ -36,7 +36,7 @@ func TestAnEditGoesOnlyToTheRowThatWasSeen(t *testing.T) {
 		"add see commit":                                true,
 		"add see change":                                true,
 		"add see commit change commit":                  true,
-		"add trade see commit change":                   true,
+		"add see change commit":                         true,
 		"add commit trade see commit change":            true,
 		"add commit see trade commit trade change":      true,
 		"add commit see renumber commit":                true,
@@ -78,7 +78,7 @@ func TestAnEditGoesOnlyToTheRowThatWasSeen(t *testing.T) {
 		"add see empty other":                           false,
 		"add see behead other":                          false,
 		"add empty add see empty other":                 false,
-		"add see change commit":                         false, // a commit drops the moves of new rows, so nothing tells
+		"add trade see commit change":                   false, // a commit forgets the former keys of new rows
 		"add commit see trade":                          false,
 		"add commit see trade commit":                   false,
 		"add see trade":                                 false,

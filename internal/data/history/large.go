@@ -83,7 +83,7 @@ func (g *Graph) spliceEdits(ctx context.Context, s *splicer, changes tree.Change
 			return tree.Tree{}, 0, err
 		}
 		weight++
-		size += int64(len(c.Key) + len(c.Old) + len(c.New))
+		size += int64(len(c.Key) + len(table.Bare(c.Old)) + len(table.Bare(c.New)))
 		s.survey(c)
 	}
 	// A whole table repeats its large cells once, where edits hold the others twice.

@@ -188,14 +188,30 @@ func Past(ctx context.Context, w *repo.Work, head *history.Commit, name string, 
 	} else if isFolded(followed.Layout, key) { // the rows have gone, or have several spellings
 		wanted, key = key, nil
 	}
+	told := toldEdits{}
 	err = EachEvent(ctx, w, head, followed, key, func(e Event) error {
-		if startsWith(followed.Layout, e.Key, wanted) {
+		if startsWith(followed.Layout, e.Key, wanted) && told.trim(&e) {
 			events = append(events, e)
 		}
 		return nil
 	})
 	slices.Reverse(events)
 	return events, err
+}
+
+// toldEdits are the changes of cells that a row's past has listed so far.
+type toldEdits map[string]bool
+
+// trim takes from a merge's event the cells in which it only repeats an edit, and reports whether the event is still needed.
+func (told toldEdits) trim(e *Event) bool {
+	changed := len(e.Columns)
+	e.Columns = slices.DeleteFunc(e.Columns, func(i int) bool {
+		edit := string(value.AppendCells(nil, slices.Concat(e.Key, []value.Value{value.Int(int64(i)), e.Old[i], e.New[i]})))
+		repeats := told[edit] && len(e.Commit.Parents) > 1
+		told[edit] = true
+		return repeats
+	})
+	return changed == 0 || len(e.Columns) > 0
 }
 
 // EachEvent is Past for a lineage, oldest first. With no key it visits every row's, and holds few of them in memory.
