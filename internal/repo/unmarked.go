@@ -17,8 +17,12 @@ func (w *Work) unmarked(facts history.Fields) (history.Fields, error) {
 	if err != nil {
 		return nil, err
 	}
+	committed, err := w.Repo.Graph.Catalog(w.Head)
+	if err != nil {
+		return nil, err
+	}
 	for _, l := range w.Data.Catalog.Tables {
-		if slices.Contains(moved, l.KeySpace()) || facts.Marks(history.TagVacated, l.ID) {
+		if passesKeys(facts, moved, history.RefTo(l).In(committed), l) {
 			facts = facts.WithMark(history.TagRefilled, l.ID)
 		}
 	}
@@ -60,20 +64,42 @@ func (w *Work) doubtKeysOf(commits []*history.Commit, tables []*table.Layout) er
 	return nil
 }
 
-// mayPassKeys reports whether some commits may have given a key of a table to another row, and left no mark to say so. A
-// deletion is enough, since any later work may have used its key.
-func (w *Work) mayPassKeys(commits []*history.Commit, l *table.Layout) (bool, error) {
-	for _, c := range commits {
-		if c.KeepsIDs() {
-			continue
-		}
-		deleted, listed := c.DeletedKeys(l.ID)
-		if len(deleted) > 0 || !listed && c.MayDelete() || c.Fields.Refilled(l.ID) {
-			return true, nil
-		}
-		if moved, err := w.Repo.Env.MovedSpaces(c.Fields.Moves()); slices.Contains(moved, l.KeySpace()) || err != nil {
-			return err == nil, err
+// mayPassKeys reports whether some commits may have given a key of a table to another row, and left no mark to say so.
+func (w *Work) mayPassKeys(commits []*history.Commit, l *table.Layout) (passes bool, err error) {
+	for i := 0; i < len(commits) && !passes && err == nil; i++ {
+		if c := commits[i]; !c.KeepsIDs() && len(c.Parents) > 0 {
+			passes, err = w.mayPassKeysIn(c, history.RefTo(l))
 		}
 	}
-	return false, nil
+	return passes, err
+}
+
+// mayPassKeysIn is mayPassKeys for one commit. A deletion is enough, since any later work may have used its key.
+func (w *Work) mayPassKeysIn(c *history.Commit, ref history.TableRef) (bool, error) {
+	g := w.Repo.Graph
+	parent, err := g.Load(c.Parents[0])
+	if err != nil {
+		return false, err
+	}
+	before, errBefore := g.Catalog(parent)
+	after, errAfter := g.Catalog(c)
+	if err := errors.Join(errBefore, errAfter); err != nil || ref.In(before) == nil {
+		return false, err
+	}
+	l := ref.In(after)
+	if l == nil {
+		return true, nil
+	}
+	if deleted, listed := c.DeletedKeys(l.ID); len(deleted) > 0 || !listed && c.MayDelete() {
+		return true, nil
+	}
+	moved, err := w.Repo.Env.MovedSpaces(c.Fields.Moves())
+	return passesKeys(c.Fields, moved, ref.In(before), l), err
+}
+
+// passesKeys reports whether an earlier release's change to a table, from was to now, moved rows or put some in others' places.
+func passesKeys(facts history.Fields, moved []table.KeySpace, was, now *table.Layout) bool {
+	isRecorded := func(tag history.Tag) bool { return facts.Marks(tag, now.ID) }
+	return was != nil && (was.ID != now.ID || was.Rekeyed != now.Rekeyed || slices.Contains(moved, was.KeySpace()) || slices.Contains(moved, now.KeySpace()) ||
+		slices.ContainsFunc([]history.Tag{history.TagRefilled, history.TagVacated, history.TagRetyped, history.TagTookWhole}, isRecorded))
 }
