@@ -3,6 +3,7 @@ package history
 import (
 	"iter"
 	"slices"
+
 	"tabletrail/internal/storage/graphindex"
 
 	"github.com/zeebo/xxh3"

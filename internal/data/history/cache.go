@@ -3,6 +3,7 @@ package history
 import (
 	"encoding/binary"
 	"sync"
+
 	"tabletrail/internal/storage/chunk"
 )
 

@@ -56,6 +56,7 @@ const (
 
 	TagBirths   Tag = 80 // the stem of the births of the rows that it inserts; or, with a table, that it has its first load
 	TagShifted  Tag = 81 // digests of the keys of a table that rows left, and of the first keys of rows that moved
+	TagMoved    Tag = 83 // it may have given rows other keys
 	TagUnmarked Tag = 82 // it has changes that were made before format 5, or takes such changes back
 
 	TagFilledFrom Tag = 89 // only in a working set: a new table was filled from a committed one

@@ -2,6 +2,7 @@ package history
 
 import (
 	"encoding/binary"
+
 	"tabletrail/internal/storage/graphindex"
 )
 

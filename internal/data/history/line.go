@@ -2,6 +2,7 @@ package history
 
 import (
 	"iter"
+
 	"tabletrail/internal/storage/chunk"
 )
 

@@ -32,7 +32,7 @@ func (c *Commit) KnowsRows() bool { return !c.format1 || len(c.Parents) > 1 }
 // MayAddOrDelete reports whether a commit may itself have added, deleted or moved a row. A merge counts only by its moves.
 func (c *Commit) MayAddOrDelete() bool {
 	rows := c.Rows()
-	return rows.Added > 0 || rows.Deleted > 0 || c.format1 || !c.Fields.Moves().IsZero()
+	return rows.Added > 0 || rows.Deleted > 0 || c.format1 || c.MovesRows() || c.Shifts()
 }
 
 // MayDelete reports whether a commit that is no merge may have deleted a row. One of format 1 doesn't say.
@@ -118,7 +118,7 @@ func looksRewritten(was, now tree.Tree, most int64) bool {
 
 // countRows counts the changes to a table that the commit holds whole, and notes their shifts if it reads them all.
 func (c *Commit) countRows(ctx context.Context, was, now tree.Tree, shifted *shifts) (n table.Counts, err error) {
-	shifted.tooMany = true
+	*shifted = shifts{tooMany: true, moves: true}
 	before, err := was.Count()
 	if len(c.Parents) > 1 || err != nil {
 		return n, err

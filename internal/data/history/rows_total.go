@@ -4,6 +4,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+
 	"tabletrail/internal/storage/chunk"
 )
 

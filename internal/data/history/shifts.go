@@ -54,9 +54,12 @@ type shifts struct {
 	digests []uint32
 	// tooMany says that any key may have been shifted.
 	tooMany bool
+	// moves says that a row which came or went has had another key.
+	moves bool
 }
 
 func (s *shifts) note(c tree.Change) {
+	s.moves = s.moves || len(table.FormerKey(c.Old))+len(table.FormerKey(c.New)) > 0 && !table.SameID(c.Old, c.New)
 	if !s.tooMany {
 		s.digests = AppendShifted(s.digests, c)
 		s.tooMany = len(s.digests) > mostListed
@@ -98,7 +101,14 @@ func (c *Commit) noteShifts(l *table.Layout, s shifts) {
 		}
 	}
 	c.Fields = c.Fields.With(f)
+	if s.moves {
+		c.Fields = c.Fields.WithMark(TagMoved, "")
+	}
 }
 
 // Shifts reports whether a commit passes Shifting.
 func (c *Commit) Shifts() bool { return c.has(TagShifted) }
+
+// MovesRows reports whether a commit may itself have given a row another key. A merge from before format 5 repeats the
+// moves that it brings.
+func (c *Commit) MovesRows() bool { return c.has(TagMoved) || !c.Fields.Moves().IsZero() }

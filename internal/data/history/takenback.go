@@ -29,7 +29,7 @@ func FactsOf(commits []*Commit, later Fields) Fields {
 		same := func(other Field) bool {
 			return other.Tag == f.Tag && other.Table == f.Table && string(other.Bytes) == string(f.Bytes) && slices.Equal(other.Trees, f.Trees)
 		}
-		if !slices.Contains([]Tag{TagMoves, TagFileAct, TagOnlyDecided, TagVerdict, TagRows, TagDeleted, TagShifted, TagTies, TagKnots}, f.Tag) && !slices.ContainsFunc(facts, same) {
+		if !slices.Contains([]Tag{TagMoves, TagFileAct, TagOnlyDecided, TagVerdict, TagRows, TagDeleted, TagShifted, TagMoved, TagTies, TagKnots}, f.Tag) && !slices.ContainsFunc(facts, same) {
 			facts = append(facts, f)
 		}
 	}

@@ -215,7 +215,7 @@ func (g *Graph) recordTable(ctx context.Context, c *Commit, was, now table.Table
 	whole := tableRecord{TableChange: TableChange{Whole: true, Root: now.Rows.Root()}, weight: count}
 	start, err := g.Env.Carry(ctx, was, now.Layout)
 	if errors.Is(err, table.ErrRekey) || err == nil && start.Root().IsZero() && count > Bulk {
-		whole.shifts.tooMany = err != nil
+		whole.shifts = shifts{tooMany: err != nil, moves: err != nil}
 		whole.rows, err = replacedRows(was.Rows, count)
 		return whole, err
 	}

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/history"
-	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
 )
@@ -57,18 +56,6 @@ func (in Input) Changes(ctx context.Context, g *history.Graph) (table.Delta, err
 // BaseTables returns all the tables of the base.
 func (in Input) BaseTables(ctx context.Context, g *history.Graph) (table.Snapshot, error) {
 	return in.Base.Snapshot(ctx, g)
-}
-
-// EditFromBase returns an editor of some tables, whose record of moves says that their rows are where the base has
-// them. Only the first commit of a split may have such a record.
-func (in Input) EditFromBase(ctx context.Context, g *history.Graph, data table.Snapshot) (*table.Editor, error) {
-	base, err := moves.At(g, in.Bases[0], in.Base.Moves())
-	if err != nil {
-		return nil, err
-	}
-	data.Moves = base.Moves
-	e := data.Edit()
-	return e, e.StartMovesFrom(ctx, base.Commit.Hash)
 }
 
 // Fork returns a Merger that has what m has so far. What is added to either leaves the other as it is, but the two

@@ -85,8 +85,12 @@ func (s *step) movesOf(ctx context.Context, p *definitions.Table, side Side) ([]
 		return nil, err
 	}
 	l, rows := cmp.Or(p.Layout, p.Sides[side]), changes.All()
-	if l != p.Sides[side] {
-		rows = rowops.ConvertChanges(p.Converter(side), rows)
+	to := table.NewLenientConverter(p.Sides[side], l)
+	if !to.SameKeyColumns() {
+		return nil, nil
+	}
+	if !to.SameKeys() {
+		rows = rowops.ConvertChanges(to, rows)
 	}
 	past, err := s.pastOf(side)
 	if err != nil {

@@ -38,10 +38,6 @@ type step struct {
 	// pasts are each side's commits, and births says by their stems which of those it bore, once they are needed.
 	pasts  [3]moves.Past
 	births [3]map[uint32]bool
-	// routes lead from the base to each side.
-	routes [3]*moves.Route
-	// stops lead from the base to any commit.
-	stops *moves.Stops
 	// trueCounts has the counts that were changed in the base, since both sides hold their work.
 	trueCounts counts.TrueCounts
 	// unmatched are the tables whose rows turned out not to be found on both sides: the base's, or ours if it lacks one.
@@ -59,9 +55,6 @@ func (s *step) run(ctx context.Context) error {
 		return err
 	}
 	if err := s.compare(ctx); err != nil {
-		return err
-	}
-	if err := s.findRoutes(ctx); err != nil {
 		return err
 	}
 	if err := s.exposeCancelledCounts(ctx); err != nil {

@@ -59,7 +59,7 @@ func (s *Splitter) overwritesHold(ctx context.Context, reader writeReader, edits
 	}
 	all := history.Union(work, commits)
 	held.Follow(all)
-	reader.route = moves.Through(s.Graph, all)
+	reader.ties = moves.TiesOf(s.Graph, all)
 	reader.rowsOf = func(t table.TableDelta) tree.Changes {
 		at := slices.IndexFunc(catalog.Tables, func(l *table.Layout) bool { return l.ID == t.Layout().ID })
 		if at < 0 {
@@ -85,7 +85,7 @@ func (s *Splitter) overwrittenWhole(ctx context.Context, reader writeReader, edi
 	if len(candidates) == 0 || err != nil {
 		return nil, err
 	}
-	reader.route = moves.Through(s.Graph, commits)
+	reader.ties = moves.TiesOf(s.Graph, commits)
 	reader.rowsOf = func(t table.TableDelta) tree.Changes { return t.Rows }
 	for _, head := range s.whole {
 		onBranch, err := among(s.Graph.Ancestry(head), candidates)

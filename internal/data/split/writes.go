@@ -71,7 +71,7 @@ func (w *write) take(change cellChange, parent *history.Commit) {
 // A writeReader reads what commits wrote in some rows.
 type writeReader struct {
 	graph *history.Graph
-	route *moves.Route
+	ties  *moves.Ties
 	// reopened is shared by all readers of one backlog.
 	reopened reopenedMerges
 	// rowsOf returns those of a table's changes that are of interest.
@@ -155,7 +155,7 @@ func (r writeReader) writesOf(ctx context.Context, c *history.Commit) (map[cell]
 		if err != nil {
 			return nil, err
 		}
-		err = r.eachChanged(delta, c.Fields, func(at cell, change cellChange) {
+		err = r.eachChanged(ctx, delta, c.Fields, func(at cell, change cellChange) {
 			if byHand != nil && !byHand[at] {
 				return
 			}
@@ -190,11 +190,7 @@ func (r writeReader) settledIn(ctx context.Context, c *history.Commit) (map[cell
 			continue
 		}
 		l := conflict.Table
-		trail, err := r.route.Trail(l)
-		if err != nil {
-			return nil, err
-		}
-		key, err := leastKey(trail, conflict.Key)
+		key, err := r.leastKey(ctx, l, conflict.Key)
 		if err != nil {
 			return nil, err
 		}
@@ -205,11 +201,11 @@ func (r writeReader) settledIn(ctx context.Context, c *history.Commit) (map[cell
 			}
 		}
 	}
-	return cells, r.eachChanged(reopened.edits, nil, func(at cell, _ cellChange) { cells[at] = true })
+	return cells, r.eachChanged(ctx, reopened.edits, nil, func(at cell, _ cellChange) { cells[at] = true })
 }
 
 // eachChanged calls found for the cells that a delta changes, and says whether some fields have only additions to each.
-func (r writeReader) eachChanged(delta table.Delta, fields history.Fields, found func(cell, cellChange)) error {
+func (r writeReader) eachChanged(ctx context.Context, delta table.Delta, fields history.Fields, found func(cell, cellChange)) error {
 	definitions, err := changedDefinitions(r.graph.Env, delta)
 	if err != nil {
 		return err
@@ -226,26 +222,22 @@ func (r writeReader) eachChanged(delta table.Delta, fields history.Fields, found
 		if !r.wants(cell{table: t.Layout().ID}) {
 			continue
 		}
-		if err := r.eachChangedIn(t, fields, found); err != nil {
+		if err := r.eachChangedIn(ctx, t, fields, found); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (r writeReader) eachChangedIn(t table.TableDelta, fields history.Fields, found func(cell, cellChange)) error {
+func (r writeReader) eachChangedIn(ctx context.Context, t table.TableDelta, fields history.Fields, found func(cell, cellChange)) error {
 	l := t.Layout()
-	trail, err := r.route.Trail(l, t.From)
-	if err != nil {
-		return err
-	}
 	reader := rowops.NewChangeReader(l)
 	for change, err := range r.rowsOf(t) {
 		was, now, err := reader.Read(change, err)
 		if err != nil {
 			return err
 		}
-		key, err := leastKey(trail, change.Key)
+		key, err := r.leastKey(ctx, l, change.Key)
 		row := cell{table: l.ID, key: key}
 		wanted := r.wants(row)
 		how := cellChange{key: change.Key, had: was != nil, has: now != nil}
@@ -287,11 +279,8 @@ func changesCell(was, now *table.Row, i int) bool {
 	return now == nil || rowops.Wrote(was, now, i)
 }
 
-func leastKey(trail *moves.Trail, key []byte) (string, error) {
-	if trail == nil {
-		return string(key), nil
-	}
-	chain, err := trail.Chain(key)
+func (r writeReader) leastKey(ctx context.Context, l *table.Layout, key []byte) (string, error) {
+	chain, err := r.ties.Chain(ctx, l, key)
 	if err != nil {
 		return "", err
 	}

@@ -196,11 +196,7 @@ func (s *Standings) OfRow(ctx context.Context, c *history.Commit, of history.Tab
 		if err := held.read(ctx, s.graph); l == nil || err != nil {
 			return false, err
 		}
-		rows, err := held.in(l)
-		if err != nil {
-			return false, err
-		}
-		return rows.has(key, positionsIn(l, columns))
+		return held.in(ctx, l).has(key, positionsIn(l, columns))
 	})
 }
 

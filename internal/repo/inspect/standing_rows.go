@@ -28,7 +28,7 @@ type claim struct {
 	by      *history.Commit
 	work    []*history.Commit
 	catalog *table.Catalog
-	route   *moves.Route
+	ties    *moves.Ties
 }
 
 // places are rows, and whole tables or views, by their record.RowPlace. Each has the names of the cells that are meant,
@@ -53,7 +53,7 @@ func (c *claim) read(ctx context.Context, g *history.Graph) (err error) {
 	if c.catalog, err = g.Catalog(c.by); err != nil {
 		return err
 	}
-	c.route = moves.Through(g, c.work)
+	c.ties = moves.TiesOf(g, c.work)
 	c.loaded, err = c.load(ctx)
 	return err
 }
@@ -64,11 +64,12 @@ type claimed struct {
 	// name and columns are what the claim calls the table, and each of that version's columns.
 	name    string
 	columns []string
-	trail   *moves.Trail
+	// chain returns all the keys that the row of one has had in the claim's work.
+	chain func(key []byte) ([][]byte, error)
 }
 
 // in is for a claim that has been read.
-func (c *claim) in(l *table.Layout) (t claimed, err error) {
+func (c *claim) in(ctx context.Context, l *table.Layout) (t claimed) {
 	own := cmp.Or(history.RefTo(l).In(c.catalog), l)
 	t = claimed{places: c.loaded, name: own.Name}
 	for i, at := range table.MatchColumns(own, l) {
@@ -78,8 +79,8 @@ func (c *claim) in(l *table.Layout) (t claimed, err error) {
 		}
 		t.columns = append(t.columns, column.Name)
 	}
-	t.trail, err = c.route.Trail(l)
-	return t, err
+	t.chain = func(key []byte) ([][]byte, error) { return c.ties.Chain(ctx, l, key) }
+	return t
 }
 
 // has reports whether a row is claimed under any of its keys: in any of some cells or, if none is given, at all.
@@ -88,7 +89,7 @@ func (t claimed) has(key []byte, columns []int) (bool, error) {
 	if t.places.has(t.name, key, names) {
 		return true, nil
 	}
-	chain, err := t.trail.Chain(key)
+	chain, err := t.chain(key)
 	return slices.ContainsFunc(chain, func(key []byte) bool { return t.places.has(t.name, key, names) }), err
 }
 
@@ -123,17 +124,17 @@ func (c *claim) bearsOn(ctx context.Context, g *history.Graph, made *history.Com
 		return false, err
 	}
 	for _, t := range diff.Tables {
-		if has, err := c.hasAnyOf(t); has || err != nil {
+		if has, err := c.hasAnyOf(ctx, t); has || err != nil {
 			return has, err
 		}
 	}
 	return slices.ContainsFunc(diff.Views, func(v ViewDiff) bool { return c.loaded.has(v.Name, nil, nil) }), nil
 }
 
-func (c *claim) hasAnyOf(t TableDiff) (bool, error) {
-	rows, err := c.in(t.Layout())
-	if err != nil || c.loaded.has(rows.name, nil, nil) {
-		return err == nil, err
+func (c *claim) hasAnyOf(ctx context.Context, t TableDiff) (bool, error) {
+	rows := c.in(ctx, t.Layout())
+	if c.loaded.has(rows.name, nil, nil) {
+		return true, nil
 	}
 	for change, err := range t.Rows {
 		has := false

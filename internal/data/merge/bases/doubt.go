@@ -57,6 +57,7 @@ func (d Doubt) In(catalog *rowops.Converters) (Doubt, bool) {
 		row, err := rowops.ConvertRow(to, rowops.Row{Key: key, Data: append([]byte{}, d.Cells...)})
 		if err == nil && to.To.NewRow().Reset(row.Key, nil) == nil {
 			in.Keys = append(in.Keys, row.Key)
+			in.Cells = row.Data
 		}
 	}
 	return in, in.Keys != nil
@@ -116,7 +117,10 @@ func (m *Marker) markRow(d Doubt) error {
 		case own == nil || d.excuses(own):
 		case d.Becomes != nil:
 			own[d.Column] = *d.Becomes
-			err = rows.Carry(key, rows.AppendCells(nil, own))
+			var cells []byte
+			if cells, err = rowops.Rewrite(rows, key, own); err == nil {
+				err = rows.Carry(key, cells)
+			}
 		default:
 			err = rowops.MarkUnknown(rows, key, columns)
 		}
@@ -128,7 +132,7 @@ func (m *Marker) markRow(d Doubt) error {
 	if found || !d.Existence || d.excuses(nil) {
 		return nil
 	}
-	return rows.Set(d.Keys[0], rowops.UnknownRow(d.Table))
+	return rows.Set(d.Keys[0], table.WithID(d.Keys[0], rowops.UnknownRow(d.Table), table.IDOf(d.Keys[0], d.Cells)))
 }
 
 // excuses reports whether a row of the base, which may be nil, is one that Unless allows.

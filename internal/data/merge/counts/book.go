@@ -1,7 +1,6 @@
 package counts
 
 import (
-	"bytes"
 	"slices"
 
 	"tabletrail/internal/data/history"
@@ -34,8 +33,25 @@ type Book struct {
 type column struct {
 	table    *table.Layout
 	position int
-	listed   map[string][]addition
-	large    []largeAddition
+	listed   map[rowName][]addition
+	// keys has the keys under which those were made, where that was not the row's first.
+	keys  map[rowName][]string
+	large []largeAddition
+	// working are the additions of uncommitted work, which know their rows only by their keys.
+	working map[int]*tree.Finder
+}
+
+// A rowName is a row's first key, and one of its births.
+type rowName struct {
+	first string
+	birth table.Birth
+}
+
+// nameIn returns the row of an entry in a commit's tree of amounts.
+func nameIn(key, stored []byte) rowName {
+	_, mark := splitAmount(stored)
+	id := table.IDOf(key, mark)
+	return rowName{id.First, id.Birth}
 }
 
 // An addition is what the commit with one number added to a cell.
@@ -48,7 +64,7 @@ type addition struct {
 
 // additionIn reads a value of a commit's tree of amounts.
 func additionIn(stored []byte, by int) addition {
-	return addition{by, amountIn(stored), bytes.Equal(stored, setMark)}
+	return addition{by, amountIn(stored), isSet(stored)}
 }
 
 // A largeAddition is what the commit with one number added to many cells.
@@ -89,7 +105,7 @@ func (b *Book) read(c *history.Commit) (int, error) {
 	if err != nil {
 		return -1, err
 	}
-	number, err := b.readAdditions(c.Fields, catalog)
+	number, err := b.readAdditions(c.Fields, catalog, (*column).enter)
 	if err != nil {
 		return -1, err
 	}
@@ -124,12 +140,12 @@ func (b *Book) backlogOf(split *history.Commit) (backlog []*history.Commit, err 
 }
 
 // readAdditions enters the additions in some fields under a new number.
-func (b *Book) readAdditions(fields history.Fields, catalog *table.Catalog) (number int, err error) {
+func (b *Book) readAdditions(fields history.Fields, catalog *table.Catalog, enter func(*column, int, tree.Tree) error) (number int, err error) {
 	number = b.next
 	b.next++
 	for _, f := range fields {
 		if l, i := columnOf(f, catalog); l != nil {
-			if err := b.column(l, i).enter(number, b.graph.Env.Trees.Open(f.Trees[0])); err != nil {
+			if err := enter(b.column(l, i), number, b.graph.Env.Trees.Open(f.Trees[0])); err != nil {
 				return number, err
 			}
 		}
@@ -142,7 +158,7 @@ func (b *Book) column(l *table.Layout, i int) *column {
 	if at >= 0 {
 		return b.columns[at]
 	}
-	c := &column{table: l, position: i, listed: map[string][]addition{}}
+	c := &column{table: l, position: i, listed: map[rowName][]addition{}, keys: map[rowName][]string{}, working: map[int]*tree.Finder{}}
 	b.columns = append(b.columns, c)
 	return c
 }
@@ -155,35 +171,35 @@ func (c *column) enter(number int, amounts tree.Tree) error {
 	}
 	cursor := amounts.Cursor()
 	for cursor.Next() {
-		key := string(cursor.Key())
-		c.listed[key] = append(c.listed[key], additionIn(cursor.Value(), number))
+		name := nameIn(cursor.Key(), cursor.Value())
+		c.listed[name] = append(c.listed[name], additionIn(cursor.Value(), number))
+		if name.first != string(cursor.Key()) && !slices.Contains(c.keys[name], string(cursor.Key())) {
+			c.keys[name] = append(c.keys[name], string(cursor.Key()))
+		}
 	}
 	return cursor.Err()
 }
 
-// addTo enters the additions to the row with a key in a cell's history.
-func (c *column) addTo(past *cellHistory, key []byte) error {
-	for _, large := range c.large {
-		amount, found, err := large.amounts.Get(key)
-		if err != nil {
-			return err
-		}
-		if found {
-			past.single = append(past.single, additionIn(amount, large.by))
-		}
-	}
-	past.lists = append(past.lists, c.listed[string(key)])
+func (c *column) enterWorking(number int, amounts tree.Tree) error {
+	c.working[number] = amounts.Edit().Finder()
 	return nil
 }
 
-// addSomeTo is addTo for only the commits whose numbers are wanted.
-func (c *column) addSomeTo(past *cellHistory, key []byte, wanted map[int]bool) error {
-	var all cellHistory
-	err := c.addTo(&all, key)
-	for _, a := range slices.Concat(append(all.lists, all.single)...) {
-		if wanted[a.by] {
-			past.single = append(past.single, a)
+// addTo enters the committed additions to a row in a cell's history. A large one is looked for only under some keys.
+func (c *column) addTo(past *cellHistory, names []rowName, keys [][]byte) error {
+	for _, name := range names {
+		past.lists = append(past.lists, c.listed[name])
+	}
+	for _, large := range c.large {
+		for _, key := range keys {
+			amount, found, err := large.amounts.Get(key)
+			if err != nil {
+				return err
+			}
+			if found && slices.Contains(names, nameIn(key, amount)) {
+				past.single = append(past.single, additionIn(amount, large.by))
+			}
 		}
 	}
-	return err
+	return nil
 }

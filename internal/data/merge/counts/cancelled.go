@@ -3,31 +3,28 @@ package counts
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/bases"
-	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
+	"tabletrail/internal/storage/tree"
 )
 
 // A side may empty a tally of 3 and count 3 again. It then has the base's number, and yet it has changed the count. If the
 // other side has emptied that tally too, to take its change would lose the 3. So a side that added to a count has changed
 // it, whatever its number, and the usual rule holds: the two clash unless both only added.
 
-// Versions are the three that a merge compares, and the Routes that lead from the base to each side.
+// Versions are the three that a merge compares.
 type Versions struct {
 	Base, Theirs bases.Version
 	Ours         *table.Editor
-	Routes       [3]*moves.Route
-	// Reused reports whether a side may have another row under a key than its route leads there. It has then deleted that row
-	// and used the key again, or has lost track of the table.
-	Reused func(side record.Side, l *table.Layout, key []byte) (bool, error)
+	// Moves returns the rows that a side moved or replaced in a table. For ours that may be costly.
+	Moves func(record.Side, *table.Layout) ([]table.KeyChange, error)
 }
 
 // A place is a cell of a column as one version declares it, in the row that has a key in the base.
@@ -43,11 +40,11 @@ type cancelledSearch struct {
 	tables  [3]func() (*table.Editor, error)
 	readers [3]map[countColumn]*columnReader
 	open    func(record.Side, countColumn) (*columnReader, error)
-	// tips are the stops of the two sides.
-	tips [3]*moves.Stop
+	// trails has each side's moves in the tables where they were needed.
+	trails [3]map[*table.Layout]trail
+	moves  func(record.Side, *table.Layout) ([]table.KeyChange, error)
 	// hasCopy is findCopy for each side, asked once.
 	hasCopy [3]func() (bool, error)
-	reused  func(record.Side, *table.Layout, []byte) (bool, error)
 	// cell is the one that was last asked about.
 	cell  Cell
 	found []place
@@ -67,7 +64,7 @@ func (c *Comparison) ExposeCancelled(ctx context.Context, in Versions, changes t
 			return data.Edit(), nil
 		})
 	}
-	s := &cancelledSearch{Comparison: c, reused: in.Reused, rebased: map[place]value.Value{}}
+	s := &cancelledSearch{Comparison: c, moves: in.Moves, rebased: map[place]value.Value{}}
 	s.tables[record.Base] = builder(in.Base)
 	s.tables[record.Ours] = func() (*table.Editor, error) { return in.Ours, nil }
 	s.tables[record.Theirs] = builder(in.Theirs)
@@ -80,7 +77,7 @@ func (c *Comparison) ExposeCancelled(ctx context.Context, in Versions, changes t
 	}
 	for _, side := range bothSides {
 		s.hasCopy[side] = sync.OnceValues(func() (bool, error) { return c.findCopy(side) })
-		s.tips[side] = moves.StopAfter(in.Routes[side])
+		s.trails[side] = map[*table.Layout]trail{}
 	}
 	err := s.run(changes)
 	// Their changes show no count in a column that they dropped or retyped, or under a key that they replaced.
@@ -112,12 +109,11 @@ func (s *cancelledSearch) run(changes table.Delta) error {
 	}
 	changed := map[countColumn][]string{}
 	for _, t := range changes.Tables {
-		err := eachCount(t, func(at place, was, now value.Value) error {
-			if was.Equal(now) {
-				return s.checkEqual(at, was)
+		err := eachCount(t, func(at place, change tree.Change, was, now value.Value) error {
+			if !was.Equal(now) {
+				changed[at.countColumn] = append(changed[at.countColumn], at.key)
 			}
-			changed[at.countColumn] = append(changed[at.countColumn], at.key)
-			return s.checkChanged(at, was, now)
+			return s.checkChange(at, change, was, now)
 		})
 		if err != nil {
 			return err
@@ -155,83 +151,134 @@ func (s *cancelledSearch) checkAdditionsOf(side record.Side, changed map[countCo
 	own := s.sides[side]
 	work, err := s.book.graph.WorkIn(own.Commits)
 	for i := 0; i < len(work) && err == nil; i++ {
-		err = s.checkAddedTo(work[i], changed)
+		err = s.checkAddedTo(side, work[i], changed)
 	}
 	if own.Catalog != nil && err == nil {
-		err = s.checkFields(own.Facts, own.Catalog, s.tips[side], changed)
+		err = s.checkFields(side, own.Facts, own.Catalog, changed)
 	}
 	return err
 }
 
-// checkChanged is for a key under which theirs has another count than the base.
-func (s *cancelledSearch) checkChanged(at place, was, now value.Value) error {
-	keys, moved, err := s.keysOf(at)
-	if err != nil || !isNumber(was) {
-		return err
-	}
-	if moved {
-		return s.check(at)
-	}
-	ours, err := s.read(record.Ours, at, keys)
-	if !ours.Equal(was) || err != nil {
-		return err
-	}
-	return s.judge(at, keys, false, [3]value.Value{was, ours, now})
+// A sought is the row of a place: where it is in each version, and what it has there.
+type sought struct {
+	id     table.RowID
+	keys   [3][]byte
+	values [3]value.Value
+	// moved says that the row has got another key, or that another has got its key.
+	moved bool
 }
 
-// checkEqual is for a key under which theirs has the base's count, and other cells. That may be a new row, or one that moved there.
-func (s *cancelledSearch) checkEqual(at place, count value.Value) error {
-	if !isNumber(count) {
+// checkChange is for a key under which theirs has another row than the base, or other cells.
+func (s *cancelledSearch) checkChange(at place, change tree.Change, was, now value.Value) error {
+	stays := table.SameID(change.Old, change.New)
+	if !isNumber(was) || stays && was.Equal(now) {
 		return nil
 	}
-	trail, err := s.tips[record.Theirs].Trail(at.table)
+	row := sought{id: table.IDOf(change.Key, change.Old), keys: [3][]byte{change.Key, record.Theirs: change.Key}, values: [3]value.Value{was, record.Theirs: now}}
+	if !stays {
+		if err := s.findOn(record.Theirs, at, &row); err != nil {
+			return err
+		}
+	}
+	if err := s.find(record.Ours, at, &row); err != nil {
+		return err
+	}
+	return s.judge(at, row)
+}
+
+// find fills in where a side has a row, and its count. It asks for the side's moves only if the row has left its key.
+func (s *cancelledSearch) find(side record.Side, at place, row *sought) error {
+	reader, err := s.reader(side, at.countColumn)
 	if err != nil {
 		return err
 	}
-	moved, errMoved := trail.Touches([]byte(at.key))
-	reused, err := s.reused(record.Theirs, at.table, []byte(at.key))
-	if err := errors.Join(errMoved, err); !moved && !reused || err != nil {
+	count, id, err := reader.readWithID(row.keys[record.Base])
+	row.keys[side] = row.keys[record.Base]
+	row.values[side] = count
+	if reader == nil || id.Is(row.id) || err != nil {
 		return err
 	}
-	return s.check(at)
+	return s.findOn(side, at, row)
 }
 
-// checkAddedTo checks the cells to which one commit added.
-func (s *cancelledSearch) checkAddedTo(commit *history.Commit, changed map[countColumn][]string) error {
+// findOn corrects where a side has a row, and its count, if that has moved or another row has taken its place.
+func (s *cancelledSearch) findOn(side record.Side, at place, row *sought) error {
+	own, err := s.trailOf(side, at.table)
+	key, moved := follow(own.went, row.keys[record.Base])
+	if !moved || err != nil {
+		return err
+	}
+	row.moved = true
+	row.keys[side] = key
+	row.values[side] = value.Value{}
+	if key != nil {
+		row.values[side], err = s.read(side, at, key)
+	}
+	return err
+}
+
+func (s *cancelledSearch) trailOf(side record.Side, l *table.Layout) (trail, error) {
+	if own, known := s.trails[side][l]; known {
+		return own, nil
+	}
+	changes, err := s.moves(side, l)
+	s.trails[side][l] = trailOf(changes)
+	return s.trails[side][l], err
+}
+
+// checkAddedTo checks the cells to which one of a side's commits added.
+func (s *cancelledSearch) checkAddedTo(side record.Side, commit *history.Commit, changed map[countColumn][]string) error {
 	if !Recorded(commit.Fields) {
 		return nil
 	}
-	catalog, errCatalog := s.book.graph.Catalog(commit)
-	stop, err := s.stops.Of(commit)
-	if err := errors.Join(errCatalog, err); err != nil {
+	catalog, err := s.book.graph.Catalog(commit)
+	if err != nil {
 		return err
 	}
-	return s.checkFields(commit.Fields, catalog, stop, changed)
+	return s.checkFields(side, commit.Fields, catalog, changed)
 }
 
 // checkFields checks the cells that some fields name, but for those whose keys are in changed, in order.
-func (s *cancelledSearch) checkFields(fields history.Fields, catalog *table.Catalog, stop *moves.Stop, changed map[countColumn][]string) error {
+func (s *cancelledSearch) checkFields(side record.Side, fields history.Fields, catalog *table.Catalog, changed map[countColumn][]string) error {
 	for _, f := range fields {
 		then, _ := columnOf(f, catalog)
 		l, i := columnOf(f, s.toMerged.Catalog)
 		if then == nil || l == nil {
 			continue
 		}
-		trail, err := stop.Trail(l)
+		column := countColumn{l, i}
 		amounts := s.book.graph.Env.Trees.Open(f.Trees[0]).Cursor()
+		var err error
 		for err == nil && amounts.Next() {
 			var key []byte
-			if key, err = s.keyUnder(countColumn{l, i}, then, amounts.Key()); key == nil {
-				continue
-			}
-			if key, err = trail.Came(key); key == nil {
-				continue
-			}
-			if _, checked := slices.BinarySearch(changed[countColumn{l, i}], string(key)); !checked {
-				err = s.check(place{countColumn{l, i}, string(key)})
+			if key, err = s.keyUnder(column, then, amounts.Key()); key != nil {
+				_, mark := splitAmount(amounts.Value())
+				err = s.checkAddition(side, place{column, string(key)}, table.FormerKey(mark), changed[column])
 			}
 		}
 		if err := cmp.Or(err, amounts.Err()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkAddition checks the rows of the base to which an addition under some key may have been made: the one under that
+// key, and for a row that had moved by then, those under its first key and the one that it came from.
+func (s *cancelledSearch) checkAddition(side record.Side, at place, first []byte, checked []string) error {
+	keys := []string{at.key}
+	if len(first) > 0 {
+		own, err := s.trailOf(side, at.table)
+		if err != nil {
+			return err
+		}
+		keys = append(keys, string(first), string(own.came[at.key]))
+	}
+	for _, key := range keys {
+		if _, done := slices.BinarySearch(checked, key); done || key == "" {
+			continue
+		}
+		if err := s.check(place{at.countColumn, key}); err != nil {
 			return err
 		}
 	}
@@ -260,27 +307,27 @@ func (s *cancelledSearch) keyUnder(c countColumn, then *table.Layout, key []byte
 
 // check looks a count up in all three versions, and judges it.
 func (s *cancelledSearch) check(at place) error {
-	keys, moved, err := s.keysOf(at)
-	var values [3]value.Value
-	for side := record.Base; side <= record.Theirs && err == nil; side++ {
-		values[side], err = s.read(side, at, keys)
-		if !isNumber(values[record.Base]) {
-			return err
-		}
-	}
+	base, err := s.reader(record.Base, at.countColumn)
 	if err != nil {
 		return err
 	}
-	return s.judge(at, keys, moved, values)
+	row := sought{keys: [3][]byte{[]byte(at.key)}}
+	if row.values[record.Base], row.id, err = base.readWithID(row.keys[record.Base]); !isNumber(row.values[record.Base]) {
+		return err
+	}
+	if err := cmp.Or(s.find(record.Ours, at, &row), s.find(record.Theirs, at, &row)); err != nil {
+		return err
+	}
+	return s.judge(at, row)
 }
 
 // judge notes a count if a side has the base's number, both sides have changed it, and they haven't both only added.
-func (s *cancelledSearch) judge(at place, keys [3][]byte, moved bool, values [3]value.Value) error {
-	base := values[record.Base]
-	if !values[record.Ours].Equal(base) && !values[record.Theirs].Equal(base) {
+func (s *cancelledSearch) judge(at place, row sought) error {
+	base := row.values[record.Base]
+	if !row.values[record.Ours].Equal(base) && !row.values[record.Theirs].Equal(base) {
 		return nil
 	}
-	if err := s.describe(at, keys, moved, values); err != nil {
+	if err := s.describe(at, row); err != nil {
 		return err
 	}
 	past, changes, err := s.changesTo(s.cell)
@@ -290,23 +337,21 @@ func (s *cancelledSearch) judge(at place, keys [3][]byte, moved bool, values [3]
 	if settled, err := s.judgeTwiceHeld(at, past); settled || err != nil {
 		return err
 	}
-	return s.judgeChanges(at, keys, moved, values, changes)
+	return s.judgeChanges(at, row, changes)
 }
 
 // judgeChanges ends judge, given what each side did to the count.
-func (s *cancelledSearch) judgeChanges(at place, keys [3][]byte, moved bool, values [3]value.Value, changes [3]change) (err error) {
-	base := values[record.Base]
+func (s *cancelledSearch) judgeChanges(at place, row sought, changes [3]change) (err error) {
 	for _, side := range bothSides {
 		// What this side decided under the key that the other gave the row may have been about another row.
-		if moved && !changes[side].some {
-			changes[side], err = s.changeAlone(side, at, keys, values)
+		if row.moved && !changes[side].some {
+			changes[side], err = s.changeAlone(side, at, row)
 		}
 		if err != nil {
 			return err
 		}
-		if values[side].Equal(base) && !changes[side].some {
-			other := side.Other()
-			return s.judgeUntouched(side, at, values[other].Equal(base) && changes[other].some)
+		if row.values[side].Equal(row.values[record.Base]) && !changes[side].some {
+			return nil
 		}
 	}
 	for _, side := range bothSides {
@@ -316,27 +361,6 @@ func (s *cancelledSearch) judgeChanges(at place, keys [3][]byte, moved bool, val
 		}
 	}
 	return nil
-}
-
-// judgeUntouched is for a side that seems to have left a count alone. The number may be a new row's, which matters if the
-// other side's change is cancelled, since nothing else then shows that both have changed the row.
-func (s *cancelledSearch) judgeUntouched(side record.Side, at place, isCancelled bool) error {
-	if !isCancelled {
-		return nil
-	}
-	trail, err := s.tips[side].Trail(at.table)
-	if err != nil {
-		return err
-	}
-	path, err := trail.Path([]byte(at.key))
-	reused := false
-	for i := 0; i < len(path) && !reused && err == nil; i++ {
-		reused, err = s.reused(side, at.table, path[i])
-	}
-	if reused {
-		s.found = append(s.found, at)
-	}
-	return err
 }
 
 // judgeTwiceHeld reports whether s.cell is a sum of additions that both sides have split. Where a side's number would be taken
@@ -359,21 +383,21 @@ func (s *cancelledSearch) judgeTwiceHeld(at place, past cellHistory) (bool, erro
 }
 
 // changeAlone returns one side's change to the count of a row that has moved, and leaves the other side's key out.
-func (s *cancelledSearch) changeAlone(side record.Side, at place, keys [3][]byte, values [3]value.Value) (change, error) {
-	keys[side.Other()] = nil
-	if err := s.describe(at, keys, true, values); err != nil {
+func (s *cancelledSearch) changeAlone(side record.Side, at place, row sought) (change, error) {
+	row.keys[side.Other()] = nil
+	if err := s.describe(at, row); err != nil {
 		return change{}, err
 	}
 	_, changes, err := s.changesTo(s.cell)
 	return changes[side], err
 }
 
-// describe makes s.cell the one in a place. Its rows have only their keys.
-func (s *cancelledSearch) describe(at place, keys [3][]byte, moved bool, values [3]value.Value) error {
+// describe makes s.cell the one in a place. Its rows have only their keys and IDs.
+func (s *cancelledSearch) describe(at place, row sought) error {
 	s.cell.Column = at.column
-	s.cell.Values = values
-	s.cell.Moved = moved
-	for side, key := range keys {
+	s.cell.Values = row.values
+	s.cell.Moved = row.moved
+	for side, key := range row.keys {
 		if key == nil {
 			s.cell.Rows[side] = nil
 			continue
@@ -381,12 +405,12 @@ func (s *cancelledSearch) describe(at place, keys [3][]byte, moved bool, values 
 		if s.cell.Table != at.table || s.cell.Rows[side] == nil {
 			s.cell.Rows[side] = at.table.NewRow()
 		}
-		if err := s.cell.Rows[side].Reset(key, nil); err != nil {
+		if err := s.cell.Rows[side].Reset(key, table.WithID(key, []byte{}, row.id)); err != nil {
 			return err
 		}
 	}
 	s.cell.Table = at.table
-	return s.findOtherKeys(at, keys)
+	return s.findOtherKeys(at, row.keys)
 }
 
 // findOtherKeys tells s.cell what its row's key is in each version that has other keys.
@@ -406,31 +430,13 @@ func (s *cancelledSearch) findOtherKeys(at place, keys [3][]byte) error {
 	return nil
 }
 
-// keysOf returns the keys of a place's row in each version, and reports whether it has had to do with a move.
-func (s *cancelledSearch) keysOf(at place) (keys [3][]byte, moved bool, err error) {
-	keys[record.Base] = []byte(at.key)
-	for _, side := range bothSides {
-		trail, err := s.tips[side].Trail(at.table)
-		if err != nil {
-			return keys, false, err
-		}
-		touched, errTouched := trail.Touches(keys[record.Base])
-		moved = moved || touched
-		keys[side], err = trail.Went(keys[record.Base])
-		if err := errors.Join(errTouched, err); err != nil {
-			return keys, false, err
-		}
-	}
-	return keys, moved, nil
-}
-
 // read returns what one version has in a place. A cell that it lacks is NULL.
-func (s *cancelledSearch) read(side record.Side, at place, keys [3][]byte) (value.Value, error) {
+func (s *cancelledSearch) read(side record.Side, at place, key []byte) (value.Value, error) {
 	reader, err := s.reader(side, at.countColumn)
 	if err != nil {
 		return value.Value{}, err
 	}
-	return reader.read(keys[side])
+	return reader.read(key)
 }
 
 func (s *cancelledSearch) reader(side record.Side, c countColumn) (*columnReader, error) {
@@ -473,7 +479,11 @@ func setCell(rows *table.Rows, key []byte, column int, v value.Value) error {
 		return err
 	}
 	row[column] = v
-	return rows.Set(key, rows.AppendCells(nil, row))
+	cells, err := rowops.Rewrite(rows, key, row)
+	if err != nil {
+		return err
+	}
+	return rows.Set(key, cells)
 }
 
 // findCopy reports whether a side has additions that a copy of a folder committed. It doesn't read all of a long side.
@@ -491,7 +501,7 @@ func (c *Comparison) findCopy(s record.Side) (bool, error) {
 }
 
 // eachCount visits the COUNTERs of the rows that differ in a table. In a row that isn't there, they are NULL.
-func eachCount(t table.TableDelta, visit func(at place, was, now value.Value) error) error {
+func eachCount(t table.TableDelta, visit func(at place, change tree.Change, was, now value.Value) error) error {
 	if t.To == nil || !t.To.HasCounter() {
 		return nil
 	}
@@ -500,7 +510,7 @@ func eachCount(t table.TableDelta, visit func(at place, was, now value.Value) er
 		was, now, err := reader.Read(change, err)
 		for i := 0; i < len(t.To.Columns) && err == nil; i++ {
 			if t.To.Columns[i].Type.Kind == value.KindCounter {
-				err = visit(place{countColumn{t.To, i}, string(change.Key)}, cellOf(was, i), cellOf(now, i))
+				err = visit(place{countColumn{t.To, i}, string(change.Key)}, change, cellOf(was, i), cellOf(now, i))
 			}
 		}
 		if err != nil {

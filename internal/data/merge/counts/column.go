@@ -105,20 +105,25 @@ func (r *columnReader) declaredKey(stored []byte) ([]byte, error) {
 
 // read returns the cell in the row with a key, which may be nil. It is NULL if there is no such row.
 func (r *columnReader) read(key []byte) (value.Value, error) {
-	key, err := r.storedKey(key)
-	if key == nil {
-		return value.Value{}, err
+	v, _, err := r.readWithID(key)
+	return v, err
+}
+
+// readWithID is read, and returns the row's ID too. That is zero if there is no such row.
+func (r *columnReader) readWithID(key []byte) (_ value.Value, _ table.RowID, err error) {
+	if key, err = r.storedKey(key); key == nil {
+		return value.Value{}, table.RowID{}, err
 	}
 	cells, found, err := r.finder.Get(key)
 	if found {
 		err = r.row.Reset(key, cells)
 	}
 	if !found || err != nil {
-		return value.Value{}, err
+		return value.Value{}, table.RowID{}, err
 	}
 	v := r.row.Column(r.column).Clone()
 	if fitted, err := r.kind.Coerce(v); err == nil {
 		v = fitted
 	}
-	return v, nil
+	return v, r.row.ID(), nil
 }

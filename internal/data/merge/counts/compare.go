@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"tabletrail/internal/data/history"
-	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
@@ -25,18 +24,14 @@ type Comparison struct {
 	// sides are nil until a cell needs them.
 	sides   [3]*side
 	locator locator
-	// stops and adders tell which keys a row that moved has had. adders is nil until a count needs it.
-	stops  *moves.Stops
-	adders map[*moves.Stop]map[int]bool
 	// since holds each split's part of what baseSince returns.
 	since      map[chunk.Hash]span
 	trueCounts TrueCounts
 }
 
 // Compare returns a comparison whose cells are given as a catalog declares them. It calls workOf only when it must.
-// The stops must start from the base.
-func Compare(book *Book, merged *table.Catalog, stops *moves.Stops, trueCounts TrueCounts, workOf func(record.Side) (Work, error)) *Comparison {
-	return &Comparison{book: book, toMerged: rowops.NewConverters(merged), stops: stops, workOf: workOf, since: map[chunk.Hash]span{}, trueCounts: trueCounts}
+func Compare(book *Book, merged *table.Catalog, trueCounts TrueCounts, workOf func(record.Side) (Work, error)) *Comparison {
+	return &Comparison{book: book, toMerged: rowops.NewConverters(merged), workOf: workOf, since: map[chunk.Hash]span{}, trueCounts: trueCounts}
 }
 
 // A Cell is one that both sides changed.

@@ -1,13 +1,14 @@
 package counts
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
 	"tabletrail/internal/storage/tree"
 )
 
@@ -58,42 +59,35 @@ func confirmColumn(ctx context.Context, c countColumn, noted tree.Tree, before, 
 	if err := errors.Join(errOlder, errNewer); err != nil {
 		return err
 	}
-	moves := after.Env.OpenMoves(after.Moves, c.table.KeySpace())
 	var setKeys [][]byte
 	amounts := noted.Cursor()
 	for amounts.Next() {
 		key := amounts.Key()
-		was, errWas := older.read(key)
-		now, errNow := newer.read(key)
-		move, _, errMove := moves.Get(key)
+		amount, _ := splitAmount(amounts.Value())
+		was, formerID, errWas := older.readWithID(key)
+		now, id, errNow := newer.readWithID(key)
 		rekeyed, errKey := older.declaredKey(key)
-		confirmed := bytes.Equal(move.Came, key) && !bytes.Equal(amounts.Value(), setMark) && differsBy(was, now, amountIn(amounts.Value()))
-		if !confirmed && rekeyed != nil { // if an answer gave the table its new key, the amount is under the old one
-			setKeys = append(setKeys, rekeyed)
+		if !formerID.Is(id) || isSet(amount) || !differsBy(was, now, amountIn(amount)) {
+			amount = setMark
+			setKeys = append(setKeys, rekeyed) // if an answer gave the table its new key, the amount is under the old one
 		}
-		err := errors.Join(errWas, errNow, errMove, errKey, ctx.Err())
-		switch {
-		case err != nil || now.IsNull():
-		case confirmed:
-			err = kept.Put(key, bytes.Clone(amounts.Value()))
-		default:
-			err = kept.Put(key, setMark)
-		}
-		if err != nil {
+		if err := cmp.Or(errWas, errNow, errKey, ctx.Err(), keep(kept, key, amount, now, id)); err != nil {
 			return err
 		}
-	}
-	if amounts.Err() != nil {
-		return amounts.Err()
 	}
 	for _, key := range setKeys {
-		now, err := newer.read(key)
-		if !now.IsNull() {
-			err = kept.Put(key, setMark)
-		}
-		if err != nil {
+		now, id, err := newer.readWithID(key)
+		if err := cmp.Or(err, keep(kept, key, setMark, now, id)); err != nil {
 			return err
 		}
 	}
-	return nil
+	return amounts.Err()
+}
+
+// keep puts an amount in a commit's tree, unless its count is gone.
+func keep(kept *tree.Editor, key, amount []byte, count value.Value, id table.RowID) error {
+	if count.IsNull() {
+		return nil
+	}
+	return kept.Put(key, slices.Concat(amount, table.WithID(key, []byte{}, id)))
 }

@@ -3,10 +3,10 @@ package counts
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 
 	"tabletrail/internal/data/history"
-	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
@@ -23,14 +23,11 @@ func Follow(ctx context.Context, g *history.Graph, fields history.Fields, workin
 	if err != nil {
 		return nil, err
 	}
-	route, err := moves.Between(g, moves.Position{Commit: from}, moves.Position{Commit: to})
-	if err != nil {
-		return nil, err
+	delta, err := shiftsBetween(ctx, g, from, to)
+	if err != nil || delta.To == nil && from.Catalog == to.Catalog {
+		return fields, err
 	}
-	if route.IsEmpty() && from.Catalog == to.Catalog {
-		return fields, nil
-	}
-	f := follower{working: working, route: route, toNew: rowops.NewConverters(catalog)}
+	f := follower{working: working, delta: delta, toNew: rowops.NewConverters(catalog)}
 	for _, field := range fields {
 		if l, i := columnOf(field, working.Catalog); l != nil {
 			if err := f.follow(fields, l, i); err != nil {
@@ -41,9 +38,30 @@ func Follow(ctx context.Context, g *history.Graph, fields history.Fields, workin
 	return f.followed.AddTo(ctx, fields.Without(isAdded))
 }
 
+// shiftsBetween returns what changed from one commit to another, or nothing if no row can have got another key.
+func shiftsBetween(ctx context.Context, g *history.Graph, from, to *history.Commit) (table.Delta, error) {
+	gained, errGained := g.Ancestry(from).MissingOf(history.Shifting(), to)
+	lost, err := g.Ancestry(to).MissingOf(history.Shifting(), from)
+	if err := errors.Join(errGained, err); err != nil || len(gained)+len(lost) == 0 {
+		return table.Delta{}, err
+	}
+	return g.Delta(ctx, from, to)
+}
+
+// movesIn returns where the rows of a table have gone.
+func (f *follower) movesIn(l *table.Layout) (map[string][]byte, error) {
+	for _, t := range f.delta.Tables {
+		if t.To != nil && t.To.ID == l.ID {
+			changes, err := table.KeyChangesIn(t.Rows)
+			return trailOf(changes).went, err
+		}
+	}
+	return nil, nil
+}
+
 type follower struct {
 	working  table.Snapshot
-	route    *moves.Route
+	delta    table.Delta
 	toNew    *rowops.Converters
 	followed Recorder
 }
@@ -55,7 +73,7 @@ func (f *follower) follow(fields history.Fields, l *table.Layout, i int) error {
 		return nil
 	}
 	column := slices.Index(to.Sources, i)
-	trail, err := f.route.Trail(to.To, l)
+	went, err := f.movesIn(to.To)
 	if column < 0 || err != nil {
 		return err
 	}
@@ -63,7 +81,7 @@ func (f *follower) follow(fields history.Fields, l *table.Layout, i int) error {
 	rows := f.working.At(f.working.Catalog.Position(l.Name)).Rows
 	amounts := amountsIn(env, fields, l, i).Cursor()
 	for amounts.Next() {
-		key, err := keyAfter(to, trail, rows, bytes.Clone(amounts.Key()))
+		key, err := keyAfter(to, went, rows, bytes.Clone(amounts.Key()))
 		if key != nil {
 			err = f.followed.amountsOf(env, nil, to.To, column).Put(key, bytes.Clone(amounts.Value()))
 		}
@@ -74,8 +92,8 @@ func (f *follower) follow(fields history.Fields, l *table.Layout, i int) error {
 	return amounts.Err()
 }
 
-// keyAfter returns the key that one of some rows has after a conversion and a trail of moves, or nil if it has none.
-func keyAfter(to *table.Converter, trail *moves.Trail, rows tree.Tree, key []byte) ([]byte, error) {
+// keyAfter returns the key that one of some rows has after a conversion and some moves, or nil if it has none.
+func keyAfter(to *table.Converter, went map[string][]byte, rows tree.Tree, key []byte) ([]byte, error) {
 	if !to.SameKeys() {
 		cells, found, err := rows.Get(key)
 		if !found {
@@ -90,7 +108,8 @@ func keyAfter(to *table.Converter, trail *moves.Trail, rows tree.Tree, key []byt
 	if key == nil {
 		return nil, nil
 	}
-	return trail.Went(key)
+	key, _ = follow(went, key)
+	return key, nil
 }
 
 // Rekey is for a statement that found the tables as in before, and may have given some of them other keys. It returns

@@ -16,7 +16,9 @@ type locator struct {
 	// places are those of the cell's rows and tables, and columns its folded names. They are only listed if the book
 	// has any omission.
 	places, columns []string
-	keys            [][]byte
+	// keys and names are those that the row has had in one version of its table.
+	keys  [][]byte
+	names []rowName
 }
 
 // locate returns what the book knows of a cell. That is valid until the next call.
@@ -44,7 +46,7 @@ func (c *Comparison) locate(cell Cell) (cellHistory, error) {
 		if err != nil {
 			return l.past, err
 		}
-		if named && column.table != cell.Table {
+		if named && (column.table != cell.Table || len(l.keys) > 1) {
 			l.name(column.table, column.position)
 		}
 	}
@@ -56,20 +58,64 @@ func (c *Comparison) locate(cell Cell) (cellHistory, error) {
 	return l.past, nil
 }
 
-// findAdditions enters a column's additions to a cell in its history. The locator must have the cell's keys.
+// findAdditions enters a column's additions to a cell in its history. The locator must have the cell's keys, and gains
+// those under which the additions were made.
 func (c *Comparison) findAdditions(cell Cell, column *column, to *table.Converter) error {
 	l := &c.locator
-	if moved, err := c.hasMoved(cell); err != nil {
-		return err
-	} else if moved {
-		return c.followAdditions(cell, column, to)
+	l.findNames(cell, to)
+	for _, name := range l.names {
+		if len(column.listed[name])+len(column.large) > 0 && !slices.ContainsFunc(l.keys, func(key []byte) bool { return string(key) == name.first }) {
+			l.addKey([]byte(name.first))
+		}
+		for _, key := range column.keys[name] {
+			l.addKey([]byte(key))
+		}
 	}
-	for _, key := range l.keys {
-		if err := column.addTo(&l.past, key); err != nil {
+	for _, side := range bothSides {
+		if err := c.findWorking(cell, side, column, to); err != nil {
 			return err
 		}
 	}
-	return nil
+	return column.addTo(&l.past, l.names, l.keys)
+}
+
+// findWorking is findAdditions for one side's uncommitted work.
+func (c *Comparison) findWorking(cell Cell, side record.Side, column *column, to *table.Converter) error {
+	number := c.sides[side].factsNumber
+	if column.working[number] == nil {
+		return nil
+	}
+	key, err := keyIn(to, cell.Rows[side])
+	if key == nil {
+		return err
+	}
+	amount, found, err := column.working[number].Get(key)
+	if found {
+		c.locator.past.single = append(c.locator.past.single, additionIn(amount, number))
+	}
+	return err
+}
+
+// findNames lists the names of a cell's row. Before format 5 a row was known by its key, however that was encoded.
+func (l *locator) findNames(cell Cell, to *table.Converter) {
+	l.names = l.names[:0]
+	add := func(name rowName) {
+		if !slices.Contains(l.names, name) {
+			l.names = append(l.names, name)
+		}
+	}
+	for _, row := range cell.Rows {
+		if row == nil {
+			continue
+		}
+		id := row.ID()
+		for _, birth := range id.Births() {
+			add(rowName{id.First, birth})
+		}
+		for i := 0; i < len(l.keys) && id.Birth == 0 && !to.SameKeys() && !cell.Moved; i++ {
+			add(rowName{first: string(l.keys[i])})
+		}
+	}
 }
 
 // findKeys lists the keys that a cell's row may have in the layout that a converter starts from.

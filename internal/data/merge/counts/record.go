@@ -17,6 +17,7 @@ import (
 // A commit has a field of history.TagAdded for each column that it added to. Its bytes are the column's ID, and its
 // tree holds, by the key of each row, the amount as a varint. Amounts wrap around, as does every sum of them.
 // An amount may be 0. Where the commit both added to a count and set it, the tree has setMark, and so tells no amount.
+// The mark of the row follows, if it has one, so that the addition is known to be that row's under any later key.
 
 // setMark is the amount 0, and one more byte.
 var setMark = []byte{0, 1}
@@ -48,7 +49,7 @@ func (r Recorder) Clone() Recorder {
 func (r *Recorder) Note(env *table.Env, fields history.Fields, l *table.Layout, i int, key []byte, amount int64) error {
 	amounts := r.amountsOf(env, fields, l, i)
 	earlier, _, err := amounts.Get(key)
-	if err != nil || bytes.Equal(earlier, setMark) {
+	if err != nil || isSet(earlier) {
 		return err
 	}
 	return amounts.Put(key, binary.AppendVarint(nil, amountIn(earlier)+amount))
@@ -114,13 +115,24 @@ func AmountAdded(env *table.Env, fields history.Fields, l *table.Layout, i int, 
 // OnlyAddedTo is AddedTo for a count that was not set as well.
 func OnlyAddedTo(env *table.Env, fields history.Fields, l *table.Layout, i int, key []byte) (bool, error) {
 	amount, added, err := amountsIn(env, fields, l, i).Get(key)
-	return added && !bytes.Equal(amount, setMark), err
+	return added && !isSet(amount), err
 }
 
 // amountIn reads a value of a tree of amounts. Nil is zero.
 func amountIn(stored []byte) int64 {
 	amount, _ := binary.Varint(stored)
 	return amount
+}
+
+func isSet(stored []byte) bool { return bytes.HasPrefix(stored, setMark) }
+
+// splitAmount returns the two parts of a value of a tree of amounts.
+func splitAmount(stored []byte) (amount, mark []byte) {
+	_, size := binary.Varint(stored)
+	if isSet(stored) {
+		size = len(setMark)
+	}
+	return stored[:max(size, 0)], stored[max(size, 0):]
 }
 
 // AddTo returns fields with the additions that were noted.

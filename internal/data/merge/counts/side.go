@@ -56,7 +56,7 @@ func (b *Book) side(work Work) (_ *side, err error) {
 		return nil, err
 	}
 	if Recorded(work.Facts) {
-		number, err := b.readAdditions(work.Facts, work.Catalog)
+		number, err := b.readAdditions(work.Facts, work.Catalog, (*column).enterWorking)
 		if err != nil {
 			return nil, err
 		}

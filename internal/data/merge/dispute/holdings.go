@@ -2,7 +2,6 @@ package dispute
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"slices"
 
@@ -27,14 +26,14 @@ type Holdings struct {
 	change *table.Delta
 	// keys has the sorted digests of the keys in each of its tables that has been asked about.
 	keys map[*table.Layout][]uint64
-	// route has the changes of key by which a held row may be found under another.
-	route *moves.Route
+	// ties has the changes of key by which a held row may be found under another.
+	ties *moves.Ties
 }
 
 // HoldingsOf returns what a split holds, given either of its commits.
 func HoldingsOf(g *history.Graph, c *history.Commit) (*Holdings, error) {
 	parent, err := g.Load(c.Parents[0])
-	h := &Holdings{graph: g, first: c, with: parent, keys: map[*table.Layout][]uint64{}, route: moves.Through(g, nil)}
+	h := &Holdings{graph: g, first: c, with: parent, keys: map[*table.Layout][]uint64{}}
 	if c.WaitsForReview() {
 		h.first = parent
 		h.with = c
@@ -45,7 +44,7 @@ func HoldingsOf(g *history.Graph, c *history.Commit) (*Holdings, error) {
 }
 
 // Follow has RowsIn, and all that rests on it, know a held row under any key that some commits gave it or took from it.
-func (h *Holdings) Follow(commits []*history.Commit) { h.route = moves.Through(h.graph, commits) }
+func (h *Holdings) Follow(commits []*history.Commit) { h.ties = moves.TiesOf(h.graph, commits) }
 
 // HasTable reports whether anything waits in a table or view.
 func (h *Holdings) HasTable(name string) (bool, error) {
@@ -179,15 +178,14 @@ func (h *Holdings) RowsIn(ctx context.Context, t table.TableDelta) tree.Changes 
 		if !some && err == nil {
 			return
 		}
-		trail, errTrail := h.route.Trail(t.Layout(), t.From)
-		if err := cmp.Or(err, errTrail); err != nil {
+		if err != nil {
 			yield(tree.Change{}, err)
 			return
 		}
 		for change, err := range t.Rows {
 			held := false
 			if err == nil {
-				held, err = h.hasAlong(ctx, trail, t.Layout(), change.Key)
+				held, err = h.hasAlong(ctx, t.Layout(), change.Key)
 			}
 			if (held || err != nil) && !yield(change, err) {
 				return
@@ -196,12 +194,9 @@ func (h *Holdings) RowsIn(ctx context.Context, t table.TableDelta) tree.Changes 
 	}
 }
 
-// hasAlong is HasRow for a key, and for all that a trail connects it with.
-func (h *Holdings) hasAlong(ctx context.Context, trail *moves.Trail, l *table.Layout, key []byte) (bool, error) {
-	if held, err := h.HasRow(ctx, l, key); held || err != nil || trail == nil {
-		return held, err
-	}
-	chain, err := trail.Chain(key)
+// hasAlong is HasRow for a key, and for all that are tied to it.
+func (h *Holdings) hasAlong(ctx context.Context, l *table.Layout, key []byte) (bool, error) {
+	chain, err := h.ties.Chain(ctx, l, key)
 	if err != nil {
 		return false, err
 	}

@@ -26,8 +26,8 @@ func (m Merge) markMoved(ctx context.Context, ours, theirs answers) error {
 	if len(movers) == 0 || err != nil {
 		return err
 	}
-	finder := chainFinder{ties: moves.Through(m.Graph, movers), trails: map[*table.Layout]*moves.Trail{}, chains: map[spot]*chain{}}
-	err = cmp.Or(finder.add(record.Ours, ours), finder.add(record.Theirs, theirs))
+	finder := chainFinder{ties: moves.TiesOf(m.Graph, movers), chains: map[spot]*chain{}}
+	err = cmp.Or(finder.add(ctx, record.Ours, ours), finder.add(ctx, record.Theirs, theirs))
 	for i := 0; i < len(finder.all) && err == nil; i++ {
 		err = m.markChain(ctx, finder.all[i])
 	}
@@ -36,9 +36,6 @@ func (m Merge) markMoved(ctx context.Context, ours, theirs answers) error {
 
 // moversAround returns the commits with moves that one side lacks, or that one side of a decision lacked.
 func (m Merge) moversAround() (movers []*history.Commit, err error) {
-	if m.Heads[record.Ours].Movers()+m.Heads[record.Theirs].Movers() == 0 {
-		return nil, nil
-	}
 	for _, side := range [...]record.Side{record.Ours, record.Theirs} {
 		own, err := m.Own(side, history.Moving())
 		if err != nil {
@@ -53,7 +50,7 @@ func (m Merge) moversAround() (movers []*history.Commit, err error) {
 			movers = append(movers, older...)
 		}
 	}
-	return history.Union(slices.DeleteFunc(movers, func(c *history.Commit) bool { return c.Fields.Moves().IsZero() })), nil
+	return history.Union(slices.DeleteFunc(movers, func(c *history.Commit) bool { return !c.MovesRows() })), nil
 }
 
 // moversBehind returns, for a commit that decides, those that may have moves and that not all its parents have.
@@ -70,18 +67,17 @@ func moversBehind(g *history.Graph, c *history.Commit) ([]*history.Commit, error
 
 // A chainFinder sorts answers into chains. It leaves out those about keys that no move touches.
 type chainFinder struct {
-	ties   *moves.Route
-	trails map[*table.Layout]*moves.Trail
+	ties   *moves.Ties
 	chains map[spot]*chain
 	all    []*chain
 }
 
-func (f *chainFinder) add(side record.Side, own answers) error {
+func (f *chainFinder) add(ctx context.Context, side record.Side, own answers) error {
 	for at, list := range own {
 		if at.key == "" {
 			continue
 		}
-		if err := f.find(list[0].Table, at); err != nil {
+		if err := f.find(ctx, list[0].Table, at); err != nil {
 			return err
 		}
 		if c := f.chains[at]; c != nil {
@@ -91,14 +87,11 @@ func (f *chainFinder) add(side record.Side, own answers) error {
 	return nil
 }
 
-func (f *chainFinder) find(l *table.Layout, at spot) (err error) {
-	if _, known := f.trails[l]; !known {
-		f.trails[l], err = f.ties.Trail(l)
+func (f *chainFinder) find(ctx context.Context, l *table.Layout, at spot) error {
+	if f.chains[at] != nil {
+		return nil
 	}
-	if f.chains[at] != nil || err != nil {
-		return err
-	}
-	keys, err := f.trails[l].Chain([]byte(at.key))
+	keys, err := f.ties.Chain(ctx, l, []byte(at.key))
 	if len(keys) < 2 {
 		return err
 	}

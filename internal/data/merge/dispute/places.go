@@ -26,11 +26,6 @@ func Places(g *history.Graph, commits ...*history.Commit) iter.Seq2[Place, error
 	return placesOf(g, commits, notesOf)
 }
 
-// Knots yields those of Places that are knots.
-func Knots(g *history.Graph, commits ...*history.Commit) iter.Seq2[Place, error] {
-	return placesOf(g, commits, knotsOf)
-}
-
 func knotsOf(g *history.Graph, c *history.Commit) iter.Seq2[record.Resolution, error] {
 	return record.Knots(g.Env.Trees.Open(c.Resolutions).Cursor())
 }

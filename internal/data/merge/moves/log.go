@@ -211,3 +211,26 @@ func (p *tablePast) mayShift(ctx context.Context, digest uint32) (bool, error) {
 	}
 	return p.hasAny(p.shifted[digest]...)
 }
+
+// DeletedBesideHeld reports whether the work behind a held commit may have ended the row under a key of a table, and so
+// may work that only some other heads have.
+func DeletedBesideHeld(ctx context.Context, g *history.Graph, held *history.Commit, heads []*history.Commit, l *table.Layout) (bool, error) {
+	tip, err := g.Load(held.Holding().Tip)
+	if err != nil {
+		return false, err
+	}
+	own, errOwn := g.WorkBehind(held)
+	others, err := g.Ancestry(tip).MissingOf(history.Shifting().Or(history.Unmarked()), heads...)
+	if err := cmp.Or(errOwn, err); err != nil {
+		return false, err
+	}
+	first := NewLog(g, own...)
+	second := NewLog(g, slices.DeleteFunc(others, func(c *history.Commit) bool { return len(c.Parents) > 1 || c.Holding() != nil })...)
+	err = cmp.Or(first.readShifts(ctx, first.table(l)), second.readShifts(ctx, second.table(l)))
+	for digest := range first.table(l).shifted {
+		if second.table(l).shifted[digest] != nil {
+			return true, nil
+		}
+	}
+	return false, err
+}
