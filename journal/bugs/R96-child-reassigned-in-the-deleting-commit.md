@@ -13,6 +13,6 @@ In a marked table and those below it, each of that commit's changes that looks l
 
 **What remains.** Commits of earlier releases have no mark, and nothing else in them shows the cause. `merges/cascade-of-a-child-that-an-old-release-reassigned-lands` is its open test.
 
-**Tests.** `merges/cascade-lands-though-its-child-was-reassigned-in-the-same-commit`, `merges/cascade-of-a-child-reassigned-in-an-undone-commit-lands`, and `merges/deletion-by-hand-lands-beside-a-cascade-that-waits` for what must still land.
+**Tests.** `merges/cascade-lands-though-its-child-was-reassigned-in-the-same-commit`, `merges/cascade-of-a-child-reassigned-in-an-undone-commit-lands`. [Cascades in a hold](../cascades-in-a-hold.md) has since replaced this fix.
 
 **Cost.** Format 4 has one more tag. A cascade looks each child up once more, and `undo` reads the changes to such children. Neither was measured. In a marked commit, a child that was deleted by hand can wait without need.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 
-	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/storage/tree"
@@ -102,7 +101,7 @@ func (t *Table) act(action string, orphan *table.Violation, row Row) error {
 		return cmp.Or(err, errGone)
 	}
 	if work := t.writer.work; row.Key == nil { // so that a split holds the cascade with its cause
-		work.Facts = work.Facts.WithMark(history.TagCascaded, link.Child.ID)
+		work.Facts = work.Facts.WithCascade(link)
 	}
 	return t.actOn(child, cells, action, orphan, row)
 }

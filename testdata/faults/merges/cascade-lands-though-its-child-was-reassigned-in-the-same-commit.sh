@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # R96, P39, P59. In one commit Ben moves sample C to the weir, and deletes the weir or enters it again. His change to the weir clashes, and is rejected.
-# Expected: C is still on main, at the ford or the weir, and his new sample D has landed. Control: C was at the weir from the start.
+# Expected: C is still on main, at the ford or the weir, and under CASCADE his new sample D has landed. Under SET NULL it waited too.
+# Control: C was at the weir from the start.
 . "$(dirname "$0")/lib.sh"
 for action in CASCADE "SET NULL"; do
   for change in "DELETE FROM sites WHERE id = 1" "REPLACE INTO sites VALUES (1, 'weir', 'wet')"; do
@@ -13,6 +14,7 @@ for action in CASCADE "SET NULL"; do
     commit ben "$change"
     clashing ben sync; must office sync
     must office review --reject "$(waiting)" -m "The weir stays"; must office sync
-    gives office "SELECT label, site FROM samples ORDER BY label" "A,1 C,1 D,2" "A,1 C,2 D,2"
+    new=; [ "$action" != CASCADE ] || new=" D,2"
+    gives office "SELECT label, site FROM samples ORDER BY label" "A,1 C,1$new" "A,1 C,2$new"
   done
 done

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
-# R95, P62, docs/review.md ("Other changes may have come of it"). Ben moves the ford to river 1. A later commit replaces that river, and enters the ford
+# R95, P62. Ben moves the ford to river 1. A later commit replaces that river, and enters the ford
 # again without its sample. The river clashes, and is rejected. Expected: main still has the sample.
-# Control: he deletes it by hand before that, in a commit of its own, which lands.
+# Control: he deletes it by hand and only edits the river, so the deletion lands.
 . "$(dirname "$0")/lib.sh"
 story() {
   afresh
@@ -10,9 +10,9 @@ story() {
     CREATE TABLE samples (label TEXT PRIMARY KEY, site INTEGER REFERENCES sites ON DELETE CASCADE); INSERT INTO samples VALUES ('C', 2)" ben
   land office "UPDATE rivers SET note = 'dry' WHERE id = 1"
   commit ben "UPDATE sites SET river = 1"
-  local want=C
-  if [ "$CONTROL" = 1 ]; then commit ben "DELETE FROM samples"; want=; fi
-  commit ben "REPLACE INTO rivers VALUES (1, 'wet'); INSERT INTO sites VALUES (2, $1)"
+  local want=C change="REPLACE INTO rivers VALUES (1, 'wet'); INSERT INTO sites VALUES (2, $1)"
+  if [ "$CONTROL" = 1 ]; then commit ben "DELETE FROM samples"; want= change="UPDATE rivers SET note = 'wet' WHERE id = 1"; fi
+  commit ben "$change"
   clashing ben sync; must office sync
   must office review --reject "$(on office review --list | grep -o '^review/[^ ]*')" -m "It stays"; must office sync
   gives office "SELECT label FROM samples" "$want"

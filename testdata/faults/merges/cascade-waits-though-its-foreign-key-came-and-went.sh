@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # R100, P39, P59. Ben adds a foreign key, deletes the weir, and drops that key again, in one commit, in three, or in three that undo joins.
-# The deletion clashes, and is rejected. Expected: sample A is still at the weir, and his new sample D has landed. This has no control.
+# The deletion clashes, and is rejected. Expected: sample A is still at the weir, and under CASCADE his new sample D has landed.
+# Under SET NULL it waited too. This has no control.
 . "$(dirname "$0")/lib.sh"
 for action in CASCADE "SET NULL"; do
   for join in one apart undo; do
@@ -15,6 +16,6 @@ for action in CASCADE "SET NULL"; do
     if [ $join = undo ]; then must ben undo; must ben undo; must ben undo; fi
     clashing ben sync -m work; must office sync
     must office review --reject "$(waiting)" -m "The weir stays"; must office sync
-    gives office "SELECT label, site FROM samples ORDER BY label" "A,1 C,2 D,2"
+    gives office "SELECT label, site FROM samples ORDER BY label" "A,1 C,2$([ "$action" != CASCADE ] || echo " D,2")"
   done
 done

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # R33. Ben replaces a site that the office has renamed, and enters its plot again with another size, and its sample as it was. The readings went
-# by cascade. The site clashes, and is rejected. Right: the readings are back, and one that he deleted at another site stays deleted.
+# by cascade. The site clashes, and is rejected. Right: the readings are back, and so is one that he deleted at another site, which waited with them.
 # Control: he deletes the readings in a commit of its own and only edits the site, so they stay deleted.
 . "$(dirname "$0")/lib.sh"
 start "CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO sites VALUES (1, 'weir'), (2, 'marsh');
@@ -11,7 +11,7 @@ start "CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO sites
   INSERT INTO readings VALUES (1, 'S1'), (2, 'S1'), (3, 'S2')" ben
 lands office "UPDATE sites SET name = 'new weir' WHERE id = 1"
 if trigger; then
-  left="1 2"
+  left="1 2 3"
   waits ben "INSERT OR REPLACE INTO sites VALUES (1, 'old weir'); INSERT INTO plots VALUES (1, 'P1', 6, 1); INSERT INTO samples VALUES ('S1', 'P1');
     DELETE FROM readings WHERE id = 3"
 else
