@@ -332,7 +332,7 @@ func TestALanderThatIsNoMemberMayOnlyPutRowsBack(t *testing.T) {
 		splitter := split.Splitter{Graph: reader.repo.Graph, Rules: rules.Defaults()}
 		first := must(splitter.Split(t.Context(), must(merge.Start(t.Context(), reader.repo.Graph, main)), tip)).Lands
 		first = reader.write(anaName, withRow(reader.tables(first), "notes", "clean", text), first.Fields, tip)
-		reader.land(withRow(reader.tables(main), "notes", "clean", text), main, first)
+		reader.land(withRow(reader.tables(first), "notes", "n", "Carla"), main, first)
 		if warnings := g.carla.send("").Warnings; len(warnings) != i {
 			t.Errorf("after a split that writes %q: %v", text, warnings)
 		}

@@ -14,7 +14,7 @@ import (
 // Redo makes in the working set, which must be clean, the changes that were uncommitted in an earlier state of the
 // database. It changes nothing if they clash, and reports whether they did.
 func (w *Work) Redo(ctx context.Context, earlier *Work) (clashed bool, err error) {
-	if earlier.Facts.WentBack() && w.Head.Hash != earlier.Head.Hash && w.Head.Movers() > 0 {
+	if earlier.Facts.WentBack() && w.Head.Hash != earlier.Head.Hash && earlier.Facts.Marks(history.TagUnmarked, "") {
 		return true, nil // only a commit says which moves of an earlier release it takes back
 	}
 	if rival, err := w.hasRivalImport(earlier); rival || err != nil {
