@@ -111,7 +111,7 @@ linters:
             - tabletrail/internal/data/history
             - tabletrail/internal/data/merge
         rules:
-          files: ["**/internal/data/rules/**", "**/internal/data/vacated/**", "!$test"]
+          files: ["**/internal/data/rules/**", "!$test"]
           list-mode: lax
           deny: *module
           allow:
