@@ -8,10 +8,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"tabletrail/internal/base/userdir"
 	"testing"
 
 	"tabletrail"
+	"tabletrail/internal/base/userdir"
+	"tabletrail/internal/data/split"
 )
 
 // These are the tests of testdata/released/3.zip and 4.zip, which make3 had 0.3.0 and 0.4.0 write.
@@ -20,6 +21,7 @@ func TestFormats3And4(t *testing.T) {
 	for _, archive := range []string{"3.zip", "4.zip"} {
 		t.Run(archive+" opens whole", func(t *testing.T) { wantAllToOpenWhole(t, unpackReleased(t, archive)) })
 		t.Run(archive+" is finished rightly", func(t *testing.T) { wantWorkToFinishRightly(t, unpackReleased(t, archive)) })
+		t.Run(archive+" has holds that can be written again", func(t *testing.T) { wantSameHolds(t, unpackReleased(t, archive)) })
 	}
 }
 
@@ -83,5 +85,24 @@ func wantWorkToFinishRightly(t *testing.T, dir string) {
 	slices.Sort(photos)
 	if got := strings.Join(photos, " "); got != "dev.jpg fen.jpg mill.jpg weir.jpg" {
 		t.Errorf("the photos hold %s", got)
+	}
+}
+
+// wantSameHolds writes the head of each review branch again, as a host that has lost it does.
+func wantSameHolds(t *testing.T, dir string) {
+	f := (&guild{T: t, host: filepath.Join(dir, "host")}).stranger("Reader").turnsForger()
+	holds := 0
+	for _, branch := range must(must(f.repo.Metadata()).RemoteBranches("origin")).Names() {
+		second := f.head(branch)
+		if !second.WaitsForReview() {
+			continue
+		}
+		holds++
+		if again := must(split.WriteAgain(t.Context(), f.repo.Graph, must(f.repo.Graph.Load(second.Parents[0])))); again.Hash != second.Hash {
+			t.Errorf("%s was %+v, and is made again as %+v", branch, second, again)
+		}
+	}
+	if holds == 0 {
+		t.Error("nothing is held")
 	}
 }
