@@ -229,8 +229,11 @@ func (v *versions) oldMoves(c *history.Commit) (moves []table.KeyChange, err err
 		return nil, nil
 	}
 	was, now, err := v.around(c)
+	if was != nil && now != nil && was.From.KeySpace() == now.From.KeySpace() {
+		was = nil
+	}
 	for _, own := range [...]*table.Converter{was, now} {
-		if own == nil || !own.SameKeyColumns() || own == was && now != nil && was.From.KeySpace() == now.From.KeySpace() {
+		if own == nil || !own.SameKeyColumns() {
 			continue
 		}
 		for move, err := range v.graph.Env.RecordedMoves(c.Fields.Moves(), own.From.KeySpace()) {
