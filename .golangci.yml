@@ -280,7 +280,13 @@ linters:
           files: ["**/internal/lab/fleet/**", "**/internal/lab/load/**", "!$test"]
           list-mode: lax
           deny: *module
-          allow: [tabletrail/internal/lab, tabletrail/internal/host, tabletrail/internal/bucket, tabletrail/internal/base/async]
+          allow:
+            - tabletrail/internal/lab
+            - tabletrail/internal/host
+            - tabletrail/internal/bucket
+            - tabletrail/internal/base/async
+            - tabletrail/internal/remote/format # to give a cached manifest its home
+            - tabletrail/internal/storage/wire
 
 formatters:
   enable: [gofmt]
