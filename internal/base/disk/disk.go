@@ -50,6 +50,8 @@ type FS interface {
 	Touch(path string) error
 	// CheckUnsynced returns a *SyncedError if a file-syncing service is known to keep dir, which need not exist yet.
 	CheckUnsynced(dir string) error
+	// CheckShareable returns a *MountError unless a lock in dir, which need not exist yet, is known to hold for every machine that reaches dir.
+	CheckShareable(dir string) error
 }
 
 // File is an open file. It is safe for concurrent use.

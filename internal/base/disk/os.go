@@ -60,7 +60,8 @@ func (osFS) Stat(path string) (int64, time.Time, error) {
 
 func (osFS) Touch(path string) error { return os.Chtimes(path, time.Time{}, time.Now()) }
 
-func (osFS) CheckUnsynced(dir string) error { return checkUnsynced(dir) }
+func (osFS) CheckUnsynced(dir string) error  { return checkUnsynced(dir) }
+func (osFS) CheckShareable(dir string) error { return checkShareable(dir) }
 
 func (osFS) ReadDir(path string) ([]string, error) {
 	f, err := os.Open(path)

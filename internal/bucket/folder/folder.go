@@ -47,7 +47,7 @@ type Bucket struct {
 	swept    sync.Once
 	made     sync.Map // folders whose entries are known to be durable
 
-	checkUnsynced func() error
+	checkSafe func() error
 }
 
 // Open touches nothing on the disk.
@@ -61,7 +61,7 @@ func Open(dir string, o Options) (*Bucket, error) {
 	}
 	b := &Bucket{dir: dir, fs: cmp.Or(o.FS, disk.OS), stats: cmp.Or(o.Stats, new(bucket.Stats))}
 	b.existing.Store(o.Existing)
-	b.checkUnsynced = sync.OnceValue(func() error { return b.fs.CheckUnsynced(dir) })
+	b.checkSafe = sync.OnceValue(func() error { return cmp.Or(b.fs.CheckUnsynced(dir), b.fs.CheckShareable(dir)) })
 	return b, nil
 }
 

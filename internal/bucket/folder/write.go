@@ -92,8 +92,8 @@ func (b *Bucket) stage(ctx context.Context, name string, data []byte) (temp stri
 	if err := b.begin(ctx, bucket.CheckWrite(name, data)); err != nil {
 		return "", err
 	}
-	if err := b.checkUnsynced(); err != nil {
-		return "", fmt.Errorf("%w: %w; use a bucket, a network share or a USB stick", bucket.ErrDenied, err)
+	if err := b.checkSafe(); err != nil {
+		return "", fmt.Errorf("%w: %w; use a bucket, an SMB share or a USB stick", bucket.ErrDenied, err)
 	}
 	if err := b.present(); err != nil {
 		return "", err

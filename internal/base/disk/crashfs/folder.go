@@ -220,6 +220,9 @@ func (f *FS) Touch(name string) error {
 // CheckUnsynced implements disk.FS.
 func (f *FS) CheckUnsynced(string) error { return nil }
 
+// CheckShareable implements disk.FS.
+func (f *FS) CheckShareable(string) error { return nil }
+
 type lock struct {
 	owner *FS
 	freed chan struct{}

@@ -1,0 +1,74 @@
+package disk
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+)
+
+// A MountError says that a folder is on a mount whose locks may not reach other machines, such as sshfs.
+type MountError struct {
+	Dir, Kind string
+}
+
+func (e *MountError) Error() string {
+	return fmt.Sprintf("%s is on a mount (%s) whose locks are not known to reach other machines, so commits could be lost", e.Dir, e.Kind)
+}
+
+// A mount is what the system says of the file system that has a folder.
+type mount struct {
+	kind    string
+	options []string
+	// isOwn is set if the system knows it for one of this machine's own drives.
+	isOwn bool
+	// isSMB is set if the system says so apart from the kind.
+	isSMB bool
+}
+
+func checkShareable(dir string) error {
+	m, err := mountOf(nearestFolder(dir))
+	if err != nil {
+		return nil //nolint:nilerr // a drive that can't be asked is unplugged, which the write will say
+	}
+	if why := m.doubt(); why != "" {
+		return &MountError{Dir: dir, Kind: why}
+	}
+	return nil
+}
+
+// ownKinds are those of Linux that have no block device, and yet keep their files on this machine.
+var ownKinds = []string{"btrfs", "zfs", "bcachefs", "overlay", "fuse.fuse-overlayfs", "ecryptfs", "tmpfs", "ramfs"}
+
+// lockingKinds send locks to their server, unless they are mounted with one of localLocks.
+var (
+	lockingKinds = []string{"nfs", "nfs4", "cifs", "smb3", "ceph"}
+	localLocks   = []string{"nolock", "local_lock=all", "local_lock=posix", "nobrl"}
+)
+
+// doubt describes a mount that can't be trusted, and is otherwise empty. An unknown kind is not trusted.
+func (m mount) doubt() string {
+	if m.isOwn || m.isSMB || slices.Contains(ownKinds, m.kind) {
+		return ""
+	}
+	if !slices.Contains(lockingKinds, m.kind) {
+		return m.kind
+	}
+	for _, option := range m.options {
+		if slices.Contains(localLocks, option) {
+			return m.kind + " with " + option
+		}
+	}
+	return ""
+}
+
+// nearestFolder returns dir without its links, or as much of that as exists.
+func nearestFolder(dir string) string {
+	dir = resolve(dir)
+	for {
+		if _, err := os.Stat(dir); err == nil || dir == filepath.Dir(dir) {
+			return dir
+		}
+		dir = filepath.Dir(dir)
+	}
+}
