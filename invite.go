@@ -172,11 +172,13 @@ func (db *DB) invitationFor(ctx context.Context, o InviteOptions) (inv Invitatio
 	}
 	inv.Survey = survey.String()
 	inv.URL = cmp.Or(o.URL, stored.URL)
-	found, endpoint, unusable := open.FromEnvironment(inv.URL)
+	found, unusable := open.KeyInEnvironment(inv.URL)
 	if open.IsFolder(inv.URL) {
 		return inv, checkFolderInvitation(o)
 	}
-	inv.Endpoint = cmp.Or(o.Endpoint, endpoint, stored.Endpoint)
+	kept, _ := dial.KeyOf(stored) // an invitation may be made without the laptop's own key
+	configured := open.ConfiguredEndpoint(ctx, inv.URL, open.Options{Endpoint: stored.Endpoint, Key: kept})
+	inv.Endpoint = cmp.Or(o.Endpoint, configured, stored.Endpoint)
 	switch {
 	case o.NoKey:
 		return inv, nil

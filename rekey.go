@@ -47,7 +47,7 @@ func (db *DB) ChangeRemote(ctx context.Context, name string, change RemoteChange
 	if err := db.moveRemote(name, stored, key, nil); err != nil {
 		return err
 	}
-	redirected := change.URL != nil && dial.IsRedirected(old)
+	redirected := change.URL != nil && dial.IsRedirected(ctx, old)
 	if old.Branches.IsZero() || stored.URL == old.URL && stored.Endpoint == old.Endpoint && !redirected {
 		return nil
 	}

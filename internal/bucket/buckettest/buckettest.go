@@ -21,6 +21,8 @@ type Host struct {
 	New func(t *testing.T) (open func() bucket.Bucket)
 	// Faulty says that faults are injected, so that a swap may end in doubt.
 	Faulty bool
+	// ShowsFolders says that the host answers for a folder's name as for a file. The product never asks for one.
+	ShowsFolders bool
 	// Files is how many to list: more than a page, where the host has pages.
 	Files int
 }
@@ -111,7 +113,9 @@ func (s suite) putGetDelete() {
 		s.want(s.open().Put(s.ctx, name, Noise(i*5000)), nil)
 		s.holds(name, Noise(i*5000))
 	}
-	s.lacks("packs")
+	if !s.host.ShowsFolders {
+		s.lacks("packs")
+	}
 	s.lacks("top/below")
 	s.want(s.b.Put(s.ctx, "packs/3-ab12", Noise(5000)), nil)
 	if !s.host.Faulty { // or else an abandoned Put may bring it back

@@ -15,36 +15,51 @@ import (
 // A Key is used in place of any credentials in the environment. The zero value is none.
 type Key = rest.Key
 
-// FromEnvironment returns the key and the endpoint that the environment's variables give for a remote's URL. Either may be
-// empty. A login of the vendor's tools is no key, since it can't be handed to another person.
-func FromEnvironment(url string) (key Key, endpoint string, err error) {
+// KeyInEnvironment returns the key that the environment's variables give for a remote's URL, which may be zero.
+// A login of the vendor's tools is no key, since it can't be handed to another person.
+func KeyInEnvironment(url string) (Key, error) {
 	if IsFolder(url) {
-		return key, "", nil
+		return Key{}, nil
 	}
 	p, err := parse(url)
 	if err != nil {
-		return key, "", err
+		return Key{}, err
 	}
 	switch p.Scheme {
 	case "gs":
-		key, err = gcs.KeyInEnvironment()
-		return key, os.Getenv("STORAGE_EMULATOR_HOST"), err
+		return gcs.KeyInEnvironment()
 	case "az":
-		key, endpoint = azure.KeyInEnvironment()
-		return key, endpoint, nil
+		key, _ := azure.KeyInEnvironment()
+		return key, nil
 	}
-	key = Key{ID: os.Getenv("AWS_ACCESS_KEY_ID"), Secret: os.Getenv("AWS_SECRET_ACCESS_KEY"), Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"))}
+	region := cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"))
 	if os.Getenv("AWS_SESSION_TOKEN") != "" {
-		key = Key{Region: key.Region}
-		err = errors.New("the key in the environment has a session token, so it will soon expire")
+		return Key{Region: region}, errors.New("the key in the environment has a session token, so it will soon expire")
 	}
-	return key, cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL")), err
+	return Key{ID: os.Getenv("AWS_ACCESS_KEY_ID"), Secret: os.Getenv("AWS_SECRET_ACCESS_KEY"), Region: region}, nil
 }
 
-// WouldShowToken returns the variable that names a URL's endpoint, if that is unset while the environment has credentials
+// ConfiguredEndpoint returns the endpoint that the user's variables or files put in the place of a remote's own, or
+// of the vendor's. It is empty if they leave that as it is.
+func ConfiguredEndpoint(ctx context.Context, url string, o Options) string {
+	p, _ := parse(url)
+	switch p.Scheme {
+	case "gs":
+		return os.Getenv("STORAGE_EMULATOR_HOST")
+	case "az":
+		_, endpoint := azure.KeyInEnvironment()
+		return endpoint
+	case "s3":
+		return s3.ConfiguredEndpoint(ctx, o.Endpoint, o.Key)
+	}
+	return ""
+}
+
+// WouldShowToken returns the variable that would replace a remote's own endpoint, if that is unset while the environment has credentials
 // which a host could use for itself. It is otherwise empty. A signature for S3 is good only at the host that it was made for.
-func WouldShowToken(ctx context.Context, url string) (variable string) {
-	key, endpoint, _ := FromEnvironment(url) // what can't be read is not sent
+func WouldShowToken(ctx context.Context, url, own string) (variable string) {
+	key, _ := KeyInEnvironment(url) // what can't be read is not sent
+	endpoint := ConfiguredEndpoint(ctx, url, Options{Endpoint: own})
 	p, _ := parse(url)
 	switch {
 	case p.Scheme == "gs" && endpoint == "" && key.Secret+os.Getenv("GOOGLE_OAUTH_ACCESS_TOKEN") != "":

@@ -36,7 +36,34 @@ func TestWouldShowToken(t *testing.T) {
 			t.Setenv("AWS_SHARED_CREDENTIALS_FILE", file)
 			t.Setenv("AWS_CONFIG_FILE", file+".none")
 			t.Setenv("AZURE_STORAGE_CONNECTION_STRING", c.connection)
-			if got := WouldShowToken(t.Context(), c.url); got != c.want {
+			if got := WouldShowToken(t.Context(), c.url, "other.example"); got != c.want {
+				t.Errorf("got %q, want %q", got, c.want)
+			}
+		})
+	}
+}
+
+func TestConfiguredEndpoint(t *testing.T) {
+	const inProfile, ignoring = "endpoint_url=https://profile.invalid\n", "ignore_configured_endpoint_urls=true\n"
+	for name, c := range map[string]struct{ variable, ignore, profile, own, want string }{
+		"nothing":                      {},
+		"a variable wins":              {"https://variable.invalid", "", inProfile, "own.invalid", "https://variable.invalid"},
+		"the remote's own comes next":  {"", "", inProfile, "own.invalid", ""},
+		"the profile comes last":       {"", "", inProfile, "", "https://profile.invalid"},
+		"a variable says to use none":  {"https://variable.invalid", "true", inProfile, "", ""},
+		"the profile says to use none": {"https://variable.invalid", "", inProfile + ignoring, "", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			file := filepath.Join(t.TempDir(), "config")
+			if err := os.WriteFile(file, []byte("[default]\n"+c.profile), 0o600); err != nil {
+				t.Fatal(err)
+			}
+			t.Setenv("AWS_CONFIG_FILE", file)
+			t.Setenv("AWS_PROFILE", "")
+			t.Setenv("AWS_ENDPOINT_URL_S3", "")
+			t.Setenv("AWS_ENDPOINT_URL", c.variable)
+			t.Setenv("AWS_IGNORE_CONFIGURED_ENDPOINT_URLS", c.ignore)
+			if got := ConfiguredEndpoint(t.Context(), "s3://made-up", Options{Endpoint: c.own}); got != c.want {
 				t.Errorf("got %q, want %q", got, c.want)
 			}
 		})

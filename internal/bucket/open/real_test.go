@@ -144,6 +144,33 @@ func TestMinIOWithFaults(t *testing.T) {
 	buckettest.Run(t, buckettest.Host{New: remotesUnder("s3://survey", l.URL()), Faulty: true, Files: 1100})
 }
 
+// seaweed starts SeaweedFS with the bucket "survey", and returns its endpoint.
+func seaweed(t *testing.T) string {
+	port := freePort()
+	endpoint := "http://127.0.0.1:" + port
+	awsEnv(t) // the server takes its key from there too
+	cmd := exec.Command(program(t, "SEAWEED_BIN"), "server", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-dir="+t.TempDir(),
+		"-master.telemetry=false", "-master.volumeSizeLimitMB=64", "-volume.max=40", "-s3", "-s3.port="+port, "-s3.port.iceberg=0")
+	for _, flag := range []string{"master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc", "s3.port.grpc"} {
+		cmd.Args = append(cmd.Args, "-"+flag+"="+freePort())
+	}
+	serve(t, cmd, func() bool {
+		if !succeeds(http.DefaultClient, must.Get(http.NewRequest(http.MethodGet, endpoint+"/healthz", nil))) {
+			return false
+		}
+		b := must.Get(open.Open(t.Context(), "s3://survey", open.Options{Endpoint: endpoint}))
+		return b.Put(t.Context(), "ready", []byte("x")) == nil // which makes the bucket
+	})
+	return endpoint
+}
+
+func TestSeaweedFS(t *testing.T) {
+	endpoint := seaweed(t)
+	// It keeps rival swaps waiting for a second, so they may end in doubt.
+	buckettest.Run(t, buckettest.Host{New: remotesUnder("s3://survey", endpoint), Faulty: true, ShowsFolders: true, Files: 1100})
+	storm(t, "s3://survey/storm", endpoint)
+}
+
 func TestFakeGCSServer(t *testing.T) {
 	path, port := program(t, "FAKE_GCS_BIN"), freePort()
 	endpoint := "http://127.0.0.1:" + port

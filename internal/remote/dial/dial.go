@@ -50,7 +50,7 @@ func host(ctx context.Context, r *repo.Repo, name string, stats *bucket.Stats, m
 	if err != nil {
 		return nil, err
 	}
-	options := placeOf(stored)
+	options := placeOf(ctx, stored)
 	if open.IsFolder(stored.URL) { // it has no clock but the laptop's
 		options.Date, _ = time.Parse(time.RFC3339, os.Getenv("TABLETRAIL_DATE")) // whoever signs refuses a wrong one
 	}
@@ -86,22 +86,25 @@ func Stored(r *repo.Repo, name string) (repo.Remote, error) {
 	}
 }
 
-// IsRedirected reports whether variables give a remote another address than it had when it was last reached.
-func IsRedirected(stored repo.Remote) bool { return placeOf(stored).Environment != stored.Environment }
+// IsRedirected reports whether variables or a profile give a remote another address than it had when it was last reached.
+func IsRedirected(ctx context.Context, stored repo.Remote) bool {
+	return placeOf(ctx, stored).Environment != stored.Environment
+}
 
 // placeOf returns the options that tell a host from a copy of its files.
-func placeOf(stored repo.Remote) remote.Options {
+func placeOf(ctx context.Context, stored repo.Remote) remote.Options {
 	if open.IsFolder(stored.URL) {
 		stamps := func(name string) ([]string, error) {
 			return disk.Stamps(filepath.Join(stored.URL, filepath.FromSlash(name)))
 		}
 		return remote.Options{Address: stored.URL, Stamps: stamps}
 	}
-	key, endpoint, _ := open.FromEnvironment(stored.URL) // an error is about the key
+	kept, _ := KeyOf(stored) // opening the bucket tells of an error
+	endpoint := open.ConfiguredEndpoint(ctx, stored.URL, open.Options{Endpoint: stored.Endpoint, Key: kept})
 	endpoint = withoutLogin.ReplaceAllString(endpoint, "")
 	account := ""
 	if strings.HasPrefix(stored.URL, "az://") { // a container's name is unique only in its account
-		kept, _ := KeyOf(stored) // opening the bucket has told of an error
+		key, _ := open.KeyInEnvironment(stored.URL)
 		account = cmp.Or(kept.ID, key.ID)
 	}
 	o := remote.Options{Address: stored.URL, Environment: strings.TrimSpace(endpoint + " " + account)}

@@ -70,7 +70,7 @@ func ForgetKey(stored repo.Remote) error {
 func openStored(ctx context.Context, stored repo.Remote, stats *bucket.Stats, isFilled bool) (bucket.Bucket, error) {
 	key, err := KeyOf(stored)
 	if err == nil && key == (Key{}) && stored.Key != "" {
-		if other, _, _ := open.FromEnvironment(stored.URL); other.Secret == "" {
+		if other, _ := open.KeyInEnvironment(stored.URL); other.Secret == "" {
 			err = fmt.Errorf("you have no key for %s on this computer, since keys are not copied with a database's folder", stored.URL)
 		}
 	}
@@ -110,7 +110,7 @@ func IsHome(ctx context.Context, stored repo.Remote, key Key, m *format.Manifest
 	if !m.NamesItself() || err != nil {
 		return false, err
 	}
-	return remote.IsHome(ctx, b, placeOf(stored), m)
+	return remote.IsHome(ctx, b, placeOf(ctx, stored), m)
 }
 
 // PeekAgain is Peek at the address that a remote already has, whose endpoint an invitation may have named.
@@ -126,7 +126,7 @@ func checkChosen(ctx context.Context, stored repo.Remote, key Key) error {
 	if !stored.Unchosen || key != (Key{}) {
 		return nil
 	}
-	variable := open.WouldShowToken(ctx, stored.URL)
+	variable := open.WouldShowToken(ctx, stored.URL, stored.Endpoint)
 	if variable == "" {
 		return nil
 	}
