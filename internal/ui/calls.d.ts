@@ -133,6 +133,7 @@ interface Calls {
   accept: [{ invitation: string }, {}];
   stop: [{}, {}];
   quit: [{}, {}];
+  "await-end": [{}, {}];
   sign: [{ name: string; email: string }, {}];
   connect: [HostAddress, {}];
   "add-place": [HostAddress & { name: string }, {}];
@@ -221,8 +222,6 @@ interface Edit {
   exact?: boolean;
   /** An entry in the list of refused edits may stand for a block of them. Each of those is refusedWith that entry. */
   block?: Edit[]; refusedWith?: Edit;
-  /** Whether a form shows its problem. */
-  inForm?: boolean;
   /** What it did, once it is saved. */
   saved?: { before: Cell[]; referred?: References; after: Cell[]; seen: string; key?: string; aim?: Aim; life?: Row["life"] };
   /** An undo has this, which completes it when its turn comes, and reports whether there is anything to save. */

@@ -17,6 +17,12 @@ func quitter(end func()) func(context.Context, nothing) (nothing, error) {
 	}
 }
 
+// awaitEnd never answers. The page learns that the program has ended, in whatever way, when the connection breaks.
+func awaitEnd(ctx context.Context, _ nothing) (nothing, error) {
+	<-ctx.Done()
+	panic(http.ErrAbortHandler)
+}
+
 // endingWhenIdle calls end once no request has begun or ended for so long. Zero is for ever.
 func endingWhenIdle(idle time.Duration, end func(), next http.Handler) http.Handler {
 	if idle == 0 {

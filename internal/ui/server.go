@@ -126,7 +126,9 @@ func (s *Server) calls(lifetime context.Context, quit func()) map[string]http.Ha
 		"activity": call(s.underWay),
 		"sign":     inDB(s, sign),
 		"stop":     call(s.waits.stop),
-		"quit":     call(quitter(quit)),
+
+		"quit":      call(quitter(quit)),
+		"await-end": call(awaitEnd),
 
 		"setup":      call(s.setUp(s.activity.watch(lifetime))),
 		"stop-setup": call(s.setups.stop),

@@ -76,7 +76,7 @@ test("a commit in mid-row leaves one row", async (t) => {
   await comesToHold(dir, "SELECT a, b, c FROM t", ["1,2,3", "4,5,6", "7,8,9"]);
 });
 
-test("the form begins each row past an automatic key", async (t) => {
+test("Add row begins each row past an automatic key", async (t) => {
   const { dir, press, type } = await table(t, blank);
   await press("Add row");
   await type("11{Tab}22{Tab}33{Control+Enter}44{Tab}55{Tab}66{Enter}");

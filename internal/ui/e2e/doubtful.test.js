@@ -67,7 +67,7 @@ test("a photo goes into no other column, and an empty cell empties one", async (
   await comesToHold(dir, "SELECT photo ->> 'name', note FROM t", ["weir.txt,"]);
 });
 
-test("clearing a refused row adds no empty one, and Ctrl+S in the form says that it did nothing", async (t) => {
+test("clearing a refused row adds no empty one, and Ctrl+S in a dialog says that it did nothing", async (t) => {
   const { dir, page, type, see, press, saved } = await table(t, numbered(1));
   await type("{Control+Enter}1o{Enter}{ArrowUp}");
   await see("doesn't fit");
@@ -75,7 +75,7 @@ test("clearing a refused row adds no empty one, and Ctrl+S in the form says that
   await page.locator(".refused").waitFor({ state: "hidden" });
   await saved();
   assert.deepEqual(query(dir, "SELECT count(*) FROM t"), ["1"]);
-  await press("Add row");
-  await type("5{Control+s}");
+  await press("Filter");
+  await type("{Control+s}");
   await see("That key does nothing while a dialog is open");
 });

@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { inChromium } from "./browser.js";
-import { query, rig, run } from "./rig.js";
+import { comesToHold, query, rig, run } from "./rig.js";
 
 const counts = "CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER); INSERT INTO t VALUES (1, 7), (2, 1), (3, 3), (4, 4)";
 
@@ -172,20 +172,22 @@ test("no key is lost while saves wait, and a refusal moves no other value", asyn
   assert.match(run(dir, "status", "--json"), /"clean":true/);
 });
 
-test("what is typed while the program doesn't answer is kept, and can be saved later", async (t) => {
+test("what was typed as the program ceased to answer is kept, and the typing goes on once it answers again", async (t) => {
   const { database, open } = await rig(t);
   const dir = database("ana", counts);
-  const { page, cell, type, saved, see, press } = await open(dir);
+  const { page, cell, type, see, press } = await open(dir);
+  const notice = page.getByRole("dialog", { name: "tabletrail has stopped" });
   await cell(0, 1).click();
+  await type("11");
   await page.route("**/api/*", (route) => route.abort());
-  await type("11{Enter}");
-  await see("These rows can't be shown");
-  await type("22{Enter}");
-  await saved();
+  await see("n of id 1: 11", notice);
+  await type("99{Enter}");
   await page.unroute("**/api/*");
-  for (const id of [1, 2]) await press("Save", page.locator(".refused form").filter({ hasText: `n of id ${id}` }));
-  await saved();
-  assert.deepEqual(query(dir, "SELECT n FROM t"), ["11", "22", "3", "4"]);
+  await notice.waitFor({ state: "detached" });
+  await press("Save", page.locator(".refused form"));
+  await cell(1, 1).click();
+  await type("22{Enter}");
+  await comesToHold(dir, "SELECT n FROM t", ["11", "22", "3", "4"]);
 });
 
 test("rows that arrive late don't disturb the typing", async (t) => {

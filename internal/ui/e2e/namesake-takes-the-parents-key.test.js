@@ -18,13 +18,6 @@ const ways = {
   "filled down": { begin: ({ type }) => type("{Control+d}{Tab}S2{Tab}2") },
   "given by a filter": { filters: JSON.stringify([{ column: "site", op: "is", value: "1" }]), begin: ({ type }) => type("{Tab}S2{Tab}2") },
   "picked": { begin: (laptop) => pickTheFirst(laptop).then(() => laptop.type("{Tab}S2{Tab}2")) },
-  "picked in the form": {
-    async begin(laptop) {
-      await laptop.press("Add row");
-      await pickTheFirst(laptop);
-      await laptop.type("{Tab}S2{Tab}2");
-    },
-  },
 };
 
 /**

@@ -1,26 +1,13 @@
 // Faults that are known and not mended. Each test says what should happen, and is expected to fail.
-// CONTROL=1 leaves the trigger out of all but the first.
+// CONTROL=1 leaves the trigger out.
 import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { commit, numbered, query, rig, run } from "./rig.js";
+import { commit, query, rig, run } from "./rig.js";
 
 const control = Boolean(process.env.CONTROL);
 const known = { todo: true };
-
-test("rows that are typed while the program is stopped are listed once it is back", known, async (t) => {
-  const { database, open } = await rig(t);
-  const dir = database("ana", numbered(2));
-  const first = await open(dir);
-  await first.cell(0, 1).click();
-  await first.stop();
-  await first.type("11{Enter}");
-  await first.saved();
-  const second = await open(dir);
-  await second.caughtUp();
-  assert.equal(await second.page.locator(".refused form").count(), 1);
-});
 
 test("Ctrl+Z puts a site back after a new site gets its km and is committed", known, async (t) => {
   const { database, open } = await rig(t);

@@ -40,7 +40,7 @@ test("a photo is chosen, dropped or pasted, and is saved after its row", async (
   const { root, database, share, open } = await rig(t);
   const dir = database("Ana", visits);
   const [ben] = share(dir, "Ben");
-  const { page, cell, openCell, see, press, confirm, safety, saved, shot } = await open(dir);
+  const { page, cell, openCell, see, press, type, safety, saved, shot } = await open(dir);
   writeFileSync(join(root, "weir.png"), png(20, 90, 200));
   const choosing = page.waitForEvent("filechooser");
   await openCell(0, 2);
@@ -54,10 +54,11 @@ test("a photo is chosen, dropped or pasted, and is saved after its row", async (
   await give(cell(0, 1), "drop", { "lost.png": png(0, 0, 0) });
   await see("A file goes into a column of the type FILE.");
   await press("Add row");
-  await page.getByLabel("site").last().fill("Bridge");
-  await give(page.locator("dialog textarea").last(), "drop", { "bridge.png": png(90, 20, 200) });
-  await page.waitForFunction(() => [...document.querySelectorAll("textarea")].some((box) => box.value === "bridge.png" && box.validity.valid));
-  await confirm("Add");
+  await type("Bridge{Tab}");
+  await give(page.locator("tfoot td").nth(2), "drop", { "bridge.png": png(90, 20, 200) });
+  await see("bridge.png", page.locator("tfoot"));
+  await type("{Enter}");
+  await see("bridge.png", cell(4, 2));
   await saved();
   await shot("photos-grid");
   assert.deepEqual(query(dir, "SELECT photo->>'name' FROM visits"), ["weir.png", "ford.png", "pool.png", "notes.txt", "bridge.png"]);

@@ -19,17 +19,3 @@ test("a plot that is picked in the grid is saved", async (t) => {
   await saved();
   assert.deepEqual(query(dir, "SELECT * FROM counts"), ["w,1,5"]);
 });
-
-test("a plot that is picked in the form is saved", async (t) => {
-  const { database, open } = await rig(t);
-  const dir = database("ana", tables);
-  const { page, press, type, see, inGrid } = await open(dir, "#/table?name=counts");
-  await inGrid();
-  await press("Add row");
-  await page.locator("dialog").getByLabel(/^plot/).first().focus();
-  await type("North");
-  await page.getByRole("option", { name: /North/ }).click();
-  await press("Add", page.locator("dialog"));
-  await see("The row was added");
-  assert.deepEqual(query(dir, "SELECT * FROM counts"), ["w,1,"]);
-});

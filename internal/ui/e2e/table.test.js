@@ -50,22 +50,18 @@ test("editing keeps every digit, tells NULL from empty text, and never overwrite
   await safety("Unknown");
 });
 
-test("rows are added by a form that offers a foreign key's values, and deleted", async (t) => {
+test("rows are added with a list of a foreign key's values, and deleted", async (t) => {
   const { database, open } = await rig(t);
   const dir = database("ana", `CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO sites VALUES (7, 'Weir'), (8, 'Old mill');
     CREATE TABLE visits (id UUID PRIMARY KEY, site INTEGER NOT NULL REFERENCES sites ON DELETE CASCADE, day DATE, rain BOOLEAN, crew INTEGER DEFAULT 2)`);
-  const { page, press, confirm, see, go, cell } = await open(dir, "#/table?name=visits");
+  const { page, press, confirm, see, go, cell, type, kept } = await open(dir, "#/table?name=visits");
   await see("No rows here yet");
   await press("Add row");
   const form = page.locator("dialog");
-  await form.getByLabel(/^site/).fill("mill");
-  await form.getByRole("option", { name: "Old mill" }).click();
-  await form.getByLabel("day").fill("2026-04-03");
-  await form.getByLabel("rain").selectOption("yes");
-  await press("Add, then another");
-  await see("1 added so far");
-  await form.getByLabel("rain").selectOption("no");
-  await confirm("Add");
+  await type("mill");
+  await page.getByRole("option", { name: "Old mill" }).click();
+  await type("{Tab}2026-04-03{Tab}yes{Enter}{Tab}{Tab}no{Enter}");
+  await kept();
   assert.deepEqual(query(dir, "SELECT site, day, rain, crew FROM visits ORDER BY rain"), ["8,2026-04-03,0,2", "8,2026-04-03,1,2"]);
   await see("Old mill", cell(1, 1));
 

@@ -1,4 +1,4 @@
-// New rows are typed or pasted at the foot of the grid, or in the form, without the mouse.
+// New rows are typed or pasted at the foot of the grid, without the mouse.
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { query, rig, run } from "./rig.js";
@@ -116,28 +116,32 @@ test("a sheet pasted into the blank row adds rows, by its headings and its names
   assert.deepEqual(query(dir, "SELECT count(*) FROM tally"), ["0"]);
 });
 
-test("the form keeps the day, the site and a filter's value, goes on with Enter, and marks a wrong field", async (t) => {
+test("Add row goes to the blank row, which keeps a filter's value and no other reference", async (t) => {
   const { database, open } = await rig(t);
-  const dir = database("ana", `${survey}; ALTER TABLE tally ADD COLUMN crew TEXT`);
-  const filters = JSON.stringify([{ column: "crew", op: "is", value: "A" }]);
-  const { page, type, see, press, inGrid, shot } = await open(dir, `#/table?${new URLSearchParams({ name: "tally", filters })}`);
-  const form = page.locator("dialog");
+  const dir = database("ana", `CREATE TABLE s (id INTEGER PRIMARY KEY); INSERT INTO s VALUES (1), (2), (7), (12);
+    CREATE TABLE t (id INTEGER PRIMARY KEY, sample INTEGER NOT NULL REFERENCES s, taxon INTEGER NOT NULL REFERENCES s, n INTEGER, grams REAL);
+    INSERT INTO t VALUES (1, 7, 12, 99, NULL)`);
+  const filters = JSON.stringify([{ column: "sample", op: "is", value: "7" }]);
+  const { type, press, inGrid, kept } = await open(dir, `#/table?${new URLSearchParams({ name: "t", filters })}`);
   await inGrid();
   await press("Add row");
-  await type("2026-05-01{Tab}wei");
-  await form.getByRole("option", { name: "Weir", selected: true }).waitFor();
-  await type("{Tab}gam{Tab}lots{Enter}");
-  await see("“lots” doesn't fit n", form.locator(".labelled:has([aria-invalid]:focus)"));
-  await see("Weir", form);
-  await shot("form-wrong");
-  await type("{Control+a}1{Control+Enter}ase{Tab}2{Enter}rhod{Tab}3{Alt+k}{Enter}nig{Enter}");
-  await see("4 added so far");
-  await type("nig{Tab}many{Enter}x{Escape}{Escape}");
-  await see("Press Esc again");
-  await see("Not added");
-  await type("{Escape}");
-  await see("“many” doesn't fit n", page.locator(".refused"));
-  assert.deepEqual(query(dir, "SELECT * FROM tally ORDER BY n, species"), ["3,1", "4,2", "1,3", "2,3"].map((rest) => `2026-05-01,123456789012345,${rest},,A`));
+  await type("1{Tab}12{Control+Enter}2{Tab}7{Enter}");
+  await kept();
+  assert.deepEqual(query(dir, "SELECT sample, taxon, n, grams FROM t ORDER BY taxon"), ["7,1,12,", "7,2,7,", "7,12,99,"]);
+});
+
+test("the suggestions leave the box free, so a double click in it picks nothing", async (t) => {
+  const { database, open } = await rig(t);
+  const dir = database("ana", `CREATE TABLE species (code TEXT PRIMARY KEY); INSERT INTO species VALUES ('ADM'), ('DM'), ('DMX');
+    CREATE TABLE t (species TEXT REFERENCES species)`);
+  const { page, type, inGrid, kept } = await open(dir, "#/table?name=t");
+  await inGrid();
+  await type("DM");
+  await page.getByRole("option", { name: "DMX" }).waitFor();
+  await page.getByLabel("Value of species").click({ clickCount: 2 });
+  await type("{Enter}");
+  await kept();
+  assert.deepEqual(query(dir, "SELECT * FROM t"), ["DM"]);
 });
 
 test("search, the list of parents and filters find what the grid shows", async (t) => {

@@ -24,7 +24,7 @@ test("stored text stays text in every view", async (t) => {
   change("ours");
   run(dir, "merge", "other");
 
-  const { page, see, go, press, confirm, cell } = await open(dir);
+  const { page, see, go, press, confirm, cell, type } = await open(dir);
   /**
    * @param {string} text
    * @param {string} within
@@ -51,12 +51,12 @@ test("stored text stays text in every view", async (t) => {
   await press("Remove this filter");
   await shows("a‹U+202E›‹U+001B›‹U+0000›b", "tbody");
   await press("Add row");
-  await page.locator("dialog").getByLabel(/^id/).fill(markup);
-  await page.locator("dialog").getByLabel("__proto__").focus();
+  await page.keyboard.insertText(markup);
+  await type("{Tab}{Tab}{F2}");
   await shows(markup, ".picker");
-  await page.keyboard.press("Enter");
-  await shows("<img", "dialog .field-problem");
-  await press("Cancel");
+  await type("{Enter}");
+  await shows("<img", ".refused [role=alert]");
+  await press("Forget it");
   await go("History");
   await shows(`${markup}ours`, ".commits");
   await go("SQL");

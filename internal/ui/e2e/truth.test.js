@@ -62,7 +62,7 @@ test("work is not said to be on a stick that is forgotten", async (t) => {
   await safety("Only on this laptop");
 });
 
-test("the bar doesn't say Saved while a row or the form is half typed", async (t) => {
+test("the bar doesn't say Saved while a row is half typed", async (t) => {
   const { database, share, open } = await rig(t);
   const dir = database("Ana", numbered(2));
   share(dir);
@@ -77,7 +77,7 @@ test("the bar doesn't say Saved while a row or the form is half typed", async (t
   await press("Add row");
   await type("5");
   await safety("Not committed");
-  await type("{Escape}{Escape}");
+  await type("{Escape}");
   await safety("Saved");
 });
 

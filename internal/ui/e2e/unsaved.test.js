@@ -79,11 +79,11 @@ test("an addition in a new row adds to the count that was typed there", async (t
   await comesToHold(dir, "SELECT n, m FROM t ORDER BY m", ["8,1", "6,2"]);
 });
 
-test("the form's refused rows, and half a correction, outlast a reload", async (t) => {
+test("a refused row, and half a correction, outlast a reload", async (t) => {
   const { dir, page, type, see, press, list, kept } = await table(t, "CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER)");
   await press("Add row");
   await type("1o{Control+Enter}");
-  await see("Not added");
+  await see("doesn't fit", list);
   await see("Not saved", page.locator(".safety"));
   await kept();
   await page.reload();
@@ -94,20 +94,6 @@ test("the form's refused rows, and half a correction, outlast a reload", async (
   await list.getByLabel("Value of n").click();
   await type("{End}3{Enter}");
   await comesToHold(dir, "SELECT n FROM t", ["123"]);
-});
-
-test("the form's message about a parent is not under the suggestions", async (t) => {
-  const { page, type, press } = await table(t, `CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO sites VALUES (1, 'Weir'), (2, 'Ford');
-    CREATE TABLE t (id INTEGER PRIMARY KEY, site INTEGER REFERENCES sites, n INTEGER)`);
-  await press("Add row");
-  await type("nowhere{Tab}1{Enter}");
-  const message = page.locator("dialog").getByText("There is no row of sites");
-  await message.waitFor();
-  await page.getByRole("option", { name: "Ford" }).waitFor();
-  assert.ok(await message.evaluate((p) => {
-    const { left, top, height } = p.getBoundingClientRect();
-    return document.elementFromPoint(left + 10, top + height / 2) === p;
-  }));
 });
 
 test("an undo brings back what was forgotten, and leaves what was saved before it", async (t) => {
@@ -187,9 +173,37 @@ test("rows and photos that are put into the blank row one after another are all 
   await comesToHold(dir, "SELECT photo ->> 'name' FROM t WHERE photo NOT NULL ORDER BY 1", ["a.txt", "b.txt"]);
 });
 
-test("the last of several keys counts in the form's yes or no", async (t) => {
-  const { dir, type, press } = await table(t, "CREATE TABLE t (id INTEGER PRIMARY KEY, sure BOOLEAN)");
-  await press("Add row");
+test("the last of several keys counts in the list's yes or no", async (t) => {
+  const { dir, type, list } = await table(t, "CREATE TABLE t (id INTEGER PRIMARY KEY, sure BOOLEAN NOT NULL)");
+  await type("{Home}1{Enter}");
+  await list.getByLabel("Value of sure").focus();
   await type("yn{Enter}");
   await comesToHold(dir, "SELECT sure + 0 FROM t", ["0"]);
+});
+
+test("Esc closes a list of suggestions, and keeps what was typed", async (t) => {
+  const { dir, page, type, hold, cell, kept } = await table(t, `CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO sites VALUES (7, 'Weir'), (8, 'Old mill');
+    CREATE TABLE t (note TEXT, site INTEGER REFERENCES sites, n INTEGER)`);
+  await type("kept{Tab}7");
+  await page.getByRole("option", { name: "Weir" }).waitFor();
+  await type("{Escape}");
+  assert.equal(await page.getByRole("option", { name: "Weir" }).count(), 0);
+
+  const release = await hold("rows");
+  await type("{Backspace}8{Escape}{Tab}5{Enter}"); // before the list has come
+  await comesToHold(dir, "SELECT * FROM t", ["kept,8,5"]);
+  release();
+
+  await cell(0, 1).click();
+  await type("7{Escape}{Tab}6{Escape}");
+  await kept();
+  assert.deepEqual(query(dir, "SELECT * FROM t"), ["kept,7,5"]);
+});
+
+test("a date or a yes in a new row is saved as it was typed, or refused", async (t) => {
+  const { dir, type, see, list } = await table(t, "CREATE TABLE t (day DATE, note TEXT, wet BOOLEAN, dry BOOLEAN)");
+  await type("12152026{Enter}061526{Enter}2026-06-15{Tab}{Tab}1{Tab}0{Enter}");
+  await see(/12152026.*write a date as/, list);
+  await see(/061526.*write a date as/, list);
+  await comesToHold(dir, "SELECT day, note, wet + 0, dry + 0 FROM t", ["2026-06-15,,1,0"]);
 });

@@ -31,7 +31,7 @@ export const busy = () => pending > 0;
  * @param {AbortSignal} [signal]
  */
 export async function post(path, body, signal) {
-  const awaited = ["activity", "status", "drafts"].includes(path) ? 0 : 1;
+  const awaited = ["activity", "status", "drafts", "await-end"].includes(path) ? 0 : 1;
   pending += awaited;
   try {
     const response = await fetch(`api/${path}`, { method: "POST", body, signal }).catch((error) => {

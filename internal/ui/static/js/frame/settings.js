@@ -2,7 +2,7 @@
 import { call, stopWaiting } from "../api.js";
 import { agreesToStepDown, isCurator } from "../desk/rules.js";
 import { ask } from "../dialog.js";
-import { button, fill, h, labelled, placeholder } from "../dom.js";
+import { button, h, labelled } from "../dom.js";
 import { visible } from "../format.js";
 import { icon } from "../icons.js";
 import { invitationPicker } from "../start/invitation.js";
@@ -89,11 +89,9 @@ export function quitButton() {
     await allSent();
     await keepDrafts();
     await call("quit", {});
-    if (hasUnkept()) return; // the list stays in view, and offers to take them to the next run
-    fill(document.body, placeholder("tabletrail has stopped", h("p", {}, "Your work is on this laptop. You can close this tab.")));
   }
   function danger() {
-    if (hasUnkept()) return "Some of what you typed couldn't be kept on this laptop, so only this tab has it. Leave the tab open, and take it to the next run from the list.";
+    if (hasUnkept()) return "Some of what you typed couldn't be kept on this laptop, so only this tab has it. Leave the tab open, and take it to the next run.";
     if (now.sync) return "The sync that is under way will stop.";
     return refused.length > 0 && "Some of what you typed isn't saved in the tables. It will be listed again the next time.";
   }

@@ -6,7 +6,7 @@ import { addedTo, editsOf, latestCell, newRow } from "./edits.js";
  * @param {Column} column
  * @param {Link[]} parents
  */
-export const getsID = ({ key, name, type, default: fallback }, parents) =>
+const getsID = ({ key, name, type, default: fallback }, parents) =>
   key && !fallback && ["UUID", "VARCHAR(36)"].includes(type) && !parents.some((link) => link.columns.includes(name));
 
 /**
@@ -14,14 +14,14 @@ export const getsID = ({ key, name, type, default: fallback }, parents) =>
  * @param {Column} column
  * @param {Link[]} parents
  */
-export const isAutomatic = (column, parents) => getsID(column, parents) || column.key && Boolean(column.default);
+const isAutomatic = (column, parents) => getsID(column, parents) || column.key && Boolean(column.default);
 
 /**
  * Reports whether a column says what a row belongs to, such as its day or its sample, which the next row often shares.
  * @param {Column} column
  * @param {Link[]} parents
  */
-export const isHeading = (column, parents) => column.type === "DATE" || parents.some((link) => link.columns.includes(column.name));
+const isHeading = (column, parents) => column.type === "DATE" || parents.some((link) => link.columns.includes(column.name));
 
 /**
  * Reports whether a block has a column in which one of some cells was pasted.
@@ -36,7 +36,7 @@ export const coversPasted = (block, cells) => cells.some((cell) => cell.pasted &
  * @param {Filter[]} filters
  * @returns {EditedCell[]}
  */
-export function filledCells({ columns, filled, references }, filters) {
+function filledCells({ columns, filled, references }, filters) {
   return columns.flatMap(({ name }, position) => {
     const filter = filters.find((f) => f.column === name && f.op === "is");
     return filter ? [{ position, value: filter.value, title: filled[position], parent: references[position] }] : [];
@@ -50,7 +50,7 @@ export function filledCells({ columns, filled, references }, filters) {
  * @param {EditedCell[]} cells of which later ones replace earlier ones
  * @returns {RowEdit}
  */
-export function addition(table, { columns, parents }, cells) {
+function addition(table, { columns, parents }, cells) {
   const byPosition = new Map(cells.map((cell) => [cell.position, cell]));
   const all = columns.map((column, position) => {
     const cell = byPosition.get(position) ?? { position, value: null };

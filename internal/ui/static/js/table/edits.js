@@ -62,7 +62,7 @@ export function finishTyping() {
   return unreported > 0 || keysWait();
 }
 
-/** Reports whether a cell, a new row or a form holds typing that hasn't been handed on. */
+/** Reports whether a cell or a new row holds typing that hasn't been handed on. */
 export const isHalfTyped = () => !events.dispatchEvent(new Event("idle", { cancelable: true }));
 
 /** Reports whether something is half typed, or was typed after the last status was read. */
@@ -330,7 +330,7 @@ function refuse(step, failure) {
   const [first] = step;
   if (step.length === 1) {
     first.problem ||= failure;
-    if (!first.inForm) refused.push(first);
+    refused.push(first);
     return;
   }
   const wrong = step.filter((edit) => edit.problem).length;

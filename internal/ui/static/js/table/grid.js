@@ -484,6 +484,15 @@ export function grid(table, listing, signal, on) {
       editor.input.focus({ preventScroll: true });
       if (page?.rows.length === 0) act(() => page.rows.length === 0 && !page.resume && startRow()); // a search may yet find some
     },
+    /** Takes the focus, and goes to the blank row. */
+    addRow() {
+      editor.input.focus({ preventScroll: true });
+      act(() => {
+        if (!page) return;
+        look();
+        startRow();
+      });
+    },
     /**
      * Acts on a key that was pressed outside the grid, as if it had been pressed in it.
      * @param {KeyboardEvent} event

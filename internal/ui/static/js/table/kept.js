@@ -32,46 +32,22 @@ function plain({ table, columns, kind, cells, row, seen, called, aim, problem, w
  */
 const stateOf = (entry) => JSON.stringify((entry.block ?? [entry]).map(({ row, called, aim, cells }) => [row?.key, called, aim, cells.map((cell) => cell.correction)]));
 
-const unkept = () => refused.filter((edit) => kept.get(edit) !== stateOf(edit));
+/** Returns the refused edits that only this tab has. */
+export const unkept = () => refused.filter((edit) => kept.get(edit) !== stateOf(edit));
 
+/** Returns the edits that the program still has, and that this tab has corrected or forgotten. */
 const settled = () => [...kept.keys()].filter((edit) => !refused.includes(edit));
-
-/** Returns, by name, the refused edits that only this tab has. */
-const unkeptDrafts = () => Object.fromEntries(unkept().map((edit) => [nameOf(edit), plain(edit)]));
-
-/** Returns the names of the edits that the program still has, and that this tab has corrected or forgotten. */
-const settledDrafts = () => settled().map(nameOf);
-
-/** @type {Map<Edit, string>} Each edit that was handed to a later run, with its state at that time. */
-const handed = new Map();
-
-/** @type {string[]} The names that those had before they were corrected or forgotten. */
-const outdated = [];
 
 export const hasUnkept = () => unkept().length > 0;
 
-/** Reports whether all that only this tab has was handed over as it is now. */
-export const isHandedOver = () => unkept().every((edit) => handed.get(edit) === stateOf(edit));
-
-/** Returns what a later run is to keep and to forget. It takes in each name once, so an edit that has changed or come back gets a new one. */
-export function handDrafts() {
-  const changed = unkept().filter((edit) => handed.get(edit) !== stateOf(edit));
-  const dropped = [...handed.keys(), ...kept.keys()].filter((edit) => !refused.includes(edit));
-  for (const edit of [...changed, ...dropped]) {
-    outdated.push(nameOf(edit));
-    names.delete(edit);
-    handed.delete(edit);
-    kept.delete(edit);
-  }
-  for (const edit of changed) handed.set(edit, stateOf(edit));
-  return { keep: unkeptDrafts(), forget: outdated };
-}
+/** Returns what the program is to keep, by name, and the names of what it is to forget. */
+export const draftChanges = () => ({ keep: Object.fromEntries(unkept().map((edit) => [nameOf(edit), plain(edit)])), forget: settled().map(nameOf) });
 
 async function exchange() {
   const [added, gone] = [unkept(), settled()];
   const known = [...refused];
   const states = added.map(stateOf);
-  const answer = await call("drafts", { keep: unkeptDrafts(), forget: settledDrafts(), known: known.map(nameOf) });
+  const answer = await call("drafts", { ...draftChanges(), known: known.map(nameOf) });
   gone.forEach((edit) => kept.delete(edit));
   added.forEach((edit, n) => kept.set(edit, states[n]));
   const settledElsewhere = known.filter((edit) => !answer.names.includes(nameOf(edit)));

@@ -4,7 +4,6 @@ import { address, button, fill, h } from "../dom.js";
 import { count, visible } from "../format.js";
 import { forget, mostProblems, onEdit, refused } from "./edits.js";
 import { field } from "./field.js";
-import { handoverOffer } from "./handover.js";
 import { keepDrafts } from "./kept.js";
 import { blames } from "./sheet.js";
 import { discard, save } from "./undo.js";
@@ -24,7 +23,16 @@ function placeOf({ table, columns, row, kind, cells }) {
  * Spells a new row by what was typed, which leaves out IDs that were made up.
  * @param {EditedCell[]} cells
  */
-export const spellCells = (cells) => cells.map((cell) => cell.title ?? cell.value).filter((text) => text && !/^[\da-f-]{36}$/.test(text)).join(", ");
+const spellCells = (cells) => cells.map((cell) => cell.title ?? cell.value).filter((text) => text && !/^[\da-f-]{36}$/.test(text)).join(", ");
+
+/**
+ * Spells an edit with its values, as in "counts › n of Weir: 12".
+ * @param {Edit} edit
+ */
+export function spellEdit(edit) {
+  if (edit.block) return `${edit.table} › ${count(edit.block.length, "row")}`;
+  return edit.kind === "set" ? `${placeOf(edit)}: ${spellCells(edit.cells)}` : placeOf(edit);
+}
 
 /**
  * Returns an edit that tries a refused one again.
@@ -96,7 +104,7 @@ function line(entry) {
 
 export function refusedEdits() {
   const [head, list] = [h("header", "row"), h("div")];
-  const element = h("section", { className: "refused", hidden: true, "aria-label": "Values that were not saved" }, handoverOffer(), head, list);
+  const element = h("section", { className: "refused", hidden: true, "aria-label": "Values that were not saved" }, head, list);
   /** @type {Map<Edit, HTMLElement>} */
   const lines = new Map();
 

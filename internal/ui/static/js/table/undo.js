@@ -116,14 +116,10 @@ function inverse(done) {
  */
 export function takeBack(table, way) {
   const both = stacksOf(table);
-  for (let step = both[way].pop(); step; step = both[way].pop()) {
-    // No other step is passed over, even if nothing is left of it, or the key would take back the one before.
-    const done = step.filter((edit) => !(edit.inForm && edit.problem));
-    if (done.length === 0) continue;
-    const inverses = done.map(inverse).reverse();
-    both[way === "undo" ? "redo" : "undo"].push(inverses);
-    enqueue(inverses);
-    return done;
-  }
-  return [];
+  const done = both[way].pop();
+  if (!done) return [];
+  const inverses = done.map(inverse).reverse();
+  both[way === "undo" ? "redo" : "undo"].push(inverses);
+  enqueue(inverses);
+  return done;
 }

@@ -6,7 +6,6 @@ import { address, button, fill, h, placeholder } from "../dom.js";
 import { askExport } from "../files/export.js";
 import { count, sentence, visible } from "../format.js";
 import { icon } from "../icons.js";
-import { askNewRow } from "./add.js";
 import { askDelete, details } from "./details.js";
 import { allSent, editsSent, keysWait, onEdit, waiting } from "./edits.js";
 import { askFilter, filterChip } from "./filters.js";
@@ -315,7 +314,7 @@ export function tableView(params, signal) {
       h("span", "spacer"), fetchFiles,
       h("a", { className: "button", href: address("import", { table }) }, icon("import"), "Import"),
       button([icon("export"), "Export"], () => askExport(table)),
-      button([icon("plus"), "Add row"], () => page && askNewRow(table, page, search.filters))),
+      button([icon("plus"), "Add row"], rows.addRow)),
     chips, h("div", "beside", rows.element, panel.element),
     h("footer", "row", paging, h("span", "spacer"), said, openCell, button([icon("keyboard"), "Keys"], showKeys, "quiet tip")));
   element.onkeydown = press;
