@@ -8,6 +8,7 @@ import (
 
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
+	"tabletrail/internal/query/check"
 )
 
 // A Schema describes one table. It must not be changed.
@@ -89,6 +90,16 @@ func (s *Schema) Position(column string) (int, error) {
 
 // ColumnID returns what tells the column at a position from any other that has its name later. It stays through renames.
 func (s *Schema) ColumnID(position int) string { return string(s.layout.Columns[position].ID) }
+
+// Choices returns the values that a CHECK (column IN (…)) allows the column at a position, or nil if it has no such list.
+func (s *Schema) Choices(position int) []string {
+	for _, c := range s.layout.Checks {
+		if choices := check.Choices(c.Expr, s.Columns[position].Name); choices != nil {
+			return choices
+		}
+	}
+	return nil
+}
 
 // BaseType returns Type without its size, such as VARCHAR or DECIMAL.
 func (c Column) BaseType() string {

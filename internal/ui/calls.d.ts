@@ -5,7 +5,7 @@ type Cell = string | null;
 type Side = "base" | "ours" | "theirs";
 type ChangeKind = "added" | "changed" | "deleted";
 
-interface Column { id?: string; name: string; type: string; key: boolean; required: boolean; default: string; indexed: boolean }
+interface Column { id?: string; name: string; type: string; key: boolean; required: boolean; default: string; indexed: boolean; choices?: string[] }
 interface Link { columns: string[]; table: string; others: string[] }
 type ByPosition = Record<number, string | undefined>;
 /** The row that a cell was seen to refer to, and what that had in the column referred to. */
@@ -31,6 +31,7 @@ interface RowsPage {
   resume: string | null; searched: number; total: number; position: number; jump: boolean;
   shortcuts: { column: string; value: string; title: string; rows: number }[] | null; more_shortcuts: boolean; filled: ByPosition; references: References;
 }
+interface Section { link: Link; page: RowsPage; beneath: Section[] }
 interface EditOutcome { problem: { error: string; kind?: string; columns?: string[] } | null; row: Row | null; before: Cell[] | null; referred?: References }
 interface RowRef { table: string; key: string }
 
@@ -141,6 +142,7 @@ interface Calls {
   "name-home": [{ name: string }, {}];
   pull: [{ name: string }, MergeResult];
   rows: [{ table: string; limit: number } & Partial<Search> & Spot, RowsPage];
+  beneath: [{ table: string }, Section[]];
   "whole-rows": [{ table: string; left: number; right: number } & Search & Spot, { key: string; cells: Cell[] }[]];
   "parent-key": [{ table: string; column: string; text: string }, string];
   "take-in": [{ keep: Record<string, Edit>; forget: string[] }, {}];
@@ -202,7 +204,9 @@ interface ShownCell { value: Cell; title?: string; parent?: Reference; clipped: 
  * A value for one cell. It replaces was, or if that is left out, what the row holds when the edit's turn comes.
  * picked means that it came along with a parent that was picked in another cell. correction is what has been typed for it in the list of refused edits.
  */
-interface EditedCell { position: number; value: Cell; was?: Cell; title?: string; parent?: Reference; picked?: boolean; pasted?: boolean; correction?: Cell; amends?: Cell }
+interface EditedCell { position: number; value: Cell; was?: Cell; title?: string; parent?: Reference; picked?: boolean; pasted?: boolean; correction?: Cell; amends?: Cell; from?: Source }
+/** The cell of the row above that a new row's cell gets its value from, once that row is saved. There is no row if none was selected. */
+interface Source { table: string; row: Row | undefined; position: number; column: string }
 /** A change to one row, which is saved whole or not at all. */
 interface Edit {
   table: string; columns: Column[]; kind: "set" | "add" | "remove"; cells: EditedCell[];

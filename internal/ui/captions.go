@@ -2,7 +2,6 @@ package ui
 
 import (
 	"context"
-	"iter"
 	"strings"
 	"sync"
 
@@ -35,7 +34,7 @@ func (c *captionCache) of(ctx context.Context, data *tabletrail.Snapshot, p pare
 		return captions, nil
 	}
 	for i, parent := range p {
-		captions[i] = func(key tabletrail.Value) (string, error) { return titleByKey(parent, key) }
+		captions[i] = parent.byKey
 		if search.From == nil && search.Sort == "" {
 			continue
 		}
@@ -53,7 +52,7 @@ func (c *captionCache) of(ctx context.Context, data *tabletrail.Snapshot, p pare
 	return captions, nil
 }
 
-func (c *captionCache) matching(ctx context.Context, data *tabletrail.Snapshot, parent *tabletrail.Table, text string) (map[string]string, error) {
+func (c *captionCache) matching(ctx context.Context, data *tabletrail.Snapshot, parent *labeler, text string) (map[string]string, error) {
 	asked := digest(data.Version(), parent.Name, text)
 	c.mu.Lock()
 	titles, ok := c.known[asked]
@@ -75,24 +74,23 @@ func (c *captionCache) matching(ctx context.Context, data *tabletrail.Snapshot, 
 }
 
 // titlesWith returns, by key, the titles that have any of some words, or nil if there may be too many.
-func titlesWith(ctx context.Context, t *tabletrail.Table, words []string) (map[string]string, error) {
+func titlesWith(ctx context.Context, t *labeler, words []string) (map[string]string, error) {
 	titles := map[string]string{}
 	read := 0
 	for _, word := range words {
-		for row, err := range rowsWith(ctx, t, word) {
+		for row, err := range allRows(ctx, t.Table, t.search(word)) {
 			read++
 			if err != nil || read > mostCaptions {
 				return nil, err
 			}
-			if title := titleOf(t.Schema, row); strings.Contains(strings.ToLower(title), word) {
+			title, err := t.label(row)
+			if err != nil {
+				return nil, err
+			}
+			if strings.Contains(strings.ToLower(title), word) {
 				titles[row.Values[t.Key[0]].Text()] = title
 			}
 		}
 	}
 	return titles, nil
-}
-
-// rowsWith yields all the rows that have the words of a text. An error ends the sequence.
-func rowsWith(ctx context.Context, t *tabletrail.Table, text string) iter.Seq2[*tabletrail.Row, error] {
-	return allRows(ctx, t, tabletrail.Search{Text: text})
 }

@@ -83,6 +83,8 @@ type column struct {
 	Required bool   `json:"required"`
 	Default  string `json:"default"`
 	Indexed  bool   `json:"indexed"`
+	// Choices are the only values that it may have, if a CHECK lists them.
+	Choices []string `json:"choices,omitempty"`
 }
 
 func columnsOf(declared []tabletrail.Column) (columns []column) {

@@ -311,7 +311,7 @@ func (w rowWriter) read(ctx context.Context, data *tabletrail.Snapshot, t *table
 		case w.finder == nil:
 			cells[i], err = t.Columns[i].Parse(*edit.Value)
 		case parent != nil:
-			cells[i], err = w.finder.keyFor(ctx, t.Columns[i], parent, *edit.Value, lookup{mayBeNew: parent.Name == t.Name, whole: edit.Pasted})
+			cells[i], err = w.finder.keyFor(ctx, t.Columns[i], parent.Table, *edit.Value, lookup{mayBeNew: parent.Name == t.Name, whole: edit.Pasted})
 		default:
 			if err = refuseDoubtful(t, i, edit); err == nil {
 				cells[i], err = parseCell(t.Columns[i], edit.Value)

@@ -92,11 +92,11 @@ func alternatives(t *tabletrail.Table, rows []*tabletrail.Row) string {
 }
 
 // namesOfRow returns the texts that name a row, and don't merely describe it: those in a column of text that is unique or
-// is called a name. Failing those, its title must do.
+// whose heading says so. Failing those, its title must do.
 func namesOfRow(schema *tabletrail.Schema, row *tabletrail.Row) (names []string) {
 	isNamed := false
 	for i, c := range schema.Columns {
-		if !isText(c) || refers(schema, i) || !c.Unique && !slices.Contains(wordsOf(c.Name), "name") {
+		if !isText(c) || refers(schema, i) || !c.Unique && !headsNames(schema, c) {
 			continue
 		}
 		v := row.Values[i]
@@ -112,6 +112,12 @@ func namesOfRow(schema *tabletrail.Schema, row *tabletrail.Row) (names []string)
 		return []string{titleOf(schema, row)}
 	}
 	return names
+}
+
+// headsNames reports whether a column is called a name, or part of a taxon's, or as its table is.
+func headsNames(schema *tabletrail.Schema, c tabletrail.Column) bool {
+	isNaming := func(word string) bool { return slices.Contains([]string{"name", "genus", "epithet"}, word) }
+	return slices.ContainsFunc(wordsOf(c.Name), isNaming) || strings.EqualFold(c.Name, schema.Name) || strings.EqualFold(c.Name+"s", schema.Name)
 }
 
 // isCalled reports whether a text is the whole of one of a row's names. Beside those of namesOfRow, that may be a column
@@ -158,7 +164,7 @@ func (f *parentFinder) named(ctx context.Context, t *tabletrail.Table, text stri
 	var same, begun []*tabletrail.Row
 	finding, cancel := context.WithDeadline(ctx, f.deadline)
 	defer cancel()
-	for row, err := range rowsWith(finding, t, text) {
+	for row, err := range allRows(finding, t, tabletrail.Search{Text: text}) {
 		if finding.Err() != nil {
 			return nil, false, ctx.Err()
 		}
@@ -229,6 +235,6 @@ func parentKey(ctx context.Context, state *tabletrail.State, in struct{ Table, C
 	if parent == nil {
 		return in.Text, err
 	}
-	key, err := newParentFinder().keyFor(ctx, t.Columns[i], parent, in.Text, lookup{})
+	key, err := newParentFinder().keyFor(ctx, t.Columns[i], parent.Table, in.Text, lookup{})
 	return key.Text(), err
 }

@@ -89,14 +89,12 @@ func (s *Server) rows(ctx context.Context, state *tabletrail.State, in struct {
 	if err != nil {
 		return nil, err
 	}
-	page := &rowsPage{
-		Columns: columnsOf(t.Columns),
-		Resume:  found.Resume, Searched: found.Searched, Total: found.Total, Position: found.Position, Jump: found.Jump,
-	}
-	for i := range page.Columns {
-		page.Columns[i].ID = t.ColumnID(i)
-	}
-	page.Parents, page.Children = linksOf(data, t.Name)
+	page := emptyPage(data, t)
+	page.Resume = found.Resume
+	page.Searched = found.Searched
+	page.Total = found.Total
+	page.Position = found.Position
+	page.Jump = found.Jump
 	if page.Rows, err = showRows(ctx, state, t, gridBytes, found.Rows...); err != nil {
 		return nil, err
 	}
@@ -114,6 +112,19 @@ func (s *Server) rows(ctx context.Context, state *tabletrail.State, in struct {
 		err = page.addShortcuts(ctx, data, t, in.Search)
 	}
 	return page, err
+}
+
+// emptyPage returns what a grid knows of a table before it has any rows.
+func emptyPage(data *tabletrail.Snapshot, t *tabletrail.Table) *rowsPage {
+	page := &rowsPage{Columns: columnsOf(t.Columns), Rows: []shownRow{}, Filled: map[int]string{}, References: map[int]reference{}}
+	for i, c := range t.Columns {
+		page.Columns[i].ID = t.ColumnID(i)
+		if c.Type != "BOOLEAN" {
+			page.Columns[i].Choices = t.Choices(i)
+		}
+	}
+	page.Parents, page.Children = linksOf(data, t.Name)
+	return page
 }
 
 // prepareSearch completes a search as the page sent it. It returns the table, and the row that readFilters does.

@@ -142,6 +142,7 @@ func (s *Server) calls(lifetime context.Context, quit func()) map[string]http.Ha
 		"pull":         inDB(s, signed(pull)),
 
 		"rows":       viewing(s, s.rows),
+		"beneath":    viewing(s, sectionsBeneath),
 		"whole-rows": viewing(s, s.wholeRows),
 		"parent-key": viewing(s, parentKey),
 		"row":        viewing(s, oneRow),

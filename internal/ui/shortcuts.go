@@ -87,14 +87,17 @@ func countRows(ctx context.Context, t *tabletrail.Table, c tabletrail.Column, te
 }
 
 // withTitle returns the keys of some rows whose titles have all the words of a text. The table's key is one column.
-func withTitle(ctx context.Context, t *tabletrail.Table, text string) (found []shortcut, err error) {
+func withTitle(ctx context.Context, t *labeler, text string) (found []shortcut, err error) {
 	page, err := t.Find(ctx, tabletrail.Search{Text: text, Limit: 100}, searchTime/10)
 	if err != nil {
 		return nil, err
 	}
 	words := strings.Fields(strings.ToLower(text))
 	for _, row := range page.Rows {
-		title := titleOf(t.Schema, row)
+		title, err := t.label(row)
+		if err != nil {
+			return nil, err
+		}
 		lacks := func(word string) bool { return !strings.Contains(strings.ToLower(title), word) }
 		if !slices.ContainsFunc(words, lacks) {
 			found = append(found, shortcut{Value: row.Values[t.Key[0]].Text(), Title: title})

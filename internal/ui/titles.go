@@ -42,21 +42,30 @@ func refers(schema *tabletrail.Schema, column int) bool {
 }
 
 // parents are the tables whose key a column holds, by that column's position.
-type parents map[int]*tabletrail.Table
+type parents map[int]*labeler
 
 // parentsOf finds in data the parents of a table, which may be of another version.
 func parentsOf(data *tabletrail.Snapshot, schema *tabletrail.Schema) parents {
 	found := parents{}
 	for _, fk := range schema.ForeignKeys {
-		parent, err := data.Table(fk.Parent)
-		if err != nil || !refersToKey(fk, parent.Schema) {
-			continue
-		}
-		if i, err := schema.Position(fk.Columns[0]); err == nil {
-			found[i] = parent
+		if parent, i := parentBy(data, schema, fk); parent != nil {
+			found[i] = newLabeler(data, parent, labelDepth)
 		}
 	}
 	return found
+}
+
+// parentBy returns the table whose whole key a foreign key's one column holds, and that column's position, or else nil.
+func parentBy(data *tabletrail.Snapshot, schema *tabletrail.Schema, fk tabletrail.ForeignKey) (*tabletrail.Table, int) {
+	parent, err := data.Table(fk.Parent)
+	if err != nil || !refersToKey(fk, parent.Schema) {
+		return nil, 0
+	}
+	i, err := schema.Position(fk.Columns[0])
+	if err != nil {
+		return nil, 0
+	}
+	return parent, i
 }
 
 // refersToKey reports whether a foreign key is one column, which holds the parent's whole key.
@@ -71,11 +80,11 @@ func refersToKey(fk tabletrail.ForeignKey, parent *tabletrail.Schema) bool {
 	return i == parent.Key[0]
 }
 
-// titles returns, by position, the titles of the rows that a row refers to.
+// titles returns, by position, the labels of the rows that a row refers to.
 func (p parents) titles(values []tabletrail.Value) (map[int]string, error) {
 	titles := map[int]string{}
 	for i, parent := range p {
-		title, err := titleByKey(parent, values[i])
+		title, err := parent.byKey(values[i])
 		if err != nil {
 			return nil, err
 		}
@@ -84,13 +93,4 @@ func (p parents) titles(values []tabletrail.Value) (map[int]string, error) {
 		}
 	}
 	return titles, nil
-}
-
-// titleByKey returns the title of the row with a key, or nothing if there is none.
-func titleByKey(t *tabletrail.Table, key ...tabletrail.Value) (string, error) {
-	row, err := t.Lookup(key...)
-	if err != nil || row == nil {
-		return "", err
-	}
-	return titleOf(t.Schema, row), nil
 }

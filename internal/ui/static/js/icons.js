@@ -16,6 +16,7 @@ const strokes = {
   menu: "M4 7h16M4 12h16M4 17h16",
   plus: "M12 5v14M5 12h14",
   close: "M6 6l12 12M18 6L6 18",
+  beneath: "M4 5h16M7 5v14h13M7 12h13",
   filter: "M4 6h16M7 12h10M10 18h4",
   open: "M14 5h5v5M19 5l-6 6M10 19H5v-5M5 19l6-6",
   keyboard: "M3 6h18v12H3zM7 10h.1M12 10h.1M17 10h.1M8 14h8",

@@ -14,7 +14,7 @@ const getsID = ({ key, name, type, default: fallback }, parents) =>
  * @param {Column} column
  * @param {Link[]} parents
  */
-const isAutomatic = (column, parents) => getsID(column, parents) || column.key && Boolean(column.default);
+export const isAutomatic = (column, parents) => getsID(column, parents) || column.key && Boolean(column.default);
 
 /**
  * Reports whether a column says what a row belongs to, such as its day or its sample, which the next row often shares.
@@ -48,22 +48,24 @@ function filledCells({ columns, filled, references }, filters) {
  * @param {string} table
  * @param {RowsPage} page
  * @param {EditedCell[]} cells of which later ones replace earlier ones
+ * @param {import("./tie.js").Tie} [tie]
  * @returns {RowEdit}
  */
-function addition(table, { columns, parents }, cells) {
+function addition(table, { columns, parents }, cells, tie) {
   const byPosition = new Map(cells.map((cell) => [cell.position, cell]));
   const all = columns.map((column, position) => {
     const cell = byPosition.get(position) ?? { position, value: null };
     return cell.value === null && getsID(column, parents) ? { position, value: crypto.randomUUID() } : cell;
   });
-  return { table, columns, row: newRow(columns), kind: "add", cells: all, problem: "" };
+  return { table, columns, row: (tie?.newRow ?? newRow)(columns), kind: "add", cells: all, problem: "" };
 }
 
 /**
  * @param {string} table
  * @param {() => Row | undefined} previous returns the row that the person added last
+ * @param {import("./tie.js").Tie} [tie] fills in what filters otherwise do
  */
-export function draftRow(table, previous) {
+export function draftRow(table, previous, tie) {
   /** @type {RowsPage} */
   let page;
   /** @type {Filter[]} */
@@ -77,19 +79,21 @@ export function draftRow(table, previous) {
   /** Where the typing of the last row began. */
   let began = -1;
 
+  const fixed = () => tie?.cells(page.columns) ?? filled;
+
   /**
    * Returns the cells that are not typed: as on a paper sheet, a heading that is passed over is that of the row before.
    * @param {number} first the column where the typing begins
    */
   function given(first) {
     const row = previous();
-    if (!row) return filled;
+    if (!row) return fixed();
     const edits = editsOf(row);
     const dittos = page.columns.slice(0, first).flatMap((column, position) => {
       const { value, title, parent, clipped } = latestCell(row, position, edits);
       return isHeading(column, page.parents) && !clipped ? [{ position, value, title, parent }] : [];
     });
-    return [...dittos, ...filled];
+    return [...dittos, ...fixed()];
   }
 
   /**
@@ -97,7 +101,7 @@ export function draftRow(table, previous) {
    * @param {number} first
    */
   function add(cells, first) {
-    const edit = addition(table, page, [...given(first), ...cells]);
+    const edit = addition(table, page, [...given(first), ...cells], tie);
     began = first;
     return edit;
   }
@@ -131,11 +135,13 @@ export function draftRow(table, previous) {
       meant = new WeakMap();
       fillIn();
     },
+    /** Has the next row begin in its first open column. */
+    restart: () => void (began = -1),
     isBegun: () => typed.length > 0,
     /** Returns the column in which to begin a row. */
     start() {
       const isOpen = (/** @type {Column} */ column, /** @type {number} */ position) =>
-        !filled.some((cell) => cell.position === position) && !isAutomatic(column, page.parents);
+        !fixed().some((cell) => cell.position === position) && !isAutomatic(column, page.parents);
       return began >= 0 ? began : Math.max(0, page.columns.findIndex(isOpen));
     },
     /**
@@ -174,7 +180,7 @@ export function draftRow(table, previous) {
     takeBlock(block, first) {
       const shared = [...given(typed[0]?.[0].position ?? first), ...typed.flat()];
       typed = [];
-      return block.map((cells) => addition(table, page, [...shared, ...cells]));
+      return block.map((cells) => addition(table, page, [...shared, ...cells], tie));
     },
   };
 }

@@ -4,11 +4,12 @@ import { call } from "../api.js";
 import { pastedBlock } from "../clipboard.js";
 import { button, fill, h } from "../dom.js";
 import { visible } from "../format.js";
+import { choiceList } from "./choices.js";
 import { withCopiedParents } from "./copied.js";
 import { hintFor, isComposing, textBox } from "./field.js";
 import { undoWay } from "./keys.js";
 import { picker } from "./picker.js";
-import { isOnward, moveOf } from "./selection.js";
+import { isOnward, moveOf, steps } from "./selection.js";
 
 /**
  * The cell that typing would go to. Its value is the latest that was typed there, saved or not. There is no row if it is
@@ -36,8 +37,8 @@ export function cellEditor(table, grid) {
   const hint = h("small");
   /** @type {Target | undefined} Set while the box is open. */
   let target;
-  /** @type {ReturnType<typeof picker> | undefined} */
-  let parents;
+  /** @type {ReturnType<typeof choiceList> | undefined} */
+  let suggestions;
   /** @type {EditedCell[]} The other columns of a parent that was picked. */
   let picked = [];
   /** @type {string | undefined} That parent's. */
@@ -63,6 +64,13 @@ export function cellEditor(table, grid) {
     element.style.setProperty("--cell", `${cell.width}px`);
     element.style.setProperty("--room", `${frame.left + scroller.clientWidth - cell.left}px`);
     element.classList.toggle("upward", cell.top - frame.top > frame.bottom - cell.bottom && frame.bottom - cell.bottom < 300);
+    if (!isOpen()) return;
+    // The panel is placed in the window, since a short grid has no room for it.
+    const { left, top, bottom } = input.getBoundingClientRect();
+    const opensUp = top > innerHeight - bottom && innerHeight - bottom < 300;
+    below.style.setProperty("--left", `${left}px`);
+    below.style.top = opensUp ? "" : `${bottom + 4}px`;
+    below.style.bottom = opensUp ? `${innerHeight - top + 4}px` : "";
   }
 
   /** @param {boolean} typing */
@@ -77,11 +85,12 @@ export function cellEditor(table, grid) {
     amends = typing || page.columns[position].type !== "COUNTER" ? undefined : value;
     const column = page.columns[position];
     const link = late ? undefined : page.parents.find((l) => l.columns.includes(column.name));
-    parents = link && picker(input, link, column.name, (references, named) => pick(page, link, position, references, named));
+    if (link) suggestions = picker(input, link, column.name, (references, named) => pick(page, link, position, references, named));
+    else suggestions = !late && column.choices ? choiceList(input, column, choose) : undefined;
     box.standFor(column.type, value);
     fill(hint, link ? `One of ${visible(link.table)}: type a few letters of its name` : [hintFor(column.type), column.type === "COUNTER" && ", or +3 to add 3"]);
     // Whoever types over cell after cell wants to see the rows, and not buttons.
-    fill(below, parents?.list, (!typing || link) && hint, box.extra, !typing && buttons);
+    fill(below, suggestions?.list, (!typing || link) && hint, box.extra, !typing && buttons);
     input.ariaLabel = `Value of ${column.name}`;
     grid.cell(true)?.scrollIntoView({ block: "nearest", inline: "nearest" });
     element.className = typing ? "editor" : "editor opened";
@@ -95,7 +104,7 @@ export function cellEditor(table, grid) {
     const opened = open(false);
     input.focus();
     box.set(opened.clipped ? null : opened.value);
-    parents?.offer("");
+    suggestions?.offer("");
     if (!opened.clipped || !opened.row) return;
     const whole = await call("row", { table, key: opened.row.key });
     if (target !== opened || touched) return;
@@ -120,6 +129,12 @@ export function cellEditor(table, grid) {
     fill(hint, h("b", {}, visible(named)), picked.length > 0 && visible(` Also sets ${picked.map((cell) => `${columns[cell.position].name} to ${cell.value}`).join(", ")}`));
   }
 
+  /** @param {string} choice */
+  function choose(choice) {
+    touched = true;
+    box.set(choice);
+  }
+
   /**
    * Closes the box, and hands on what was typed.
    * @param {string} move
@@ -130,7 +145,7 @@ export function cellEditor(table, grid) {
     const cells = touched ? [{ position: closing.position, value: box.value(), title, parent, amends }, ...picked] : [];
     if (element.contains(document.activeElement)) input.focus({ preventScroll: true });
     target = undefined;
-    parents?.close();
+    suggestions?.close();
     box.set(null);
     element.className = "editor-at-rest";
     fill(below);
@@ -155,7 +170,7 @@ export function cellEditor(table, grid) {
     }
     if (box.undoes(event)) return true;
     if (withControl && event.key === "Enter") {
-      parents?.takes(event);
+      suggestions?.takes(event);
       finish("Ctrl+Enter");
       return true;
     }
@@ -163,13 +178,18 @@ export function cellEditor(table, grid) {
       box.breakLine();
       return true;
     }
+    if (event.altKey && steps[move]?.[0]) {
+      suggestions?.settle();
+      finish("");
+      return false; // it may lead to another grid
+    }
     const isVertical = move === "ArrowUp" || move === "ArrowDown";
     if (typedOver && move && !isOnward(move) && (withControl || event.shiftKey && isVertical) && !input.value.includes("\n")) {
       finish("");
       return grid.press(event); // which jumps, or selects a block
     }
-    const skipsList = event.key === "Escape" ? !touched : isVertical && typedOver && parents?.isWholeKey();
-    if (!skipsList && parents?.takes(event)) return true;
+    const skipsList = event.key === "Escape" ? !touched : isVertical && typedOver && suggestions?.isWhole();
+    if (!skipsList && suggestions?.takes(event)) return true;
     const arrowLeaves = !event.shiftKey && (typedOver ? !input.value.includes("\n") : isVertical && input.rows === 1);
     if (event.key === "Escape") cancel();
     else if (event.key === "F2") typedOver = !typedOver;
@@ -187,8 +207,8 @@ export function cellEditor(table, grid) {
     picked = [];
     parent = isPasted ? withCopiedParents(page, [[value]], [[{ position, value }]])[0][0].parent : undefined;
     title = parent?.title;
-    if (parent) parents?.close(); // it would take the row that has the key now
-    else parents?.offer(input.value);
+    if (parent) suggestions?.close(); // it would take the row that has the key now
+    else suggestions?.offer(input.value);
   }
 
   /**
@@ -214,6 +234,7 @@ export function cellEditor(table, grid) {
     if (target ? press(event) : grid.press(event)) event.preventDefault();
   };
   input.addEventListener("input", typed);
+  new ResizeObserver(() => isOpen() && follow()).observe(input);
   input.addEventListener("mousedown", () => (typedOver = false));
   // When a dialog closes, Chromium gives the focus back without the caret, and then drops every character.
   input.addEventListener("focus", () => input.setSelectionRange(input.selectionStart, input.selectionEnd));

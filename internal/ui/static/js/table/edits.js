@@ -77,8 +77,11 @@ export const watchTyping = (hasTyping, signal) => events.addEventListener("idle"
 /** Says that something may have come to be half typed, or ceased to be. */
 export const tellTyping = () => void events.dispatchEvent(new Event("typing"));
 
-/** @param {() => void} listener is called by tellTyping */
-export const onTyping = (listener) => events.addEventListener("typing", listener);
+/**
+ * @param {() => void} listener is called by tellTyping
+ * @param {AbortSignal} [signal]
+ */
+export const onTyping = (listener, signal) => events.addEventListener("typing", listener, { signal });
 
 /**
  * Does something after the edits of all keys so far, and before those of later ones.
@@ -230,6 +233,35 @@ export function latestCell(row, position, edits = editsOf(row)) {
  */
 export const newRow = (columns) => ({ key: "", place: "", seen: "", sighting: "", name: "", cells: columns.map(() => null), new: true });
 
+/**
+ * Returns the reference to a row above, unless that isn't in the table or has nothing to refer to.
+ * @param {Source} from
+ * @returns {Reference | undefined}
+ */
+export function sourceOf({ table, row, position, column }) {
+  if (!row?.key || row.gone || row.cells[position] === null) return undefined;
+  return { table, key: row.key, sighting: aimAt(row).sighting, title: row.title ?? "", column, value: row.cells[position] };
+}
+
+/**
+ * Gives a new row its reference to the row above. That was typed earlier, so it has been saved or refused by now.
+ * @param {Edit} edit
+ */
+function referAbove(edit) {
+  for (const cell of edit.cells) {
+    if (!cell.from) continue;
+    const { table, row } = cell.from;
+    cell.parent = sourceOf(cell.from);
+    cell.value = cell.parent?.value ?? null;
+    if (cell.parent) {
+      cell.from = undefined;
+      continue;
+    }
+    edit.problem = row ? `Its row of ${table} isn't saved. Correct that row, and this one follows.` : `No row of ${table} was selected above it. Say which it belongs to.`;
+    edit.wrong = [...(edit.wrong ?? []), edit.columns[cell.position].name];
+  }
+}
+
 /** @param {Edit[]} edits some that were refused */
 export function forget(...edits) {
   const gone = new Set(edits);
@@ -352,6 +384,7 @@ function prepare(edit, strayed) {
   if (edit.fill?.() === false || !row) return false;
   if (!edit.fill && !edit.problem) takeOver(edit, row, strayed);
   if (edit.kind === "add" && !edit.exact && edit.toggled && edit.cells.every((cell) => cell.value === null)) return false; // a refused row was cleared
+  referAbove(edit);
   if (edit.kind !== "add" && (!row.key || row.gone)) edit.problem = "That row is no longer in the table.";
   if (edit.kind === "set" && !edit.exact) edit.called ??= row.title;
   if (edit.kind === "set" && edit.aim === undefined) edit.aim = aimAt(row);

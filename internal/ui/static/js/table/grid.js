@@ -5,6 +5,7 @@ import { fileOf } from "../attached/cell.js";
 import { openFile } from "../attached/open.js";
 import { Refusal } from "../refusal.js";
 import { refuseDoubtful } from "./blocks.js";
+import { choiceMeant } from "./choices.js";
 import { gridCommands } from "./commands.js";
 import { withCopiedParents } from "./copied.js";
 import { draftRow } from "./draft.js";
@@ -33,6 +34,7 @@ import { rememberedEdits, save } from "./undo.js";
  * @property {() => void} startRow
  * @property {() => void} showSelection
  * @property {(text: string) => void} say
+ * @property {() => number[]} tied the columns that Tab passes over
  */
 
 /** So near the end of the loaded rows, the next are asked for. */
@@ -47,22 +49,27 @@ const halted = "The table's columns have changed. Click a cell or press Esc to g
  * @param {object} on
  * @param {(column: string) => void} on.sort
  * @param {(row: Row | undefined, column: number, open: boolean) => void} on.select open says that the row's details are asked for
- * @param {() => void} on.rest is called when no key waits any more
+ * @param {(row: Row | undefined) => void} on.lead is given the row that was last selected or added, whenever it may have changed
  * @param {(text: string) => void} on.say tells what a key did
+ * @param {import("./tie.js").Tie} [tie]
  */
-export function grid(table, listing, signal, on) {
+export function grid(table, listing, signal, on, tie) {
   const cells = sheet(table, listing, { sort: on.sort, shift: showSelection, open: (row) => openDetails({ row, column: selected.at.column }) });
   const previous = previousRow(table, () => page);
-  const draft = draftRow(table, previous.get);
+  const draft = draftRow(table, previous.get, tie);
   /** @type {RowsPage} */
   let page;
   let selected = selectionOf({ row: -1, column: 0 });
   let isAttaching = false;
   /** Whether the columns have changed under the typing. No key then selects a cell, since it would be one that wasn't meant. */
   let isHalted = false;
+  /** @type {Row | undefined} The row whose own rows are shown beneath. */
+  let leading;
+
+  const tied = () => tie?.positions(page.columns) ?? [];
 
   /** @type {Parts} */
-  const parts = { page: () => page, selected: () => selected, range: () => rangeOf(selected), select, goTo, addDraft, startRow, showSelection, say: on.say };
+  const parts = { page: () => page, selected: () => selected, range: () => rangeOf(selected), select, goTo, addDraft, startRow, showSelection, say: on.say, tied };
   const moves = gridMoves(listing, parts);
   const commands = gridCommands(table, draft, listing, parts);
   const editor = cellEditor(table, { target, press, closed, paste, takeFiles, cell: currentCell });
@@ -80,11 +87,7 @@ export function grid(table, listing, signal, on) {
         throw error;
       }
     };
-    inTurn(guarded).finally(() => {
-      if (keysWait()) return;
-      tellTyping();
-      on.rest();
-    });
+    inTurn(guarded).finally(() => keysWait() || tellTyping());
   }
 
   /**
@@ -112,6 +115,14 @@ export function grid(table, listing, signal, on) {
     if (next.at.row !== blankRow) addDraft();
     showSelection();
     on.select(page.rows[next.at.row], next.at.column, false);
+    lead(page.rows[next.at.row] ?? leading);
+  }
+
+  /** @param {Row | undefined} row */
+  function lead(row) {
+    leading = row;
+    cells.markLeading(row);
+    on.lead(row);
   }
 
   /** @type {Parts["goTo"]} */
@@ -144,6 +155,7 @@ export function grid(table, listing, signal, on) {
     if (!draft.isBegun()) return undefined;
     const edit = draft.take();
     if (edit) save(edit);
+    if (edit) lead(edit.row);
     showSelection();
     return edit?.row;
   }
@@ -206,6 +218,7 @@ export function grid(table, listing, signal, on) {
   function closed(typed, move, blind) {
     act(() => {
       on.say("");
+      if (typed.length > 0) typed[0].value = choiceMeant(page.columns[selected.at.column], typed[0].value);
       if (move === "Ctrl+Enter" && isBlock(selected) && typed.length === 1 && !blind) return commands.fillWith(typed[0]);
       if (typed.length > 0) enter(typed, blind);
       if (move === "Ctrl+Enter") return startRow();
@@ -370,12 +383,16 @@ export function grid(table, listing, signal, on) {
   function draw(next, search, held) {
     const before = page;
     const aims = new Map(before?.rows.map((row) => [row, aimAt(row)]));
-    page = { ...next, rows: withEdited(table, next) };
+    page = { ...next, rows: withEdited(table, next, tie?.holds) };
     listing.setApart(page.rows.slice(next.rows.length));
     const isSameTable = Boolean(before) && keepsColumns(before.columns, page.columns);
     if (!isSameTable) previous.forget();
     draft.follow(page, search.filters, isSameTable);
-    cells.draw(page, search, held);
+    cells.draw(page, search, held, tied());
+    // A row that is read again may be another object, and its key another row's.
+    const led = leading;
+    leading = page.rows.find((row) => row === led || Boolean(row.key) && row.key === led?.key);
+    if (led && leading && leading !== led) leading.former = aims.get(led);
     /** @param {Place} place */
     function find(place) {
       const old = before?.rows[place.row];
@@ -399,6 +416,7 @@ export function grid(table, listing, signal, on) {
     if (stopsTyping || selected.stuck && at.row < 0) select({ ...selectionOf({ row: -1, column: 0 }), stuck: true });
     else select(isSame && isSameTable ? { ...selected, at, anchor, corner } : selectionOf(at));
     isHalted ||= stopsTyping;
+    lead(leading);
     editor.element.hidden = false;
     editor.follow();
   }
@@ -455,20 +473,59 @@ export function grid(table, listing, signal, on) {
     const places = new Map(page.rows.map((row, r) => [row, r]));
     /** @type {Row[]} */
     const added = [];
-    for (const { row, kind, columns, refusedWith } of edits.filter((edit) => edit.table === table)) {
+    for (const edit of edits.filter((edit) => edit.table === table)) {
+      const { row, kind, columns, refusedWith } = edit;
       const r = row && places.get(row);
       if (row && r !== undefined) cells.repaint(r);
-      else if (row && kind === "add" && !refusedWith && keepsColumns(columns, page.columns)) added.push(row);
+      else if (row && kind === "add" && !refusedWith && keepsColumns(columns, page.columns) && (!tie || tie.holds(edit))) added.push(row);
     }
     previous.follow(edits.filter((edit) => edit.table === table && keepsColumns(edit.columns, page.columns)));
     listing.setApart(added);
     if (added.length > 0) insert(page.rows.length, added);
     showSelection();
     editor.follow();
+    lead(leading);
   }, signal);
+  addEventListener("scroll", () => editor.isOpen() && editor.follow(), { signal, capture: true });
+
+  /**
+   * Takes the focus, and goes to the blank row.
+   * @param {() => Promise<void>} [read] brings the rows that the next keys may need
+   */
+  function goToBlank(read) {
+    editor.input.focus({ preventScroll: true });
+    act(async () => {
+      await read?.();
+      if (!page) return;
+      look();
+      startRow();
+    });
+  }
+
+  /** Scrolls to the row that leads. */
+  const showLead = () => leading && cells.cellAt(page.rows.indexOf(leading), 0)?.parentElement?.firstElementChild?.scrollIntoView({ block: "nearest" });
 
   return {
-    element: cells.scroller, draw, finish, insert, act,
+    element: cells.scroller, draw, finish, insert, act, goToBlank, showLead,
+    leading: () => leading,
+    /**
+     * Has the next row lead, or the one before. Past either end none does, so that what is typed beneath goes to no wrong row.
+     * @param {number} step
+     */
+    async stepLead(step) {
+      if (leading) await listing.reach(page.rows.indexOf(leading), step);
+      const row = leading ? page.rows.indexOf(leading) + step : -1;
+      leading = undefined;
+      if (page.rows[row]) goTo(selectionOf({ row, column: draft.start() }));
+      else select(selectionOf({ row: -1, column: 0 }));
+    },
+    /** Saves the new row, and forgets where the typing was, since the rows of another parent are about to be shown. */
+    restart() {
+      addDraft();
+      draft.restart();
+      leading = undefined;
+      selected = selectionOf({ row: -1, column: 0 });
+    },
     readPrevious: previous.read,
     page: () => page,
     rows: () => page?.rows ?? [],
@@ -483,15 +540,6 @@ export function grid(table, listing, signal, on) {
     focus() {
       editor.input.focus({ preventScroll: true });
       if (page?.rows.length === 0) act(() => page.rows.length === 0 && !page.resume && startRow()); // a search may yet find some
-    },
-    /** Takes the focus, and goes to the blank row. */
-    addRow() {
-      editor.input.focus({ preventScroll: true });
-      act(() => {
-        if (!page) return;
-        look();
-        startRow();
-      });
     },
     /**
      * Acts on a key that was pressed outside the grid, as if it had been pressed in it.

@@ -13,6 +13,9 @@ const mostShown = 50;
  * @property {boolean} more
  */
 
+/** @type {Held} */
+export const noneHeld = { byKey: new Map(), absent: [], total: 0, more: false };
+
 /**
  * Reports whether a row may be among those that a search looks for. In doubt it is, since nobody should type it in again.
  * @param {HeldRow} row
@@ -45,7 +48,7 @@ export function heldIn(table) {
     const { status } = now;
     // An edit may add a row that was absent, or take one away.
     const asOf = JSON.stringify([now.host_version, status.head, status.held_rows, known?.found.rows.length !== 0 && now.version]);
-    if (status.held_rows === 0) return { byKey: new Map(), absent: [], total: 0, more: false };
+    if (status.held_rows === 0) return noneHeld;
     if (known?.asOf !== asOf) known = { asOf, found: await call("held", { table }, signal) };
     const { rows, columns, more } = known.found;
     const ownLast = rows.toSorted((a, b) => Number(a.own) - Number(b.own));

@@ -19,7 +19,9 @@ const keys = [
   ["Ctrl+Delete", "Delete the row"],
   ["F8", "Go to the next value that wasn't saved"],
   ["Space", "This cell's past"],
-  ["Alt+Enter", "Go to related rows, such as a sample's counts"],
+  ["Alt+↓, Alt+↑", "Type the rows beneath this one, such as a sample's counts; go back up"],
+  ["Alt+PgDn, Alt+PgUp", "Stay in the counts, and go to those of the next sample, or of the one before"],
+  ["Alt+Enter", "Go to the tables of related rows"],
   ["Ctrl+F, Ctrl+K", "Search this table; find another"],
   ["Ctrl+S, Ctrl+Shift+S", "Commit; sync"],
 ];

@@ -35,11 +35,26 @@ export function gridMoves(listing, g) {
    */
   function stepInBlank(move, column, tabbedFrom) {
     const [down] = steps[move];
-    if (down < 0 && lastRow() >= 0) return g.goTo(selectionOf({ row: Math.max(0, lastRow() + 1 + down), column }));
+    if (down < 0 && lastRow() >= 0) {
+      const leftBlankAt = g.selected().tabbedFrom;
+      return g.goTo({ ...selectionOf({ row: Math.max(0, lastRow() + 1 + down), column }), leftBlankAt: leftBlankAt < 0 ? column : leftBlankAt });
+    }
     const endsRow = move === "Tab" && column > lastColumn();
     if (down > 0 || endsRow) g.addDraft();
     const place = { row: blankRow, column: endsRow ? tabbedFrom : clamp(column, 0, lastColumn()) };
     g.goTo({ ...selectionOf(place), tabbedFrom: down === 0 && !endsRow ? tabbedFrom : -1 });
+  }
+
+  /**
+   * Returns the column that a move leads to. Tab passes over those that tie a row to the one above.
+   * @param {number} from
+   * @param {string} move
+   */
+  function pastTied(from, move) {
+    const [, right] = steps[move];
+    let column = from + right;
+    while (move.endsWith("Tab") && g.tied().includes(column)) column += right;
+    return column < 0 && column < from + right ? from : column;
   }
 
   /**
@@ -48,7 +63,7 @@ export function gridMoves(listing, g) {
    * @param {boolean} typed whether a value was typed just before
    */
   async function step(move, typed) {
-    const [down, right] = steps[move];
+    const [down] = steps[move];
     const goesOn = typed || isOnward(move);
     // Rows have come where the typing had run past the end, and it wasn't meant for those.
     if (g.selected().beyond.row > 0 && g.selected().at.row < lastRow()) g.select({ ...selectionOf(g.selected().at), stuck: true });
@@ -59,19 +74,20 @@ export function gridMoves(listing, g) {
       return g.goTo(wraps && typed ? { ...g.selected(), stuck: true } : { ...g.selected(), at: place });
     }
     await listing.reach(g.selected().at.row, down);
-    const { at, beyond, unfinished, tabbedFrom: began } = g.selected();
+    const { at, beyond, unfinished, leftBlankAt, tabbedFrom: began } = g.selected();
     const tabbedFrom = move === "Tab" && began < 0 ? at.column : move.endsWith("Tab") ? began : -1;
     const row = at.row + beyond.row + down;
-    const column = move === "Enter" && began >= 0 ? began : at.column + beyond.column + right;
+    const column = move === "Enter" && began >= 0 ? began : pastTied(at.column + beyond.column, move);
     const leavesRow = down > 0 || move === "Tab" && column > lastColumn();
     if (at.row === blankRow || unfinished && leavesRow) return stepInBlank(move, column, tabbedFrom);
+    if (move === "Enter" && leftBlankAt >= 0 && row > lastRow()) return stepInBlank(move, leftBlankAt, -1);
     const place = { row: clamp(row, 0, lastRow()), column: clamp(column, 0, lastColumn()) };
     if (move === "ArrowDown" && !typed && row > lastRow()) return g.goTo(selectionOf({ row: blankRow, column: place.column }));
     if (typed && (row < 0 || column < 0 || spansGap(at.row, place.row))) return g.goTo({ ...g.selected(), stuck: true });
     /** @type {(excess: number, before: number) => number} An arrow stops at the edge, and only typing runs far past it. */
     const past = (excess, before) => clamp(excess, 0, typed ? Infinity : Math.max(before, Number(goesOn)));
     const further = { row: past(row - lastRow(), beyond.row), column: move === "End" ? 0 : past(column - lastColumn(), beyond.column) };
-    g.goTo({ ...selectionOf(place), beyond: further, tabbedFrom, unfinished: unfinished && down === 0 });
+    g.goTo({ ...selectionOf(place), beyond: further, tabbedFrom, unfinished: unfinished && down === 0, leftBlankAt: typed && down !== 0 ? -1 : leftBlankAt });
   }
 
   /**

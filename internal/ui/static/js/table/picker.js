@@ -1,9 +1,9 @@
 // Offers the values that a foreign key can take, found by any word of their rows.
 import { call, latest } from "../api.js";
-import { fill, h } from "../dom.js";
+import { h } from "../dom.js";
 import { visible } from "../format.js";
-import { isComposing } from "./field.js";
 import { findRows } from "./find.js";
+import { optionList } from "./options.js";
 
 const offered = 7;
 
@@ -15,22 +15,9 @@ const offered = 7;
  * @param {(parents: Reference[], title: string) => void} pick is given a reference for each of the link's columns
  */
 export function picker(input, link, column, pick) {
-  const list = h("div", { className: "picker", role: "listbox", "aria-label": `Rows of ${link.table}` });
   const next = latest();
-  /** @type {HTMLElement[]} */
-  let options = [];
-  let active = -1;
+  const { list, show: showOptions, close, takes, settle, isEntered } = optionList(`Rows of ${link.table}`, next);
   let hasExact = false;
-  /** @type {HTMLElement | undefined} The one row that the text names. The program would take it too, had the list not arrived. */
-  let meant;
-
-  function close() {
-    next();
-    options = [];
-    active = -1;
-    meant = undefined;
-    fill(list);
-  }
 
   /**
    * @param {Row} row
@@ -48,15 +35,13 @@ export function picker(input, link, column, pick) {
       h("small", {}, visible(values.join(", "))));
   }
 
-  const highlight = () => options.forEach((o, i) => (o.ariaSelected = String(active < 0 ? o === meant : i === active)));
-
   /**
    * Shows the rows that match. Those of the text before go at once, so that none can be picked for the wrong word.
    * @param {string} text
    */
   async function offer(text) {
     close();
-    fill(list, h("small", {}, "Searching…"));
+    showOptions([], undefined, "Searching…");
     const signal = next();
     const filters = [{ column: link.others[link.columns.indexOf(column)], op: "is", value: text }];
     // This fails if the text is no value of that column, and then there is no exact match.
@@ -66,50 +51,23 @@ export function picker(input, link, column, pick) {
     /** @param {RowsPage} page */
     function show(page) {
       // Rows that are listed keep their places, since the person may be moving among them.
-      const first = named && active < 0 ? [named] : exact;
+      const first = named && !isEntered() ? [named] : exact;
       const rows = [...first, ...page.rows.filter((row) => !first.some((e) => e.key === row.key))];
       hasExact = exact.length > 0;
-      options = rows.slice(0, offered).map((row) => option(row, page.columns));
-      meant = named && active < 0 ? options[0] : undefined;
-      highlight();
+      const options = rows.slice(0, offered).map((row) => option(row, page.columns));
       const note = page.resume ? "Searching…" : rows.length > offered ? "There are more: type more of it" : rows.length === 0 && `Nothing like that in ${link.table}`;
-      fill(list, options, note && h("small", {}, note));
+      showOptions(options, named && !isEntered() ? options[0] : undefined, note);
     }
     const found = await findRows({ table: link.table, text, limit: offered + 1 }, signal, show);
     if (exact.length > 0 || !text || link.columns.length > 1 || found.rows.length === 0) return;
     named = await call("named", { table: link.table, text }, signal);
-    if (named && active < 0) show(found);
-  }
-
-  /**
-   * Acts on a key, and reports whether that is the end of it. Tab picks a row and then moves on as usual,
-   * and so does Enter unless the person went into the list.
-   * @param {KeyboardEvent} event
-   */
-  function takes(event) {
-    if (isComposing(event) || !list.hasChildNodes()) return false;
-    const step = { ArrowDown: 1, ArrowUp: -1 }[event.key];
-    if (step && options.length > 0) {
-      active = Math.max(0, Math.min(options.length - 1, active + step));
-      highlight();
-      return true;
-    }
-    if (event.key === "Escape") {
-      close();
-      return true;
-    }
-    if (event.key !== "Enter" && event.key !== "Tab") return false;
-    const chosen = options[active];
-    (chosen ?? meant)?.click();
-    close();
-    return Boolean(chosen) && event.key === "Enter";
+    if (named && !isEntered()) show(found);
   }
 
   /** Reports whether what is typed is a whole key already, so that there is nothing to look for. */
-  const isWholeKey = () => link.columns.length === 1 && active < 0 && (hasExact || /^\d+$/.test(input.value));
+  const isWhole = () => link.columns.length === 1 && !isEntered() && (hasExact || /^\d+$/.test(input.value));
 
-  list.onmousedown = (event) => event.preventDefault(); // the input keeps the focus
-  return { list, offer, close, takes, isWholeKey };
+  return { list, offer, close, takes, settle, isWhole };
 }
 
 /**

@@ -2,7 +2,7 @@
 // the cells that they were meant for.
 import { address, button, fill, h } from "../dom.js";
 import { count, visible } from "../format.js";
-import { forget, mostProblems, onEdit, refused } from "./edits.js";
+import { forget, mostProblems, onEdit, refused, sourceOf } from "./edits.js";
 import { field } from "./field.js";
 import { keepDrafts } from "./kept.js";
 import { blames } from "./sheet.js";
@@ -46,7 +46,7 @@ function again(edit, changed = new Map()) {
   const cells = edit.cells.filter((cell) => changed.size === 0 || !cell.picked || kind === "add")
     .map((cell) => (changed.has(cell) ? { ...cell, value: changed.get(cell) ?? null, pasted: false } : cell))
     // A key that is typed again stands for the row that has it now.
-    .map((cell) => ({ ...cell, correction: undefined, amends: undefined, ...(cell.correction !== undefined && { title: undefined, parent: undefined }) }));
+    .map((cell) => ({ ...cell, correction: undefined, amends: undefined, ...(cell.correction !== undefined && { title: undefined, parent: undefined, from: undefined }) }));
   return { table, columns, row, kind, seen, anyway, cells, called, aim, exact: edit.exact && changed.size === 0, problem: "" };
 }
 
@@ -102,6 +102,14 @@ function line(entry) {
   return element;
 }
 
+/** Saves the new rows that were refused only because the row above them was, once that is saved. */
+function followRowsAbove() {
+  const hasRowAbove = (/** @type {Edit} */ { cells }) => cells.some(({ from }) => from) && cells.every(({ from, correction }) => !from || correction === undefined && sourceOf(from));
+  const due = refused.filter((entry) => (entry.block ?? [entry]).every(hasRowAbove));
+  if (due.length > 0) forget(...due);
+  for (const entry of due) save(...(entry.block ?? [entry]).map((edit) => again(edit)));
+}
+
 export function refusedEdits() {
   const [head, list] = [h("header", "row"), h("div")];
   const element = h("section", { className: "refused", hidden: true, "aria-label": "Values that were not saved" }, head, list);
@@ -124,6 +132,7 @@ export function refusedEdits() {
       h("span", "spacer"), button("Forget them all", () => discard(...refused), "small"));
   }
   onEdit(draw);
+  onEdit(() => queueMicrotask(followRowsAbove));
   draw();
   return element;
 }

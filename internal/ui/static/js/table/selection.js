@@ -47,6 +47,8 @@ export function selectionOf(place, opposite = place) {
     tabbedFrom: -1,
     /** Whether this is a new row that was saved half typed, so that going on from it leads to the blank row. */
     unfinished: false,
+    /** The column of the blank row that was left to correct a row above it, to which Enter past the last row leads back. It is -1 if there is none. */
+    leftBlankAt: -1,
   };
 }
 

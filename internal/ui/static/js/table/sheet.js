@@ -38,6 +38,8 @@ export function sheet(table, listing, on) {
   let marked = [];
   /** @type {Row[]} */
   let rows = [];
+  /** @type {HTMLElement | undefined} */
+  let leadingLine;
   /** The first row whose cells are drawn. */
   let first = 0;
   /** The row before which others aren't loaded, or -1. */
@@ -180,6 +182,14 @@ export function sheet(table, listing, on) {
 
   return {
     element, scroller, cellAt, reveal,
+    /** @param {Row | undefined} row the one whose own rows are shown beneath */
+    markLeading(row) {
+      const line = row && body.rows[rows.indexOf(row)];
+      if (line === leadingLine) return;
+      leadingLine?.removeAttribute("data-leading");
+      line?.setAttribute("data-leading", "");
+      leadingLine = line;
+    },
     /** Draws a row again, whose edits have changed. */
     repaint: paintRow,
     /**
@@ -199,12 +209,13 @@ export function sheet(table, listing, on) {
      * @param {RowsPage} page
      * @param {Search} search
      * @param {import("./held.js").Held} waiting
+     * @param {number[]} tied the columns that say which row above each belongs to
      */
-    draw(page, search, waiting) {
+    draw(page, search, waiting, tied) {
       held = waiting.byKey;
       ({ columns } = page);
       const isLink = (/** @type {Column} */ { name }) => page.parents.some((link) => link.columns.length === 1 && link.columns[0] === name);
-      classes = pinClasses(columns).map((pin, c) => `${pin} ${isLink(columns[c]) ? "link" : isNumber(columns[c].type) ? "number" : ""}`);
+      classes = pinClasses(columns).map((pin, c) => `${pin} ${isLink(columns[c]) ? "link" : isNumber(columns[c].type) ? "number" : ""}${tied.includes(c) ? " tied" : ""}`);
       if (differs(element, columns, classes)) {
         fill(body);
         fill(foot, emptyLine(icon("plus")));

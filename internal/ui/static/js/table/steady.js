@@ -36,9 +36,10 @@ const renew = (row, current) => Object.assign(row, { clipped: {}, changed: [], t
  * Returns the new rows that were refused, which stay in the grid to be corrected.
  * @param {string} table
  * @param {Column[]} columns
+ * @param {(edit: Edit) => boolean} [holds] reports whether the grid is the place for one
  */
-const refusedRows = (table, columns) =>
-  refused.flatMap((edit) => (edit.table === table && edit.kind === "add" && edit.row && keepsColumns(edit.columns, columns) ? [edit.row] : []));
+const refusedRows = (table, columns, holds = () => true) =>
+  refused.flatMap((edit) => (edit.table === table && edit.kind === "add" && edit.row && keepsColumns(edit.columns, columns) && holds(edit) ? [edit.row] : []));
 
 /**
  * Returns, for rows that were found, the objects that edits know them by.
@@ -109,8 +110,9 @@ async function followNew(table, shown, current, signal) {
  * Returns the rows to draw for some that were found, and after them the refused new rows. No edit may be on its way.
  * @param {string} table
  * @param {RowsPage} page
+ * @param {(edit: Edit) => boolean} [holds]
  */
-export const withEdited = (table, { rows, columns }) => [...new Set([...asKnown(table, rows, columns), ...refusedRows(table, columns)])];
+export const withEdited = (table, { rows, columns }, holds) => [...new Set([...asKnown(table, rows, columns), ...refusedRows(table, columns, holds)])];
 
 /**
  * Returns the rows that are shown, in their order and as they are now, and apart from them those that were newly found.
