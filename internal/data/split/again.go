@@ -9,8 +9,9 @@ import (
 	"tabletrail/internal/storage/tree"
 )
 
-// WriteAgain writes the second commit of a split from its first, for a host that has lost it. It must be the very commit
-// that was lost, since that may come back too, and a merge would take the two for different work.
+// WriteAgain writes the second commit of a split from its first, for a host that has lost it. It is the very commit that
+// was lost, since that may come back too. Only one that recorded moves, before format 5, comes out otherwise. A merge then
+// takes the two for work that was held twice.
 func WriteAgain(ctx context.Context, g *history.Graph, first *history.Commit) (*history.Commit, error) {
 	holding := *first.Holding()
 	holding.Waits = true
