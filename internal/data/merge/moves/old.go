@@ -56,6 +56,9 @@ func judges(c *history.Commit) bool {
 // findOldWork brings log.old up to date.
 func (log *ShiftLog) findOldWork() error {
 	unread := log.commits[log.scanned:]
+	if len(unread) == 0 {
+		return nil
+	}
 	judged := slices.DeleteFunc(slices.Clone(unread), func(c *history.Commit) bool { return !judges(c) })
 	hasOld := false
 	for _, err := range log.graph.Ancestry().Outside(history.Unmarked(), judged...) {
@@ -131,7 +134,7 @@ func (p Past) Untraces(l *table.Layout) (bool, error) {
 
 // readOldTables brings up to date what a table's log says of old work on the table as a whole.
 func (log *ShiftLog) readOldTables(t *tableLog) error {
-	if err := log.findOldWork(); err != nil {
+	if err := log.findOldWork(); err != nil || t.tablesRead == len(log.old) {
 		return err
 	}
 	versions := newVersions(log.graph, t.layout)
