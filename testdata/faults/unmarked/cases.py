@@ -2,7 +2,8 @@
 
     cases.py schema | ana | ben STEP           prints SQL
     cases.py sound FILE                        checks that no value is on the wrong site, in an exported survey
-    cases.py whole FILE BENS [TABLE...]        also checks that both have all their work there, but in those tables
+    cases.py whole FILE BENS SEEN [TABLE...]   also checks that both have all their work there, but in those tables.
+                                               BENS has his, and SEEN is what she had before her edits
 """
 import sqlite3
 import sys
@@ -79,18 +80,18 @@ def script(statements):
     print("".join(own(statements(*case), case) + ";\n" for case in CASES if statements(*case)) or "SELECT 1")
 
 
-def faults_of(case, rows, bens_rows, is_whole):
+def faults_of(case, rows, bens_rows, seen_rows, is_whole):
     yield from (fault for fault, query in FAULTS.items() if rows(query))
     if not is_whole:
         return
-    if not rows(ANAS[case[1]][1]):
+    if seen_rows("SELECT 1 FROM sites WHERE name = 'weir'") and not rows(ANAS[case[1]][1]):
         yield "Ana's edit is lost"
     others = "SELECT id, name FROM sites WHERE name <> 'weir' ORDER BY id"
     if rows(others) != bens_rows(others):
         yield "Ben's work is lost"
 
 
-def check(path, bens_path=None, *clashing):
+def check(path, bens_path=None, seen_path=None, *clashing):
     def reader(file, case):
         return lambda query: sqlite3.connect(file).execute(own(query, case)).fetchall()
 
@@ -98,7 +99,7 @@ def check(path, bens_path=None, *clashing):
     for case in CASES:
         is_whole = bens_path and not {own("sites", case), own("samples", case)} & set(clashing)
         rows = reader(path, case)
-        for fault in faults_of(case, rows, reader(bens_path, case), is_whole):
+        for fault in faults_of(case, rows, reader(bens_path, case), reader(seen_path, case), is_whole):
             print("wrong: %s, %s:" % case, fault, rows("SELECT * FROM sites"), rows("SELECT * FROM samples"))
             code = 1
     sys.exit(code)

@@ -11,6 +11,8 @@ apply() { cases "${@:2}" >script.sql; must on "$1" sql <script.sql; }
 # sends NAME [REMOTE]: a sync, of which some may wait.
 sends() { on "$1" sync "${@:2}" >said 2>&1 || [ $? = 3 ] || { cat said; echo "wrong: the sync of $1 failed"; exit 1; }; }
 tables_of() { rm -f "$1.sqlite"; must on "$1" export --all "$W/$1.sqlite"; }
+# keep NAME COPY: exports a laptop's tables as COPY.sqlite, and leaves the laptop as it is.
+keep() { rm -rf "$2"; cp -r "$1" "$2"; tables_of "$2"; }
 
 # begin: the survey, with laptops for Ana, Ben and Caz.
 begin() {
@@ -18,30 +20,41 @@ begin() {
   apply office schema; must on office sync -m start
   cloned ana ben caz
 }
-ana_edits() { apply ana ana; must on ana commit -m edits; }
-# ben_shuffles [uncommitted]: three commits, of which the last may be left to make.
+ana_edits() { keep ana seen; apply ana ana; must on ana commit -m edits; }
+# ben_shuffles [uncommitted | upgrading]: three commits. He may leave the last one to make, or upgrade after the first.
 ben_shuffles() {
   for step in 1 2 3; do
     apply ben ben $step
     [ "$step$1" = 3uncommitted ] || must on ben commit -m "step $step"
+    [ "$1" != upgrading ] || upgrade
   done
-  cp -r ben shuffled; tables_of shuffled
+  keep ben wanted
+}
+# office_restores: the office undoes Ben's work, which has landed, by restoring every table.
+office_restores() {
+  keep office wanted; must on office tag start; must on office sync
+  must on office restore --from start; must on office commit -m restored
 }
 
 # judge checks main, and then the end of a review that takes each side throughout.
 judge() {
-  local side clashing wrong=0
   sends office; tables_of office
   cases sound office.sqlite || wrong=1
   quiet office review --accept $(waiting)
+  finish
+}
+
+# finish is judge for a review that is open.
+finish() {
+  local side clashing
   clashing=$(ask office "SELECT DISTINCT table_name FROM trail_conflicts")
   echo "$(wc -w <<<"$clashing") tables have conflict rows"
   for side in ours theirs; do
     cp -r office $side
     for _ in 1 2 3; do WHO=office quiet $side resolve --$side; done
     echo "with $side:"; tables_of $side
-    cases whole $side.sqlite shuffled.sqlite $clashing || wrong=1
+    cases whole $side.sqlite wanted.sqlite seen.sqlite $clashing || wrong=1
     want "conflict rows that are left" "$(ask $side "SELECT count(*) FROM trail_conflicts")" 0
   done
-  exit $wrong
+  exit ${wrong:-0}
 }

@@ -1,0 +1,7 @@
+#!/usr/bin/env bash
+# Ben upgrades between two steps of his work. Ana's edits have landed under 0.4.0.
+. "$(dirname "$0")/lib.sh"
+begin
+ana_edits; sends ana
+ben_shuffles upgrading; sends ben
+judge
