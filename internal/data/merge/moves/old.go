@@ -167,7 +167,7 @@ func (v *versions) untraces(c *history.Commit) (bool, error) {
 		return f.Table == now.From.ID && (f.Tag == history.TagRefilled && !f.IsOwnCopy() || f.Tag == history.TagTookWhole)
 	}
 	switch {
-	case slices.ContainsFunc(c.Fields, isRefill):
+	case slices.ContainsFunc(c.Fields, isRefill) || v.putsRowsBackAnew(c, now.From):
 		return true, nil
 	case len(c.Parents) > 1 && !judges(c): // it only repeats what others did
 		return false, nil
@@ -179,6 +179,19 @@ func (v *versions) untraces(c *history.Commit) (bool, error) {
 		return true, nil
 	}
 	return v.swapsInOlderTable(c, was.From, now.From)
+}
+
+// putsRowsBackAnew reports whether an old restore or revert recorded a row as new. It did so where it lost track of a move.
+func (v *versions) putsRowsBackAnew(c *history.Commit, l *table.Layout) bool {
+	if !c.Fields.WentBack() {
+		return false
+	}
+	for move, err := range v.graph.Env.RecordedMoves(c.Fields.Moves(), l.KeySpace()) {
+		if err != nil || move.Replaced { // oldMoves meets the error too
+			return true
+		}
+	}
+	return false
 }
 
 // swapsInOlderTable reports whether a commit gave the table's name to one that was committed before.
