@@ -21,13 +21,16 @@ type spareBirth struct {
 
 // NewBirth returns a birth that no row has, and has the next commit list it.
 func (w *Work) NewBirth(byQuery bool) (table.Birth, error) {
-	var random [8]byte
+	var random [4]byte
 	if _, err := io.ReadFull(w.Repo.Graph.Random, random[:]); err != nil {
 		return 0, err
 	}
-	stems := append(w.Facts.Stems(), binary.BigEndian.Uint32(random[:]))
-	w.Facts = w.Facts.WithStem(stems[0])
-	birth := table.NewBirth(stems[0], binary.BigEndian.Uint32(random[4:]))
+	chance := binary.BigEndian.Uint32(random[:])
+	birth := table.NewBirth(chance, 0) // the first of a stem needs no more chance, and so packs in half the bytes
+	if stems := w.Facts.Stems(); len(stems) > 0 {
+		birth = table.NewBirth(stems[0], chance)
+	}
+	w.Facts = w.Facts.WithStem(birth.Stem())
 	if byQuery {
 		return birth.OfQuery(), nil
 	}
