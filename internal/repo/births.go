@@ -15,8 +15,8 @@ import (
 
 // A spareBirth may be given to more rows while the working set is just this one.
 type spareBirth struct {
-	birth   table.Birth
-	working chunk.Hash
+	birth    table.Birth
+	position chunk.Hash
 }
 
 // NewBirth returns a birth that no row has, and has the next commit list it.
@@ -40,22 +40,35 @@ func (w *Work) NewBirth(byQuery bool) (table.Birth, error) {
 // Inserts is what one writer knows of the rows that it inserts. The zero value knows nothing, which is always safe.
 type Inserts struct {
 	birth table.Birth
+	// noneMoved says that no row has got another key since the last commit.
+	noneMoved bool
 	// strays has, by table, the IDs of the rows that have left the keys which they were committed with.
 	strays map[table.ID]strays
 }
 
 // ResumeInserts returns what the last writer left with SuspendInserts, unless the tables have changed since.
 func (w *Work) ResumeInserts() Inserts {
-	spare := w.Repo.spare.Load()
-	if spare == nil || spare.working != w.Data.Hash() || !slices.Contains(w.Facts.Stems(), spare.birth.Stem()) {
-		return Inserts{}
+	now := w.position()
+	in := Inserts{noneMoved: now == w.unmoved || w.Data.Hash() == w.Head.Snapshot}
+	if spare := w.Repo.spare.Load(); spare != nil && spare.position == now && slices.Contains(w.Facts.Stems(), spare.birth.Stem()) {
+		in.birth = spare.birth
 	}
-	return Inserts{birth: spare.birth}
+	return in
 }
 
 // SuspendInserts is for a writer that has made all the changes to the tables since it began, and has told of each.
 func (w *Work) SuspendInserts(in Inserts) {
-	w.Repo.spare.Store(&spareBirth{in.birth, w.Data.Hash()})
+	now := w.position()
+	w.Repo.spare.Store(&spareBirth{in.birth, now})
+	if in.noneMoved {
+		w.unmoved = now
+	}
+}
+
+// position names the head and the tables.
+func (w *Work) position() chunk.Hash {
+	data := w.Data.Hash()
+	return chunk.Sum(slices.Concat(w.Head.Hash[:], data[:]))
 }
 
 // NoteEnded must be told of each row that is deleted or replaced.
@@ -69,6 +82,7 @@ func (in *Inserts) NoteEnded(cells []byte) {
 func (in *Inserts) NoteMoved(cells []byte) {
 	in.NoteEnded(cells)
 	in.strays = nil
+	in.noneMoved = false
 }
 
 func (in *Inserts) birthFor(w *Work, byQuery bool) (_ table.Birth, err error) {

@@ -15,7 +15,7 @@ import (
 
 // forgetUncommittedKeys gives each row that is new since the last commit, and has moved, its present key as its first.
 func (w *Work) forgetUncommittedKeys(ctx context.Context) error {
-	if len(w.Facts.Tagged(history.TagBirths)) == 0 {
+	if len(w.Facts.Tagged(history.TagBirths)) == 0 || w.unmoved == w.position() {
 		return nil
 	}
 	head, err := w.Repo.Graph.Snapshot(ctx, w.Head)

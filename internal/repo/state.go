@@ -39,6 +39,8 @@ type State struct {
 	Litter int64 `json:"litter,omitempty"`
 	// Marked says that the working set was last saved in format 5 or later.
 	Marked bool `json:"marked,omitempty"`
+	// Unmoved spares a commit the search for new rows that have moved: see Work.SuspendInserts. It names no chunk.
+	Unmoved chunk.Hash `json:"unmoved,omitzero"`
 	// Signatures is the root of the tree of a signature.Book.
 	Signatures chunk.Hash `json:"signatures,omitzero"`
 	// Synced is set once work from a host has been saved, a clone aside.

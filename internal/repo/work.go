@@ -32,6 +32,8 @@ type Work struct {
 	factsBeforeMerge history.Fields
 	// steppedFrom is the head that StepAside has just left, or nil.
 	steppedFrom *history.Commit
+	// unmoved is a position at which no row had got another key since the last commit.
+	unmoved chunk.Hash
 	// saved is the head as it is on disk, and lag and litter are the State's.
 	saved       *history.Commit
 	lag, litter int64
@@ -43,7 +45,7 @@ func (r *Repo) View() (*Work, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &Work{Repo: r, Branch: s.Branch, Merge: s.Merge, Metadata: &s.Metadata, lag: s.Lag, litter: s.Litter}
+	w := &Work{Repo: r, Branch: s.Branch, Merge: s.Merge, Metadata: &s.Metadata, unmoved: s.Unmoved, lag: s.Lag, litter: s.Litter}
 	if w.Branches, err = history.LoadRefs(r.Store, s.Branches); err != nil {
 		return nil, err
 	}
@@ -160,6 +162,7 @@ func (r *Repo) record(s *State, w *Work) (err error) {
 	w.Branches[w.Branch] = w.Head.Hash
 	s.Branch = w.Branch
 	s.Marked = true
+	s.Unmoved = w.unmoved
 	s.Committed = w.Head.Snapshot
 	s.Merge = w.Merge
 	if w.Merge.IsZero() {
