@@ -128,7 +128,7 @@ func (w *Work) writeAlone(ctx context.Context, draft history.Draft, who Authorsh
 	if err := w.forgetUncommittedKeys(ctx); err != nil {
 		return err
 	}
-	draft.Fields = w.Facts.Without(func(f history.Field) bool { return f.Tag == history.TagTakenBack || f.Tag == history.TagFilledFrom })
+	draft.Fields = w.Facts.Without(history.Field.IsOnlyForWorkingSet)
 	draft.Data = w.Data
 	if draft.Fields, err = w.withSamplesChecked(ctx, draft.Fields); err != nil {
 		return err

@@ -17,9 +17,7 @@ import (
 // NoteCopy records that a table which isn't committed has been filled from one that is. If it takes that one's name, it
 // takes its ID, even if the original is kept under another name.
 func (w *Work) NoteCopy(copied, original table.ID) {
-	if !w.isCopy(copied, original) {
-		w.Facts = w.Facts.With(history.Field{Tag: history.TagFilledFrom, Table: copied, Bytes: []byte(original)})
-	}
+	w.Facts = w.Facts.WithOnce(history.Field{Tag: history.TagFilledFrom, Table: copied, Bytes: []byte(original)})
 }
 
 func (w *Work) isCopy(copied, original table.ID) bool {
@@ -28,12 +26,32 @@ func (w *Work) isCopy(copied, original table.ID) bool {
 	})
 }
 
+// noteNames records the names that committed tables have in a catalog, if those are new.
+func (w *Work) noteNames(committed, now *table.Catalog) {
+	for _, l := range now.Tables {
+		if at := committed.PositionOf(l.ID); at >= 0 && !sameName(committed.Tables[at], l) {
+			w.Facts = w.Facts.WithOnce(history.Field{Tag: history.TagWasCalled, Table: l.ID, Bytes: []byte(table.Fold(l.Name))})
+		}
+	}
+}
+
+// lastCalled returns the committed table that had a table's name last, since the commit or in it. It may be nil.
+func (w *Work) lastCalled(committed *table.Catalog, l *table.Layout) *table.Layout {
+	for _, f := range slices.Backward(w.Facts.Tagged(history.TagWasCalled)) {
+		if at := committed.PositionOf(f.Table); at >= 0 && string(f.Bytes) == table.Fold(l.Name) {
+			return committed.Tables[at]
+		}
+	}
+	return committed.Table(l.Name)
+}
+
 // AdoptNamesakes returns the tables after a change, with those IDs passed on, and the names of the tables that got other IDs.
 func (w *Work) AdoptNamesakes(ctx context.Context, before *table.Catalog, data table.Snapshot) (_ table.Snapshot, renewed []string, err error) {
 	committed, err := w.Repo.Graph.Catalog(w.Head)
 	if err != nil {
 		return data, nil, err
 	}
+	w.noteNames(committed, before)
 	for _, t := range data.Tables() {
 		former, err := w.formerOwner(committed, before, data.Catalog, t.Layout)
 		if err != nil {
@@ -59,8 +77,13 @@ func (w *Work) AdoptNamesakes(ctx context.Context, before *table.Catalog, data t
 
 // formerOwner returns the table whose ID one is to take, or nil. Only a table that has just got its name is looked for in history.
 func (w *Work) formerOwner(committed, before, now *table.Catalog, l *table.Layout) (former *table.Layout, err error) {
-	former = committed.Table(l.Name)
-	if holder := before.Table(l.Name); former == nil && (holder == nil || holder.ID != l.ID) {
+	former = w.lastCalled(committed, l)
+	holder := before.Table(l.Name)
+	hadName := holder != nil && holder.ID == l.ID
+	if hadName && committed.Has(l.ID) {
+		return nil, nil
+	}
+	if former == nil && !hadName {
 		former, err = w.lastTable(func(old *table.Layout) bool { return sameName(old, l) })
 	}
 	switch {

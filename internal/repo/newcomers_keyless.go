@@ -14,6 +14,7 @@ import (
 
 // A table without a key has no place at which to compare a new row. So once a query has filled it, each row that it made
 // is looked for among the committed rows that are gone. Of several that are equal, any is as good as another.
+// They must all be found: if the query has changed any, one may have come to equal another.
 
 // A homecoming is a new row that equals a committed one.
 type homecoming struct {
@@ -87,6 +88,11 @@ func (w *Work) pairReturned(ctx context.Context, was, now table.Table) (returned
 		if equal := gone[digest]; len(equal) > 0 {
 			returned = append(returned, homecoming{newcomers[i].from, equal[0].to, newcomers[i].cells, equal[0].id})
 			gone[digest] = equal[1:]
+		}
+	}
+	for _, left := range gone {
+		if len(left) > 0 {
+			return nil, nil
 		}
 	}
 	return returned, nil

@@ -18,7 +18,7 @@ func Unmarked() Filter { return markTrait.only(traitUnmarked) }
 
 // WithStem returns the fields with the stem of some births.
 func (fields Fields) WithStem(stem uint32) Fields {
-	return fields.withOnce(Field{Tag: TagBirths, Bytes: binary.BigEndian.AppendUint32(nil, stem)})
+	return fields.WithOnce(Field{Tag: TagBirths, Bytes: binary.BigEndian.AppendUint32(nil, stem)})
 }
 
 // Stems returns the stems that the fields list.

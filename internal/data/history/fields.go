@@ -59,6 +59,7 @@ const (
 	TagMoved    Tag = 83 // it may have given rows other keys
 	TagUnmarked Tag = 82 // it has changes that were made before format 5, or takes such changes back
 
+	TagWasCalled  Tag = 88 // only in a working set: a name that a committed table has had since
 	TagFilledFrom Tag = 89 // only in a working set: a new table was filled from a committed one
 
 	TagRules Tag = 40 // the format under whose rules of merging it was made
@@ -73,6 +74,11 @@ type Field struct {
 	Bytes []byte
 	// Trees are the roots of trees that go wherever the field goes.
 	Trees []chunk.Hash
+}
+
+// IsOnlyForWorkingSet reports whether a commit leaves the field out.
+func (f Field) IsOnlyForWorkingSet() bool {
+	return f.Tag == TagTakenBack || f.Tag == TagWasCalled || f.Tag == TagFilledFrom
 }
 
 // Fields are in the order in which they were recorded, and a tag may be there many times. No method changes the
@@ -100,10 +106,11 @@ func (fields Fields) Tagged(tag Tag) Fields {
 
 // WithMark returns the fields with one about a table that has nothing but its tag, unless they have that.
 func (fields Fields) WithMark(tag Tag, id table.ID) Fields {
-	return fields.withOnce(Field{Tag: tag, Table: id})
+	return fields.WithOnce(Field{Tag: tag, Table: id})
 }
 
-func (fields Fields) withOnce(mark Field) Fields {
+// WithOnce returns the fields followed by one that has no trees, unless they have that.
+func (fields Fields) WithOnce(mark Field) Fields {
 	same := func(f Field) bool {
 		return f.Tag == mark.Tag && f.Table == mark.Table && string(f.Bytes) == string(mark.Bytes)
 	}
@@ -209,7 +216,7 @@ const ownCopy = "own"
 
 // WithOwnCopy returns the fields with such a one.
 func (fields Fields) WithOwnCopy(id table.ID) Fields {
-	return fields.withOnce(Field{Tag: TagRefilled, Table: id, Bytes: []byte(ownCopy)})
+	return fields.WithOnce(Field{Tag: TagRefilled, Table: id, Bytes: []byte(ownCopy)})
 }
 
 // IsOwnCopy reports whether a field is such a one.
