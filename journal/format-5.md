@@ -38,5 +38,5 @@ Instead the count is made safe. The merge already counts an addition once if two
 
 ## Costs
 
-- Between 58 and 90 of those 95 pairs end in a conflict row. With 0.4.0 throughout it was 53 and 69 in the two scripts where we noted it. That is the price of being wary, and it ends once everybody has fetched the last old commit.
+- Between 60 and 90 tables of those 95 pairs get a conflict row. With 0.4.0 throughout it was 53 and 69 in the two scripts where we noted it. That is the price of being wary, and it ends once everybody has fetched the last old commit.
 - A merge that was really forged under format 4 is now listed, and no longer warned of, on a laptop that had not seen it.
