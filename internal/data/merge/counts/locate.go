@@ -104,10 +104,12 @@ func (l *locator) findNames(cell Cell, to *table.Converter) {
 			l.names = append(l.names, name)
 		}
 	}
+	var last *table.Row
 	for _, row := range cell.Rows {
-		if row == nil {
+		if row == nil || last != nil && last.HasIDOf(row) {
 			continue
 		}
+		last = row
 		id := row.ID()
 		for _, birth := range id.Births() {
 			add(rowName{id.First, birth})

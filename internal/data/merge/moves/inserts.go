@@ -99,7 +99,7 @@ func (t *tracker) trackNamesakes(ctx context.Context) error {
 	for c, err := range table.DiffByID(t.changesOf(Theirs)) {
 		var keys [][]byte
 		if err == nil && c.Old == nil {
-			keys, err = t.namesakesOf(ctx, c.ID().First, c.NewKey)
+			keys, err = t.namesakesOf(ctx, c.ID(), c.NewKey)
 		}
 		if len(keys) > 0 && err == nil {
 			err = t.track(ctx, append(keys, c.NewKey)...)
@@ -119,18 +119,26 @@ func (t *tracker) mayHaveNamesakes(ctx context.Context) (may bool, err error) {
 	if err != nil || len(theirs.strays) > 0 {
 		return err == nil, err
 	}
-	if some, err := t.past[Ours].openShifts(ctx); !some {
-		return false, err
+	past := t.past[Ours]
+	if some, err := past.openShifts(ctx); !some || past.shiftsAny || len(past.ownLarge) > 0 {
+		return some, err
 	}
 	for i := 0; i < len(t.Arrivals) && !may && err == nil; i++ {
-		may, err = t.past[Ours].mayShift(ctx, t.Arrivals[i])
+		may, err = past.hasAny(past.shifted[t.Arrivals[i]]...)
 	}
 	return may, err
 }
 
 // namesakesOf returns the other keys under which ours has new rows with the first key of their new one.
-func (t *tracker) namesakesOf(ctx context.Context, first string, key []byte) ([][]byte, error) {
+func (t *tracker) namesakesOf(ctx context.Context, id table.RowID, key []byte) ([][]byte, error) {
+	first := id.First
 	ours, err := t.shiftsAt(ctx, Ours, []byte(first))
+	if err == nil && len(t.past[Ours].ownLarge) > 0 { // which may have brought the same row back
+		var isOlder bool
+		if isOlder, err = t.isOlderThanBase(ctx, Theirs, id); isOlder {
+			ours, err = t.shiftsOf(Ours)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/tree"
 )
 
 // A ShiftLog knows which keys some commits may have shifted, so that a merge need not read the changes of a large side. It
@@ -30,10 +31,20 @@ type tableLog struct {
 	// shifted has the commits that shifted a key, by its digest, and anyKey those that may have shifted any.
 	shifted map[uint32][]*history.Commit
 	anyKey  []*history.Commit
-	read    int
+	// large are the commits with so many edits that keys are looked up in those.
+	large []largeEdits
+	read  int
 
 	oldTable
 }
+
+type largeEdits struct {
+	by    *history.Commit
+	edits *tree.Finder
+}
+
+// mostRead is the most edits to one table that are read of a commit which lists none of its shifts.
+const mostRead = 2000
 
 // Logged passes the commits that a ShiftLog needs.
 func Logged() history.Filter {
@@ -136,12 +147,34 @@ func (t *tableLog) readCommit(ctx context.Context, g *history.Graph, c *history.
 	case !own.SameKeyColumns() || len(c.Parents) > 1 && !c.IsOld():
 		t.anyKey = append(t.anyKey, c)
 	default:
-		for edit, err := range convertedEdits(ctx, g, c, own) {
-			if err != nil {
-				return err
-			}
-			t.enter(c, history.AppendShifted(nil, edit))
+		return t.readEdits(ctx, g, c, own)
+	}
+	return nil
+}
+
+func (t *tableLog) readEdits(ctx context.Context, g *history.Graph, c *history.Commit, own *table.Converter) error {
+	catalog, err := g.Catalog(c)
+	if err != nil {
+		return err
+	}
+	stored := c.ChangeAt(catalog.Position(own.From.Name))
+	edits := g.Env.Trees.Open(stored.Root)
+	count, err := edits.Count()
+	switch {
+	case err != nil:
+		return err
+	case stored.Whole:
+		t.anyKey = append(t.anyKey, c)
+		return nil
+	case count > mostRead && own.SameKeys() && len(c.Parents) == 1:
+		t.large = append(t.large, largeEdits{c, edits.Edit().Finder()})
+		return nil
+	}
+	for edit, err := range convertedEdits(ctx, g, c, own) {
+		if err != nil {
+			return err
 		}
+		t.enter(c, history.AppendShifted(nil, edit))
 	}
 	return nil
 }
@@ -175,8 +208,9 @@ type tablePast struct {
 
 	Past
 	*tableLog
-	// shiftsAny is known once the shifts have been read.
+	// shiftsAny and ownLarge are known once the shifts have been read.
 	shiftsAny, hasShifts bool
+	ownLarge             []*tree.Finder
 }
 
 func (p *tablePast) open() (err error) {
@@ -191,25 +225,48 @@ func (p *tablePast) open() (err error) {
 // openShifts reports whether the side may have shifted any key at all.
 func (p *tablePast) openShifts(ctx context.Context) (some bool, err error) {
 	if !p.hasShifts {
-		if err = p.open(); err == nil {
-			err = p.Log.readShifts(ctx, p.tableLog)
-		}
-		if err != nil {
+		if err := p.readOwnShifts(ctx); err != nil {
 			return false, err
 		}
-		p.shiftsAny, err = p.hasAny(p.anyKey...)
-		p.shiftsAny = cmp.Or(p.shiftsAny, p.Partial)
-		p.hasShifts = err == nil
+		p.hasShifts = true
 	}
-	return p.shiftsAny || len(p.shifted) > 0, err
+	return p.shiftsAny || len(p.shifted)+len(p.ownLarge) > 0, nil
 }
 
-// mayShift reports whether the side may have shifted a key with some digest.
-func (p *tablePast) mayShift(ctx context.Context, digest uint32) (bool, error) {
+func (p *tablePast) readOwnShifts(ctx context.Context) (err error) {
+	if err = p.open(); err == nil {
+		err = p.Log.readShifts(ctx, p.tableLog)
+	}
+	for i := 0; err == nil && i < len(p.large); i++ {
+		var has bool
+		if has, err = p.hasAny(p.large[i].by); has {
+			p.ownLarge = append(p.ownLarge, p.large[i].edits)
+		}
+	}
+	if err == nil {
+		p.shiftsAny, err = p.hasAny(p.anyKey...)
+	}
+	p.shiftsAny = p.shiftsAny || p.Partial
+	return err
+}
+
+// mayShift reports whether the side may have shifted a key. Of a large commit it misses the first keys of rows that came back.
+func (p *tablePast) mayShift(ctx context.Context, key []byte) (bool, error) {
 	if some, err := p.openShifts(ctx); !some || p.shiftsAny {
 		return some, err
 	}
-	return p.hasAny(p.shifted[digest]...)
+	for _, edits := range p.ownLarge {
+		stored, found, err := edits.Get(key)
+		if found {
+			var edit tree.Change
+			edit, err = history.DecodeEdit(key, stored)
+			found = len(history.AppendShifted(nil, edit)) > 0
+		}
+		if found || err != nil {
+			return err == nil, err
+		}
+	}
+	return p.hasAny(p.shifted[history.KeyDigest(key)]...)
 }
 
 // DeletedBesideHeld reports whether the work behind a held commit may have ended the row under a key of a table, and so
@@ -227,6 +284,9 @@ func DeletedBesideHeld(ctx context.Context, g *history.Graph, held *history.Comm
 	first := NewLog(g, own...)
 	second := NewLog(g, slices.DeleteFunc(others, func(c *history.Commit) bool { return len(c.Parents) > 1 || c.Holding() != nil })...)
 	err = cmp.Or(first.readShifts(ctx, first.table(l)), second.readShifts(ctx, second.table(l)))
+	if a, b := first.table(l), second.table(l); len(a.large)+len(a.anyKey) > 0 && len(b.large)+len(b.anyKey)+len(b.shifted) > 0 {
+		return err == nil, err
+	}
 	for digest := range first.table(l).shifted {
 		if second.table(l).shifted[digest] != nil {
 			return true, nil

@@ -6,11 +6,10 @@ import (
 	"maps"
 	"slices"
 
-	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
 )
 
-// shifts are all that one side did to a table but edit its rows, as their IDs tell. The zero value has nothing.
+// shifts are all that one side did to a table but edit its rows, as their IDs tell.
 type shifts struct {
 	// went and came have both ends of each move.
 	went, came map[string][]byte
@@ -24,12 +23,14 @@ type shifts struct {
 	byQuery, endedByQuery bool
 }
 
+var noShifts = &shifts{}
+
 // shiftsOf returns a side's shifts, and reads its changes if it must.
 func (t *tracker) shiftsOf(side Side) (*shifts, error) {
 	if t.shifts[side] != nil {
 		return t.shifts[side], nil
 	}
-	s := &shifts{}
+	s := noShifts
 	if t.Traced[side] && (side == Ours || t.Shifted) {
 		s = &shifts{went: map[string][]byte{}, came: map[string][]byte{}, ended: map[string]bool{}, strays: map[string][][]byte{}}
 		if err := s.read(t, side); err != nil {
@@ -82,8 +83,8 @@ func (s *shifts) note(c table.RowChange) {
 // commits say that they may have shifted that key.
 func (t *tracker) shiftsAt(ctx context.Context, side Side, key []byte) (*shifts, error) {
 	if side == Ours && t.shifts[Ours] == nil {
-		if may, err := t.past[Ours].mayShift(ctx, history.KeyDigest(key)); !may {
-			return &shifts{}, err
+		if may, err := t.past[Ours].mayShift(ctx, key); !may {
+			return noShifts, err
 		}
 	}
 	return t.shiftsOf(side)
