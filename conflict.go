@@ -27,7 +27,7 @@ func (s Side) String() string { return record.Side(s).String() }
 
 // A Conflict is one row of trail_conflicts: something that a merge left for a person to decide.
 type Conflict struct {
-	// ID tells it from the others of the open merge.
+	// ID tells it from the others of the open merge, and from itself once its Sides have changed.
 	ID []byte
 	// Source names what is being merged in.
 	Source string
@@ -49,6 +49,9 @@ type Conflict struct {
 	Absent [3]bool
 	// Revised says that an earlier decision has caused it, or changed our side of it. It is not set for Pick either.
 	Revised bool
+	// Overtaken says that later work, a decision or an edit has replaced our side in the tables. Sides then has what
+	// stands there, since that is what "ours" keeps. It is not set for Pick either.
+	Overtaken bool
 	// CanAdd says that it is over a count which the answer "add" would make Sum. For any other clash over a count,
 	// WhyNotAdd gives the reason. These are not set for Pick either.
 	CanAdd    bool
@@ -77,7 +80,7 @@ func conflictOf(row conflict.Row) *Conflict {
 	c := &Conflict{
 		ID: row.ID, Source: text(atSource), Table: text(atTable), Column: text(atColumn), Kind: text(atKind), Rule: row.Rule,
 		RowKey: text(atRowKey), Key: publicValues(nil, row.Key),
-		Sides: sidesOf(row.Values[atBase:]), Absent: row.Absent, Revised: row.Revised,
+		Sides: sidesOf(row.Values[atBase:]), Absent: row.Absent, Revised: row.Revised, Overtaken: row.Overtaken,
 		OurAuthor: text(atOurAuthor), TheirAuthor: text(atTheirAuthor),
 		CanAdd: row.Adding == record.CanAdd, Sum: Value(row.Sum),
 	}

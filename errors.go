@@ -34,6 +34,8 @@ var (
 	ErrNoDecision = repo.ErrNoDecision
 	// ErrOneRow means that "both" is no answer to a conflict, since it is about one row.
 	ErrOneRow = conflict.ErrOneRow
+	// ErrNotAsShown means that an answer would give something else than its conflict row shows. Nothing was changed.
+	ErrNotAsShown = conflict.ErrNotAsShown
 	// ErrNothingToCommit means that the working set equals the last commit.
 	ErrNothingToCommit = repo.ErrNothingToCommit
 	// ErrUncommitted means that uncommitted changes, or an open merge, are in the way.

@@ -215,6 +215,11 @@ func (r Resolution) isForOneRound() bool {
 	return r.ID != nil || r.Take == "" || table.Fold(r.Take) == conflict.TakeAdd
 }
 
+// sweeps reports whether it takes theirs for every conflict row.
+func (r Resolution) sweeps() bool {
+	return table.Fold(r.Take) == merge.Theirs.String() && r.Filter == (ConflictFilter{}) && r.Pick == nil && r.ID == nil
+}
+
 // pickedRows yields the conflict rows that match. They have their Values if r needs those, and otherwise just the source.
 func (s *Session) pickedRows(ctx context.Context, r Resolution, from, where string) iter.Seq2[conflict.Row, error] {
 	if r.ID != nil {
@@ -324,7 +329,7 @@ func (s *Session) settleRound(ctx context.Context, r Resolution, rows iter.Seq2[
 	catalog := s.txn.state.Editor.Catalog()
 	next := s.txn.state.clone()
 	for row, err := range rows {
-		answer := conflict.Answer{Take: r.Take, Unseen: r.unseen}
+		answer := conflict.Answer{Take: r.Take, Unseen: r.unseen, Sweeping: r.sweeps()}
 		if err == nil && r.Take == "" {
 			answer.Value, err = r.Value(catalog, row)
 		}

@@ -27,11 +27,9 @@ var kindWords = map[string]string{
 }
 
 // digestClash changes with anything that a conflict row shows.
-func digestClash(data *tabletrail.Snapshot, c *tabletrail.Conflict) string {
+func digestClash(c *tabletrail.Conflict) string {
 	names := []string{c.Source, c.Table, c.RowKey, c.Column, c.Kind, c.OurAuthor, c.TheirAuthor}
-	standing, overtaken := standingOf(data, c)
-	spelled, _ := json.Marshal(standing) // it is all text
-	return digest(c.ID, fmt.Sprintf("%q", names), digestValues(c.Sides[:]), overtaken, string(spelled))
+	return digest(c.ID, fmt.Sprintf("%q", names), digestValues(c.Sides[:]))
 }
 
 // A clash is a conflict row as the page shows it.
@@ -140,9 +138,7 @@ func clashes(ctx context.Context, state *tabletrail.State, in struct {
 			continue
 		}
 		last = rowOf(row)
-		shown := clashOf(data, row)
-		shown.showStanding(data, row)
-		page.Clashes = append(page.Clashes, shown)
+		page.Clashes = append(page.Clashes, clashOf(data, row))
 	}
 	for n, c := range page.Clashes {
 		page.Clashes[n].RowClashes = cellsOfRow[c.Row]
@@ -157,9 +153,9 @@ func rowOf(c *tabletrail.Conflict) string {
 
 func clashOf(data *tabletrail.Snapshot, row *tabletrail.Conflict) clash {
 	c := clash{
-		ID: bytes.Clone(row.ID), Seen: digestClash(data, row), Row: digest(rowOf(row)), Absent: row.Absent,
+		ID: bytes.Clone(row.ID), Seen: digestClash(row), Row: digest(rowOf(row)), Absent: row.Absent,
 		Source: row.Source, Table: row.Table, Column: row.Column, Kind: row.Kind, About: kindWords[row.Kind], Revised: row.Revised,
-		OurAuthor: row.OurAuthor, TheirAuthor: row.TheirAuthor, Key: []keyPart{}, Lines: []clashLine{},
+		Overtaken: row.Overtaken, OurAuthor: row.OurAuthor, TheirAuthor: row.TheirAuthor, Key: []keyPart{}, Lines: []clashLine{},
 		Settable: row.RowKey != "" && row.Column != "",
 	}
 	if row.CanAdd {

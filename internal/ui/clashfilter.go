@@ -39,7 +39,7 @@ type clashFilter struct {
 func (f clashFilter) in(data *tabletrail.Snapshot) func(*tabletrail.Conflict) bool {
 	if len(f.Parts) > 0 {
 		return func(c *tabletrail.Conflict) bool {
-			return slices.ContainsFunc(f.Parts, func(part shownClash) bool { return bytes.Equal(part.ID, c.ID) && part.Seen == digestClash(data, c) })
+			return slices.ContainsFunc(f.Parts, func(part shownClash) bool { return bytes.Equal(part.ID, c.ID) && part.Seen == digestClash(c) })
 		}
 	}
 	words := searchWords(f.Text)

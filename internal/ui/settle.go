@@ -56,9 +56,6 @@ func settle(ctx context.Context, db *tabletrail.DB, in settleRequest) (result se
 				return err
 			}
 		}
-		if err := requireGiven(ctx, before, after, picks, o); err != nil {
-			return err
-		}
 		return unlessTried(result.approve(ctx, before, after, in.asked(), in.Seen))
 	}
 	resolved, err := db.Resolve(ctx, o)

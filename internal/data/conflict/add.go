@@ -32,32 +32,26 @@ func sumOf(c *record.Conflict) (value.Value, record.Adding) {
 	if c.Adding != record.CanAdd {
 		return value.Value{}, c.Adding
 	}
-	values := [3]value.Value{Base: value.Int(0)}
-	for side, own := range c.Sides {
-		if own.Data != nil {
-			values[side] = rowops.DecodeCell(own.Data)
-		}
-	}
-	if sum, fits := counts.Sum(values); fits {
+	if sum, fits := counts.Sum(countsOf(c)); fits {
 		return sum, record.CanAdd
 	}
 	return value.Value{}, record.NoSum
 }
 
+// countsOf returns the sides of a conflict over a count. Both sides of a new row have started from 0.
+func countsOf(c *record.Conflict) [3]value.Value {
+	values := cellsOf(c)
+	if c.Sides[Base].Data == nil {
+		values[Base] = value.Int(0)
+	}
+	return values
+}
+
 // addingAsListed returns whether TakeAdd answers a conflict, as its row shows it.
 func (o *Open) addingAsListed(c *record.Conflict) (record.Adding, error) {
-	if _, adding := sumOf(c); adding != record.CanAdd || !o.InTurn {
-		return adding, nil
-	}
-	if o.overtaking == nil {
-		later, err := o.overtakers()
-		if err != nil {
-			return record.NoCount, err
-		}
-		o.overtaking = &later
-	}
-	row, err := o.list(c, *o.overtaking)
-	return row.Adding, err
+	c, _, err := o.asItStands(c)
+	_, adding := sumOf(c)
+	return adding, err
 }
 
 // cellsOf returns the sides of a conflict in a cell.
@@ -79,7 +73,6 @@ func (o *Open) add(ctx context.Context, c *record.Conflict) error {
 
 // LeftByAdd says why those of some conflict rows that are still open were not added up.
 func (o *Open) LeftByAdd(ids [][]byte) (left []NotAdded, err error) {
-	defer func() { o.overtaking = nil }()
 	for _, id := range ids {
 		c, err := o.byPublicID(id)
 		if err != nil {

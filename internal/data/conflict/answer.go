@@ -1,7 +1,6 @@
 package conflict
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -39,18 +38,31 @@ type Answer struct {
 	Value value.Value
 	// Unseen says that nobody has looked at the row, which follows from other answers. It is not stored.
 	Unseen bool
+	// Sweeping says that it takes theirs for every conflict row, and so for none by what that shows. Each source's work
+	// then goes on top of the earlier ones', as if they were merged one at a time.
+	Sweeping bool
 }
 
 // takes reports whether the answer is to take this side.
 func (a Answer) takes(side Side) bool { return table.Fold(a.Take) == side.String() }
 
+// side returns the side that the answer takes. It reports false for any other answer, whose side is theirs.
+func (a Answer) side() (Side, bool) {
+	for _, side := range [...]Side{Base, Ours, Theirs} {
+		if a.takes(side) {
+			return side, true
+		}
+	}
+	return Theirs, false
+}
+
 // Settle answers a conflict row; call Finish after the last. It changes e, and returns the editor to go on with, which
-// is another if a definition changed. A row that has gone meanwhile is left alone. So is one whose ours another
-// answer has changed, unless this answer stands anyway. After an error, neither e nor o may be used.
+// is another if a definition changed. A row that has gone meanwhile is left alone. After an error, neither
+// e nor o may be used.
 func (o *Open) Settle(ctx context.Context, e *table.Editor, id []byte, answer Answer) (*table.Editor, error) {
 	o.use(e)
 	c, err := o.byPublicID(id)
-	if c == nil || !bytes.Equal(publicID(c), id) && !answer.standsAnyway(c) {
+	if c == nil {
 		return e, err
 	}
 	if table.Fold(answer.Take) == TakeBoth && !c.HasTwoRows() {
@@ -69,10 +81,14 @@ func (o *Open) Settle(ctx context.Context, e *table.Editor, id []byte, answer An
 		return e, fmt.Errorf("%s comes from what was edited by hand in this merge, and no branch has a side in it: "+
 			"change that edit with SQL, or take ours there, which undoes it", c)
 	}
+	p := promise{answer, c, !o.stale}
 	o.stale = true
 	o.mayPutOff = true
 	err = o.carryOut(ctx, c, answer)
 	o.mayPutOff = false
+	if err == nil {
+		err = o.requireKept(ctx, p)
+	}
 	return o.editor, err
 }
 
@@ -198,6 +214,9 @@ func (o *Open) settle(ctx context.Context, c *record.Conflict, chosen choice) er
 		return o.put(ctx, c, chosen)
 	}
 	// The tables have held ours all along. If it was edited by hand since, or something has taken its place, that stands.
+	if _, overtaken, err := o.standing(c); overtaken || err != nil {
+		return err
+	}
 	before := o.editor
 	if !c.InCell() { // a cell is refused before anything changes
 		before = o.editor.Clone()
@@ -232,7 +251,7 @@ func (o *Open) Finish(ctx context.Context, e *table.Editor) (*table.Editor, erro
 	if err := o.writeLog(); err != nil {
 		return nil, err
 	}
-	o.overtaking = nil
+	o.lastAnswers = nil
 	waiting := o.waiting
 	o.waiting = nil
 	var err error

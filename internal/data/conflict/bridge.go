@@ -68,7 +68,7 @@ func (o *Open) conflictBridge(ctx context.Context) (*bridge, error) {
 
 // checkedBridge returns the bridge from the tables as they were at the last Refresh.
 func (o *Open) checkedBridge(ctx context.Context) (*bridge, error) {
-	return o.bridgeFrom(ctx, newReader(storedVersion{Moves: o.checked.Moves, Start: o.Ours.Commit}, o.checked))
+	return o.bridgeFrom(ctx, o.checkedReader())
 }
 
 func (b *bridge) trail(l *table.Layout) (t *moves.Trail, err error) {

@@ -3,6 +3,7 @@ package conflict
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"tabletrail/internal/data/merge/record"
@@ -291,7 +292,9 @@ func withColumnsOf(l *table.Layout, c rowops.Change, columns []int) (now rowops.
 		if own != nil && (!slices.Contains(columns, i) || rowops.IsUnknown(row[i])) {
 			row[i] = own[i]
 		}
-		row[i] = rowops.NullIfUnknown(row[i])
+		if rowops.IsUnknown(row[i]) {
+			return now, fmt.Errorf("in %s, %s %w", l.Name, l.DescribeKey(c.Now.Key), errNoOneBase)
+		}
 	}
 	now = rowops.Row{Key: c.Now.Key, Data: l.AppendCells(nil, row)}
 	if own != nil && l.Keyless() {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"iter"
 
 	"tabletrail/internal/data/merge/record"
@@ -24,6 +25,8 @@ type Row struct {
 	Absent [3]bool
 	// Revised says that another decision has caused it, or changed our side of it.
 	Revised bool
+	// Overtaken says that the tables no longer have the ours that clashed. Values has what stands in its place.
+	Overtaken bool
 	// Adding says whether TakeAdd answers it, and Sum is what the cell would then hold.
 	Adding record.Adding
 	Sum    value.Value
@@ -37,12 +40,8 @@ func (o *Open) Row(catalog *table.Catalog, id []byte) (Row, bool, error) {
 	if c == nil || err != nil {
 		return Row{}, false, err
 	}
-	later, err := o.overtakers()
-	if err != nil {
-		return Row{}, false, err
-	}
 	c, _ = c.In(rowops.NewConverters(catalog))
-	row, err := o.list(c, later)
+	row, err := o.list(c)
 	return row, err == nil && bytes.Equal(row.ID, id), err
 }
 
@@ -50,11 +49,6 @@ func (o *Open) Row(catalog *table.Catalog, id []byte) (Row, bool, error) {
 // yields only those of that table, and with an encoded key too, at least those of that row.
 func (o *Open) Rows(catalog *table.Catalog, tableName string, key []byte) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
-		later, err := o.overtakers()
-		if err != nil {
-			yield(Row{}, err)
-			return
-		}
 		converters := rowops.NewConverters(catalog)
 		for c, err := range o.conflicts.All(o.prefixFor(catalog, tableName, key)) {
 			if err != nil {
@@ -65,7 +59,7 @@ func (o *Open) Rows(catalog *table.Catalog, tableName string, key []byte) iter.S
 			if tableName != "" && table.Fold(c.TableName()) != table.Fold(tableName) {
 				continue
 			}
-			if row, err := o.list(c, later); !yield(row, err) || err != nil {
+			if row, err := o.list(c); !yield(row, err) || err != nil {
 				return
 			}
 		}
@@ -130,25 +124,32 @@ func (o *Open) WasOverturned(id []byte) (bool, error) {
 	return c != nil && o.overturned[c.Stamp.Identity], err
 }
 
-// revisionSize is the length of what a public ID adds to that of its conflict.
-const revisionSize = 4
+// digestSize is the length of what a public ID adds to that of its conflict.
+const digestSize = 4
 
 // byPublicID returns the conflict that has or had this ID, or nil.
 func (o *Open) byPublicID(id []byte) (*record.Conflict, error) {
-	return o.conflicts.Get(id[:max(0, len(id)-revisionSize)])
+	return o.conflicts.Get(id[:max(0, len(id)-digestSize)])
 }
 
-// publicID tells a conflict from what it was before a decision for another source changed its ours.
+// publicID tells a conflict from what it was while it showed other sides. So an answer by ID is to what was shown.
 func publicID(c *record.Conflict) []byte {
-	return binary.BigEndian.AppendUint32(append(make([]byte, 0, len(c.ID)+revisionSize), c.ID...), uint32(c.Revision))
+	var digest uint32
+	for _, own := range c.Sides {
+		digest = crc32.Update(digest+1, crc32.IEEETable, own.Key)
+		digest = crc32.Update(digest+1, crc32.IEEETable, own.Data)
+	}
+	return binary.BigEndian.AppendUint32(append(make([]byte, 0, len(c.ID)+digestSize), c.ID...), digest)
 }
 
 // list is show for a conflict that is still open. If its table clashes whole, each side says that its rows go with it.
-func (o *Open) list(c *record.Conflict, later overtakers) (Row, error) {
-	row, err := o.show(c)
-	if err == nil {
-		err = later.update(&row, c)
+func (o *Open) list(c *record.Conflict) (Row, error) {
+	c, overtaken, err := o.asItStands(c)
+	if err != nil {
+		return Row{}, err
 	}
+	row, err := o.show(c)
+	row.Overtaken = overtaken
 	for side, own := range c.Sides {
 		if count, known := c.RowsAtStake(Side(side)); known && err == nil {
 			text := fmt.Sprintf("%s -- with its own rows (%d) in place of all others", own.Data, count)

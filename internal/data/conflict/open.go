@@ -49,8 +49,10 @@ type Open struct {
 	// overturned are the conflicts that ask again since the merge was loaded, after an earlier statement gave them
 	// another answer than ours, or because an unseen answer to them would have undone another.
 	overturned map[record.Identity]bool
-	// overtaking is nil, or the overtakers as the running statement first found them.
-	overtaking *overtakers
+	// lastAnswers is nil, or has the stored answer that last changed each cell or row.
+	lastAnswers map[location]*storedAnswer
+	// lastChecked is nil, or reads the tables that were checked when it was made.
+	lastChecked *versionReader
 	// unseen is set while the turns are played with fresh answers that are Unseen.
 	unseen bool
 	// answering is the conflict whose answer is being carried out.
@@ -175,6 +177,7 @@ func (o *Open) Clone() *Open {
 	clone.mended = o.mended.Clone()
 	clone.log = o.log.Clone()
 	clone.found = workingRows{}
+	clone.lastAnswers = nil
 	clone.answers = o.answers.Clone()
 	clone.edits = o.edits.Clone()
 	clone.waiting = slices.Clip(o.waiting)

@@ -202,11 +202,7 @@ func (o *Open) openedRow(ctx context.Context, l *table.Layout, key []byte) ([]va
 	if err != nil {
 		return nil, err
 	}
-	row, err := opened.row(l, key)
-	if err != nil {
-		return nil, err
-	}
-	return rowops.Decode(l, key, row.Data)
+	return opened.values(l, key)
 }
 
 // readRow returns the values of a row of the working set, or nil.

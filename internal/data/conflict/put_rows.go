@@ -154,11 +154,24 @@ func (o *Open) targetsAmong(members []record.Member, side Side) (map[target]int,
 // typesOf returns a function that returns a reader of a side if a row of its needs that side's types, and otherwise nil.
 func (o *Open) typesOf(ctx context.Context, side Side) func(*table.Layout, []value.Value) (*versionReader, error) {
 	return func(l *table.Layout, row []value.Value) (*versionReader, error) {
-		for i, v := range row {
-			if _, err := l.Columns[i].Type.Coerce(v); err != nil || rowops.LosesMeaning(v, l.Columns[i].Type) {
-				return o.side(ctx, side)
-			}
+		if needsOtherTypes(l, row) {
+			return o.side(ctx, side)
 		}
 		return nil, nil
 	}
+}
+
+// needsOtherTypes reports whether a row has a value that its column can't hold as it was meant.
+func needsOtherTypes(l *table.Layout, row []value.Value) bool {
+	for i, v := range row {
+		if _, err := l.Columns[i].Type.Coerce(v); err != nil || rowops.LosesMeaning(v, l.Columns[i].Type) {
+			return true
+		}
+	}
+	return false
+}
+
+func hasMisfit(l *table.Layout, row rowops.Row) bool {
+	values, _ := rowops.Decode(l, row.Key, row.Data) // one that can't be read is refused when it is shown
+	return needsOtherTypes(l, values)
 }

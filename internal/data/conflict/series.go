@@ -44,6 +44,7 @@ type series struct {
 	log       *tree.Editor
 	logged    int
 	effects   effects
+	closed    closures
 	first     firstIDs
 	// drops has one of those conflicts for each table or column that ours has dropped.
 	drops []*record.Conflict
@@ -75,6 +76,7 @@ func newSeries(g *history.Graph, m *merge.Merger, ours *history.Commit, mode Mod
 		conflicts: record.NewLedger(g.Env),
 		log:       rowops.EmptyTree(g.Env).Edit(),
 		effects:   newEffects(first),
+		closed:    closures{inRows: map[rowID][]closure{}},
 		first:     first,
 		heldBack:  map[record.Identity]bool{},
 	}
@@ -157,7 +159,35 @@ func (t *turn) merge(ctx context.Context) (err error) {
 	if !b.admits(t.footprint) {
 		return errAgain
 	}
-	return t.doubtVoidAnswers(found)
+	return t.doubt(tables, found)
+}
+
+// doubt has the turn merged again, if it has changed without asking what an answer has closed, or has turned down.
+func (t *turn) doubt(merged *table.Editor, found *record.Ledger) error {
+	if t.unasked != nil { // it has been
+		t.Base = t.unasked.base // an answer may take rows from there
+		return t.showUnasked(found)
+	}
+	t.dropOvertakenAnswers()
+	inClosures, errClosures := t.doubtsInClosures(merged)
+	turnedDown, err := t.doubtsInVoidAnswers()
+	if err := errors.Join(errClosures, err); err != nil || len(inClosures)+len(turnedDown) == 0 {
+		return err
+	}
+	clashed := map[record.Identity]bool{}
+	for c, err := range found.All(nil) {
+		if err != nil {
+			return err
+		}
+		identity := stampOf(c, t.number).Identity
+		clashed[identity] = true
+		delete(turnedDown, identity)
+	}
+	if t.doubts = slices.AppendSeq(inClosures, maps.Values(turnedDown)); len(t.doubts) == 0 {
+		return nil
+	}
+	t.unasked = &unaskedMerge{t.Base, readerOf(merged.Clone()), clashed}
+	return errAgain
 }
 
 // completeFootprint adds the rows that only the merge itself shows.
@@ -188,15 +218,15 @@ func (s *series) openDrops() (*record.Ledger, error) {
 	return drops, nil
 }
 
-// doubtVoidAnswers is for a change that was turned down, and that has now merged cleanly, because an earlier answer has
-// brought back its row, say. The turn is to be merged again with a clash there, so that the change stays out.
-func (t *turn) doubtVoidAnswers(found *record.Ledger) error {
+// doubtsInVoidAnswers returns the changes that were turned down, and that may now merge cleanly because an earlier answer
+// has brought back their row, say. A clash there keeps them out.
+func (t *turn) doubtsInVoidAnswers() (map[record.Identity]bases.Doubt, error) {
 	if len(t.answers) == 0 {
-		return nil
+		return nil, nil
 	}
 	base, err := t.Base.Catalog(t.series.graph)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	toBase := rowops.NewConverters(base)
 	doubts := map[record.Identity]bases.Doubt{}
@@ -205,17 +235,7 @@ func (t *turn) doubtVoidAnswers(found *record.Ledger) error {
 			doubts[a.stamp.Identity] = d
 		}
 	}
-	for c, err := range found.All(nil) {
-		if err != nil {
-			return err
-		}
-		delete(doubts, stampOf(c, t.number).Identity)
-	}
-	if len(doubts) == 0 || t.doubts != nil {
-		return nil
-	}
-	t.doubts = slices.Collect(maps.Values(doubts))
-	return errAgain
+	return doubts, nil
 }
 
 // commitBatch starts a new batch from a commit of the last.

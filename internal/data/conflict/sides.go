@@ -35,6 +35,11 @@ func newReader(v storedVersion, data table.Snapshot) *versionReader {
 		back: map[*table.Layout]*table.Converter{}, rules: map[*table.Layout][]schemaops.Rule{}, reused: map[*table.Layout]moves.Reuses{}}
 }
 
+// readerOf returns a reader of an editor's rows, which belong to no stored version.
+func readerOf(e *table.Editor) *versionReader {
+	return &versionReader{editor: e, toVersion: rowops.NewConverters(e.Catalog()), back: map[*table.Layout]*table.Converter{}}
+}
+
 func (o *Open) reader(ctx context.Context, v storedVersion) (*versionReader, error) {
 	if r, ok := o.versions[v]; ok {
 		return r, nil
@@ -72,7 +77,7 @@ func (r *versionReader) table(l *table.Layout) (*table.Rows, *table.Converter) {
 		return nil, nil
 	}
 	if r.back[l] == nil {
-		r.back[l] = r.data.Env.NewMergeConverter(there.To, l)
+		r.back[l] = r.editor.Env().NewMergeConverter(there.To, l)
 	}
 	rows, _ := r.editor.Table(there.To.Name) // the layout is of this catalog
 	return rows, r.back[l]
@@ -81,6 +86,15 @@ func (r *versionReader) table(l *table.Layout) (*table.Rows, *table.Converter) {
 // row returns the version's row with a key of l, in that layout.
 func (r *versionReader) row(l *table.Layout, key []byte) (rowops.Row, error) {
 	return r.find(l, rowops.Row{Key: key, Data: []byte{}})
+}
+
+// values returns those of the version's row with a key of l, or nil.
+func (r *versionReader) values(l *table.Layout, key []byte) ([]value.Value, error) {
+	row, err := r.row(l, key)
+	if err != nil {
+		return nil, err
+	}
+	return rowops.Decode(l, key, row.Data)
 }
 
 // rowByOldKey is row for a table that has another key in the version. It goes by what a row's cells say of that key.
@@ -115,11 +129,7 @@ func (r *versionReader) find(l *table.Layout, sought rowops.Row) (row rowops.Row
 
 // cell returns the version's value in column i of a row of l. One that is missing, unknown or doesn't fit is NULL.
 func (r *versionReader) cell(l *table.Layout, key []byte, i int) (value.Value, error) {
-	there, err := r.row(l, key)
-	if err != nil {
-		return value.Value{}, err
-	}
-	row, err := rowops.Decode(l, key, there.Data)
+	row, err := r.values(l, key)
 	if row == nil {
 		return value.Value{}, err
 	}

@@ -20,6 +20,8 @@ type turn struct {
 	ruled []*record.Conflict
 	// doubts are the places in which it is made to clash.
 	doubts []bases.Doubt
+	// unasked is set with them.
+	unasked *unaskedMerge
 	// open is the merge that it would be by itself, or nil if nothing needs that.
 	open *Open
 	// carried are the rounds of answers that have been carried out.
@@ -76,6 +78,9 @@ func (t *turn) settle(ctx context.Context) error {
 	}
 	for _, r := range t.carried {
 		t.series.effects.add(r)
+		for _, f := range r.fits {
+			t.series.closed.add(f)
+		}
 		if slices.ContainsFunc(r.fits, func(f fit) bool { return !f.staysInPlace() }) {
 			b.opened = &t.open.opened
 		}
@@ -132,7 +137,7 @@ func (t *turn) logVoidAnswers() error {
 		asked[t.series.first.at(at)] = true
 	}
 	for _, a := range t.answers {
-		cell := t.series.first.at(location{table: a.table, key: string(a.key), column: a.column})
+		cell := t.series.first.at(a.location())
 		row := location{table: cell.table, key: cell.key}
 		if a.asLogged[0] == nil || asked[location{table: cell.table}] || asked[row] || asked[cell] {
 			continue
@@ -161,6 +166,7 @@ func (t *turn) begin(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	merged.Inputs[0].Base = t.Base
 	if in := &merged.Inputs[0]; in.Before.Data == nil && len(b.sources) > 0 {
 		var before table.Snapshot
 		if before, err = b.tables.Snapshot(ctx); err != nil {

@@ -78,6 +78,8 @@ func (q *questions) toggle(c *record.Conflict) {
 // A storedAnswer is an answer that a merge of several sources keeps, to carry it out again.
 type storedAnswer struct {
 	Answer
+	// source is the position of the one that it is for.
+	source int
 	// entry is its key among the stored ones.
 	entry []byte
 	// round numbers the statement that gave it, and fresh says that this is the one now running.
@@ -101,6 +103,11 @@ type storedAnswer struct {
 	key     []byte
 	column  table.ID
 	authors [3]string
+}
+
+// location returns the cell, the row or the definition that the answer is about.
+func (a storedAnswer) location() location {
+	return location{table: a.table, column: a.column, key: string(a.key)}
 }
 
 // wasAsked reports whether the answer was given while its turn had just these conflict rows.
@@ -130,7 +137,10 @@ func (o *Open) remember(ctx context.Context, c *record.Conflict, answer Answer) 
 		w.Text(text)
 	}
 	record.WriteOptional(&w, rowops.EncodeCell(answer.Value))
-	record.WriteOptional(&w, nil)
+	w.Bool(answer.Sweeping)
+	if answer.Sweeping {
+		w.Count(0)
+	}
 	w.Uint(uint64(o.Sources[c.Source].Unanswered))
 	var previewed uint64
 	if o.Previewed && standsAlone(c) {
@@ -235,7 +245,7 @@ func (o *Open) answersOf(source int) (answers []storedAnswer, err error) {
 		a.column = table.ID(in.Text())
 		a.authors = [3]string{Ours: in.Text(), Theirs: in.Text()}
 		a.Value = rowops.DecodeCell(record.ReadOptional(in))
-		record.ReadOptional(in) // their key, which only format 2 used
+		a.Sweeping = rowops.Same(record.ReadOptional(in), []byte{}) // format 2 had their key here
 		if in.More() {
 			a.asked = questions(in.Uint())
 		}
@@ -245,6 +255,7 @@ func (o *Open) answersOf(source int) (answers []storedAnswer, err error) {
 		if in.More() {
 			a.readAsShown(in)
 		}
+		a.source = source
 		a.entry = bytes.Clone(cursor.Key())
 		a.fresh = a.round == o.Rounds
 		a.Unseen = a.fresh && o.unseen

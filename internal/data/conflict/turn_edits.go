@@ -2,7 +2,6 @@ package conflict
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -246,15 +245,26 @@ func (o *Open) returnToTurns(ctx context.Context) error {
 	if err := o.Refresh(ctx, data); err != nil {
 		return err
 	}
+	if broke, err := o.hasBrokenSince(before); !broke || err != nil {
+		return err
+	}
+	return o.playAgain(ctx, nil)
+}
+
+// hasBrokenSince reports whether there is a conflict that an earlier ledger lacks, of a kind that answers can cause.
+func (o *Open) hasBrokenSince(earlier *record.Ledger) (bool, error) {
 	for c, err := range o.conflicts.All(nil) {
 		if err != nil {
-			return err
+			return false, err
 		}
-		if known, err := before.Get(c.ID); known == nil {
-			return cmp.Or(err, o.playAgain(ctx, nil))
+		if !mayFollow(c) {
+			continue
+		}
+		if known, err := earlier.Get(c.ID); known == nil {
+			return true, err
 		}
 	}
-	return nil
+	return false, nil
 }
 
 // placeOf names a conflict's row, or else its table or view.

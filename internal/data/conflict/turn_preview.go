@@ -48,8 +48,12 @@ func (o *Open) previewed(ctx context.Context, answered []fit) (*Open, error) {
 	if err := next.takeEditsOver(ctx, o, played, answered); err != nil {
 		return nil, err
 	}
-	if next.Count() != expected || expected == 0 || next.conflicts.BrokenConstraints() != o.conflicts.BrokenConstraints() {
-		return nil, errNoPreview // the rows break or mend a constraint, and only the turns can tell whose that is
+	var broke bool
+	if next.conflicts.BrokenConstraints() > 0 {
+		broke, err = next.hasBrokenSince(o.conflicts)
+	}
+	if broke || err != nil || next.Count() != expected || expected == 0 {
+		return nil, cmp.Or(err, errNoPreview) // the rows break or mend a constraint, and only the turns can tell whose that is
 	}
 	next.Previewed = true
 	return next, nil

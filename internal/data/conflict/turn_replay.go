@@ -15,14 +15,17 @@ import (
 
 // takeAnswers brings the merge in step with the answers that some conflicts have just been given.
 func (o *Open) takeAnswers(ctx context.Context, answered []fit) error {
+	before := *o
 	next, err := o.previewed(ctx, answered)
 	if errors.Is(err, errNoPreview) {
-		return o.playAgain(ctx, answered)
-	}
-	if err == nil {
+		err = o.playAgain(ctx, answered)
+	} else if err == nil {
 		*o = *next
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return o.requireAllKept(ctx, &before, answered)
 }
 
 // playAgain plays all turns with the answers so far, and makes the outcome the working set.
@@ -69,7 +72,7 @@ func (o *Open) noteRevisions(earlier *record.Ledger) error {
 		}
 		was, err := earlier.Get(c.ID)
 		if err == nil && was != nil && c.Key != nil && !c.Kind.IsConstraint() {
-			c.Revision = was.Revision
+			c.Revision = max(c.Revision, was.Revision)
 			if !was.Sides[Ours].Equal(c.Sides[Ours]) {
 				c.Revision++
 			}

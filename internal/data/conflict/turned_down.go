@@ -11,7 +11,7 @@ import (
 // IsTurnedDown reports whether the conflict row of a rule, which had this ID, has been answered with ours.
 func (o *Open) IsTurnedDown(id []byte) (turnedDown bool, _ error) {
 	const sourceSize = 4
-	end := len(id) - revisionSize - sourceSize
+	end := len(id) - digestSize - sourceSize
 	if end < 0 {
 		return false, nil
 	}

@@ -14,7 +14,7 @@ type Withheld struct{ conflict *record.Conflict }
 
 // Withheld returns the row that waits in a conflict row, if one does. Call it before Settle.
 func (o *Open) Withheld(id []byte) (_ Withheld, ok bool, err error) {
-	if !record.MayBeDelete(id[:max(0, len(id)-revisionSize)]) {
+	if !record.MayBeDelete(id[:max(0, len(id)-digestSize)]) {
 		return Withheld{}, false, nil
 	}
 	c, err := o.byPublicID(id)

@@ -34,15 +34,21 @@ func (l *lab) isPreviewed() bool {
 }
 
 // answerSingly gives each conflict row of one branch an answer of its own, and returns the rows as they were asked.
+// It lets through what asks only because an earlier branch's answer has closed its place, which then has ours as its base.
 func answerSingly(l *lab, random *rand.Rand, branch string) (asked []string) {
 	const place = "kind || table_name || row_key || ifnull(column_name, '')"
 	for !l.view().Merge.IsZero() {
 		own := " FROM trail_conflicts WHERE source = '" + branch + "'"
+		const closed = " AND kind IN ('cell', 'delete') AND base IS ours"
+		if len(l.rows("SELECT 1"+own+closed)) > 0 {
+			l.exec("UPDATE trail_conflicts SET take = 'theirs' WHERE source = '" + branch + "'" + closed)
+			continue
+		}
 		places := l.rows("SELECT " + place + own)
 		if len(places) == 0 {
 			break
 		}
-		asked = append(asked, l.rows("SELECT source, kind, row_key, column_name, base, ours, theirs"+own)...)
+		asked = append(asked, l.rows("SELECT source, kind, row_key, column_name, base, theirs"+own)...)
 		take := []string{"ours", "theirs"}[random.IntN(2)]
 		l.exec(fmt.Sprintf("UPDATE trail_conflicts SET take = '%s' WHERE source = '%s' AND %s = '%s'", take, branch, place, places[random.IntN(len(places))]))
 	}

@@ -101,15 +101,15 @@ async function keptTheLast(t, ...scripts) {
 }
 
 test("a card shows the value that its answer leaves, after a decision about later work", async (t) => {
-  const { dir, middle, type, press, see, confirm } = await keptTheLast(t, ...[20, 30, 40].map((n) => `UPDATE t SET a = ${n}`));
+  const { dir, middle, type, press, see } = await keptTheLast(t, ...[20, 30, 40].map((n) => `UPDATE t SET a = ${n}`));
   assert.equal(await middle.locator(".one").innerText(), "40");
   await press("Use another value…");
   await type("20{Enter}");
-  await see("That would change nothing");
-  await confirm("Cancel");
+  await see("20", middle);
+  assert.deepEqual(query(dir, "SELECT ours || ' against ' || theirs FROM trail_conflicts"), ["20 against 40"]);
   await press("Keep this", middle);
   await see("Everything is settled");
-  assert.deepEqual(query(dir, "SELECT a FROM t"), ["40"]);
+  assert.deepEqual(query(dir, "SELECT a FROM t"), ["20"]);
 });
 
 test("a card doesn't offer a deletion that a decision about later work has taken back", async (t) => {

@@ -14,6 +14,7 @@ const (
 	MayBeOneRow               // both sides may have brought back or retyped one row
 	MayBeCopy                 // one side has additions from a copied folder
 	Replaced                  // an answer for a later source has replaced ours
+	AddedUp                   // theirs is what the source's change makes of ours
 	addingCount
 )
 
@@ -29,5 +30,6 @@ func (a Adding) WhyNot() string {
 		MayBeOneRow: "both sides may have brought back the same row, or typed it in again",
 		MayBeCopy:   "a folder was copied before its additions were committed, so both sides may hold them",
 		Replaced:    "an answer for a later branch has replaced the count",
+		AddedUp:     "theirs is the count with both changes already",
 	}[a]
 }

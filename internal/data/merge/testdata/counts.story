@@ -508,6 +508,8 @@ caz: UPDATE t SET n = n + 4
 conflicts of ana ben caz: cell,t,[1],n / cell,t,[1],n / cell,t,[1],n
 do: UPDATE trail_conflicts SET take = 'theirs' WHERE source = 'ana'
 do: UPDATE trail_conflicts SET take = 'theirs' WHERE source = 'ben'
+want: SELECT source, ours, theirs FROM trail_conflicts => caz,11,15
+do: UPDATE trail_conflicts SET take = 'theirs'
 done:
 want: SELECT n FROM t => 15
 

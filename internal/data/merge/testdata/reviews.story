@@ -58,14 +58,14 @@ do: UPDATE trail_conflicts SET take = 'ours'
 done:
 want: SELECT id, n FROM t => 1,14 / 2,0 / 9,0
 
-== ours is what the cell has in its turn, whatever later branches make of it
+== ours is what later branches have made of the cell
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 9), (2, 8)
 ours: UPDATE t SET n = 12
 ana: UPDATE t SET n = 14
 ben marks ours:
 ben: UPDATE t SET n = 13 WHERE id = 1; DELETE FROM t WHERE id = 2
 conflicts of ana ben: cell,t,[1],n / cell,t,[2],n
-want: SELECT ours, theirs, our_author FROM trail_conflicts => 12,14,ours / 12,14,ours
+want: SELECT ours, theirs, our_author FROM trail_conflicts => 13,14,- / -,14,-
 do: UPDATE trail_conflicts SET take = 'theirs'
 want: SELECT source, kind, ours FROM trail_conflicts => ben,cell,14 / ben,delete,{"id":2,"n":14}
 
@@ -116,6 +116,8 @@ ben: UPDATE c SET p = 1; UPDATE p SET n = n + 1 WHERE id = 1
 conflicts of ana ben ana: foreign_key,c,[1],p
 do: UPDATE p SET n = 5 WHERE id = 9
 do: UPDATE trail_conflicts SET take = 'theirs'
+want: SELECT source, kind, ours, theirs FROM trail_conflicts => ben,cell,2,1
+do: UPDATE trail_conflicts SET take = 'theirs'
 done:
 want: SELECT * FROM p, c => 1,2,1,1 / 2,0,1,1
 
@@ -158,8 +160,8 @@ conflicts of ana ben: delete,t,[1],- / delete,t,[1],- / delete,t,[2],- / delete,
   / delete,t,[4],- / delete,t,[4],- / delete,t,[5],- / delete,t,[5],-
 do: UPDATE trail_conflicts_t SET take = CASE id WHEN 2 THEN 'ours' WHEN 4 THEN 'base' ELSE 'theirs' END WHERE source = 'ben'
 do: UPDATE trail_conflicts_t SET take = CASE id WHEN 3 THEN 'ours' WHEN 4 THEN 'base' ELSE 'theirs' END
-want: SELECT id, source, base, ours, theirs FROM trail_conflicts_t => 2,ben,-,11,12 / 4,ben,-,10,12
-do: UPDATE trail_conflicts SET take = 'ours'
+want: SELECT id, source, base, ours, theirs FROM trail_conflicts_t => 1,ben,12,12,14 / 2,ben,11,11,13 / 4,ben,-,10,12 / 5,ben,11,11,13
+do: UPDATE trail_conflicts_t SET take = iif(id IN (2, 4), 'ours', 'theirs')
 done:
 want: SELECT * FROM t => 1,14 / 2,11 / 3,12 / 4,10 / 5,13
 
@@ -222,7 +224,7 @@ ana: UPDATE t SET a = 1 WHERE id = 1; INSERT INTO u VALUES (1)
 ben: UPDATE t SET a = 2 WHERE id = 2; INSERT INTO u VALUES (2)
 conflicts of ana ben: schema,t,-,a / schema,t,-,a / schema,u,-,- / schema,u,-,-
 do: UPDATE trail_conflicts SET take = iif(source = 'ana', 'theirs', 'ours')
-want: SELECT source, kind, table_name, row_key FROM trail_conflicts => ben,cell,t,[1] / ben,cell,t,[2] / ben,schema,u,-
+want: SELECT source, kind, table_name, row_key FROM trail_conflicts => ben,cell,t,[2] / ben,schema,u,-
 do: UPDATE trail_conflicts SET take = 'ours'
 done:
 want: SELECT * FROM t => 1,1 / 2,0
@@ -308,7 +310,7 @@ conflicts of ana ben: cell,t,[1],n / cell,t,[1],n
 do: UPDATE trail_conflicts SET take = 'ours' WHERE source = 'ana'
 want: SELECT source, base, ours, theirs FROM trail_conflicts => ben,-,12,15
 
-== ours is listed as a later branch's answer has left it, unless that is a sum
+== ours is listed as a later branch's answer has left it
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, a INT, b INT, n COUNTER); INSERT INTO t VALUES (1, 10, 10, 10)
 ours: UPDATE t SET a = 20, b = 20, n = 20
 ana: UPDATE t SET a = 30, b = 30, n = n + 3
@@ -317,7 +319,7 @@ conflicts of ana ben: cell,t,[1],a / cell,t,[1],a / cell,t,[1],b / cell,t,[1],b 
 do: UPDATE trail_conflicts SET take = 'theirs' WHERE source = 'ben' AND column_name = 'a'
 do: UPDATE trail_conflicts SET value = 35 WHERE source = 'ben' AND column_name = 'b'
 do: UPDATE trail_conflicts SET take = 'add' WHERE source = 'ben' AND column_name = 'n'
-want: SELECT ours, our_author FROM trail_conflicts => 40,ben / 35,- / 20,ours
+want: SELECT ours, our_author FROM trail_conflicts => 40,ben / 35,- / 24,-
 do: UPDATE trail_conflicts SET value = ours + theirs - base WHERE column_name = 'n'
 do: UPDATE trail_conflicts SET take = 'ours'
 done:

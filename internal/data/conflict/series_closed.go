@@ -1,0 +1,222 @@
+package conflict
+
+import (
+	"errors"
+	"slices"
+
+	"tabletrail/internal/data/merge"
+	"tabletrail/internal/data/merge/bases"
+	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
+)
+
+// An answer that changes a place closes it: a later source may change it again only by an answer that was given with
+// that one, or after it. Otherwise an answer that brought a row back would let in, unasked, whatever a later source
+// had done to the row, and the curator would get something else than the conflict row showed.
+
+// A closure is a cell, a row or a definition that an answer has changed.
+type closure struct {
+	table *table.Layout
+	// key is nil for a definition, and column is -1 for all of a row, or for the table itself.
+	key    []byte
+	column int
+	// by is the answer.
+	by fit
+}
+
+// closures are those of the turns so far.
+type closures struct {
+	inRows      map[rowID][]closure
+	definitions []closure
+}
+
+// add enters what an answer has closed. A sum closes nothing, since only additions can merge with it.
+func (all *closures) add(f fit) {
+	c := f.conflict
+	if f.takes(Ours) || f.Adds() || f.Sweeping || c.Kind == record.Rule || c.Table == nil || c.Aspects&record.OfRule != 0 {
+		return
+	}
+	addRow := func(l *table.Layout, key []byte, column int) {
+		id := idOf(l, key)
+		all.inRows[id] = append(all.inRows[id], closure{l, key, column, f})
+	}
+	switch {
+	case c.Key == nil:
+		all.definitions = append(all.definitions, closure{c.Table, nil, c.Column, f})
+	case c.InCell() || c.Kind.IsConstraint():
+		for _, i := range c.Columns() {
+			addRow(c.Table, c.Key, i)
+		}
+	}
+	side, _ := f.side()
+	for _, m := range c.Rows() {
+		addRow(m.Table, keyOf(m.Sides[side], m.Sides[Ours], m.Sides[Base]), -1)
+	}
+}
+
+// keyOf returns the key of the first of some rows that has one.
+func keyOf(rows ...rowops.Row) []byte {
+	for _, row := range rows {
+		if row.Key != nil {
+			return row.Key
+		}
+	}
+	return []byte{}
+}
+
+// within returns the closures in the rows that a turn may be about.
+func (all *closures) within(f footprint) (found []closure) {
+	for _, id := range f.rows {
+		found = append(found, all.inRows[id]...)
+	}
+	if f.wide {
+		for _, inRow := range all.inRows {
+			found = append(found, inRow...)
+		}
+	}
+	return found
+}
+
+// isAnsweredBy reports whether an answer for a later source is about a closure's place.
+func (c closure) isAnsweredBy(a storedAnswer, first firstIDs) bool {
+	sameColumn := c.column < 0 || a.column == "" || first.of(a.column) == first.of(c.table.Columns[c.column].ID)
+	sameRow := rowops.Same(a.key, c.key) || rowops.Same(a.key, c.by.key)
+	return first.of(a.table) == first.of(c.table.ID) && sameRow && sameColumn && !a.takes(Ours) && a.kind != record.Rule
+}
+
+// isTakenWith reports whether the closure's own statement has also taken a later source's change there. An answer
+// about a tangle doesn't tell which rows it takes.
+func (c closure) isTakenWith(a storedAnswer, first firstIDs) bool {
+	return a.round == c.by.round && (c.isAnsweredBy(a, first) || a.kind == record.Tangle && !a.takes(Ours))
+}
+
+// dropOvertakenAnswers has the turn ask again where its answers are older than a closure of their place.
+func (t *turn) dropOvertakenAnswers() {
+	s := t.series
+	if len(t.answers) == 0 {
+		return
+	}
+	closed := append(s.closed.within(t.footprint), s.closed.definitions...)
+	t.answers = slices.DeleteFunc(t.answers, func(a storedAnswer) bool {
+		overtaken := slices.ContainsFunc(closed, func(c closure) bool { return c.by.round > a.round && c.isAnsweredBy(a, s.first) })
+		if overtaken {
+			s.spent = append(s.spent, a)
+		}
+		return overtaken
+	})
+}
+
+// doubtsInClosures returns the closed places that the turn's merge has changed without asking.
+func (t *turn) doubtsInClosures(merged *table.Editor) (doubts []bases.Doubt, err error) {
+	s := t.series
+	before, after := readerOf(s.batch.tables), readerOf(merged)
+	for _, c := range append(s.closed.within(t.footprint), s.closed.definitions...) {
+		if slices.ContainsFunc(t.answers, func(a storedAnswer) bool { return c.isTakenWith(a, s.first) }) {
+			continue
+		}
+		if c.key == nil {
+			doubts = append(doubts, c.doubtsInDefinition(before, after)...)
+			continue
+		}
+		inRow, err := c.doubtsInRow(before, after)
+		if err != nil {
+			return nil, err
+		}
+		doubts = append(doubts, inRow...)
+	}
+	return doubts, nil
+}
+
+func (c closure) doubtsInRow(before, after *versionReader) (doubts []bases.Doubt, err error) {
+	if rows, back := after.table(c.table); rows != nil && !back.SameKeys() {
+		return nil, nil // a doubt would have the table clash whole
+	}
+	was, errWas := before.values(c.table, c.key)
+	now, errNow := after.values(c.table, c.key)
+	if err := errors.Join(errWas, errNow); was == nil || err != nil {
+		return nil, err
+	}
+	d := bases.Doubt{Name: c.table.Name, Table: c.table, Keys: [][]byte{c.key}, Column: -1}
+	if now == nil {
+		return []bases.Doubt{d}, nil
+	}
+	for _, d.Column = range rowops.CellColumns(c.table) {
+		if (c.column < 0 || c.column == d.Column) && !was[d.Column].Equal(now[d.Column]) {
+			doubts = append(doubts, d)
+		}
+	}
+	return doubts, nil
+}
+
+func (c closure) doubtsInDefinition(before, after *versionReader) []bases.Doubt {
+	was, _ := before.table(c.table)
+	now, _ := after.table(c.table)
+	if was == nil {
+		return nil
+	}
+	d := bases.Doubt{Name: was.Name, Table: was.Layout, Column: -1}
+	if now == nil {
+		return []bases.Doubt{d}
+	}
+	for _, part := range bases.PartsBetween(was.Layout, now.Layout) {
+		isName := c.column < 0 && part.Aspects == record.OfName
+		isColumn := c.column >= 0 && part.Column != nil && part.Column.ID == c.table.Columns[c.column].ID
+		if isName || isColumn {
+			d.Parts = append(d.Parts, part)
+		}
+	}
+	if d.Parts == nil {
+		return nil
+	}
+	return []bases.Doubt{d}
+}
+
+// showUnasked restates the conflicts over cells and rows that only the turn's doubts have made. There the source's
+// change would merge: so its base is ours, and theirs is what that merge gives. A count thus keeps what both have added.
+func (t *turn) showUnasked(found *record.Ledger) error {
+	for c, err := range found.All(nil) {
+		if err != nil {
+			return err
+		}
+		if !hasUnknownBase(c) || c.Sides[Ours].Data == nil || t.unasked.clashed[stampOf(c, t.number).Identity] {
+			continue
+		}
+		c.Sides[Base] = c.Sides[Ours]
+		c.Revision = 1
+		if c.Kind == record.Cell {
+			row, err := t.unasked.tables.values(c.Table, c.Key)
+			if err != nil {
+				return err
+			}
+			restateCell(c, row)
+		}
+		if c.Sides[Theirs].Equal(c.Sides[Ours]) {
+			err = found.Remove(c)
+		} else {
+			err = found.UpdateHeading(c)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// restateCell gives a conflict the theirs that a row has, unless that is nil.
+func restateCell(c *record.Conflict, row []value.Value) {
+	if row != nil {
+		c.Sides[Theirs].Data = rowops.EncodeCell(row[c.Column])
+	}
+	if c.Adding != record.NoCount {
+		c.Adding = record.AddedUp
+	}
+}
+
+// An unaskedMerge is what a turn's merge gave before it had doubts.
+type unaskedMerge struct {
+	base    merge.Version
+	tables  *versionReader
+	clashed map[record.Identity]bool
+}
