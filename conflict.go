@@ -131,7 +131,7 @@ func (s *State) Conflicts(ctx context.Context) iter.Seq2[*Conflict, error] {
 		return failed[*Conflict](err)
 	}
 	return func(yield func(*Conflict, error) bool) {
-		for row, err := range open.Rows(s.work.Data.Catalog, "", nil) {
+		for row, err := range open.Rows(ctx, s.work.Data.Catalog, "", nil) {
 			if err = cmp.Or(err, ctx.Err()); err != nil {
 				yield(nil, err)
 				return

@@ -307,7 +307,7 @@ func (q *inquiry) describeMerge(data table.Snapshot, open *conflict.Open) []stri
 	if open == nil {
 		return lines
 	}
-	for row, err := range open.Rows(data.Catalog, "", nil) {
+	for row, err := range open.Rows(context.Background(), data.Catalog, "", nil) {
 		lines = append(lines, fmt.Sprint(row.Values, err))
 	}
 	return lines

@@ -60,7 +60,7 @@ func nameInConflict(w *repo.Work, name string) string {
 	if err != nil {
 		return ""
 	}
-	for row, err := range open.Rows(w.Data.Catalog, name, nil) {
+	for row, err := range open.Rows(context.Background(), w.Data.Catalog, name, nil) {
 		if err == nil {
 			return string(row.Values[slices.Index(record.Columns(), "table_name")].Bytes())
 		}
@@ -259,7 +259,7 @@ func (s *Session) rowByID(ctx context.Context, r Resolution) iter.Seq2[conflict.
 			yield(conflict.Row{}, err)
 			return
 		}
-		row, found, err := open.Row(s.txn.state.Editor.Catalog(), r.ID)
+		row, found, err := open.Row(ctx, s.txn.state.Editor.Catalog(), r.ID)
 		if err != nil || found && (r.Pick == nil || r.Pick(row)) {
 			yield(row, err)
 		}

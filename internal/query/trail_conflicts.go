@@ -74,7 +74,7 @@ func (p *mergePart) EndStatement(ctx context.Context, s *State) error {
 	if p.fates, err = p.open.FatesBetween(ctx, *p.beforeAnswers, settled); err != nil {
 		return err
 	}
-	if p.fates.NotAdded, err = p.open.LeftByAdd(p.adding); err != nil {
+	if p.fates.NotAdded, err = p.open.LeftByAdd(ctx, p.adding); err != nil {
 		return err
 	}
 	p.adding = nil
@@ -182,7 +182,7 @@ func (t *conflictTable) rows(ctx context.Context, s *State, given []value.Value)
 			key = value.AppendKey(nil, given[0])
 		}
 		var values []value.Value
-		for row, err := range open.Rows(s.Editor.Catalog(), name, key) {
+		for row, err := range open.Rows(ctx, s.Editor.Catalog(), name, key) {
 			values = append(values[:0], make([]value.Value, len(t.keys))...)
 			copy(values, row.Key)
 			values = append(values, row.Values...)

@@ -48,8 +48,8 @@ func countsOf(c *record.Conflict) [3]value.Value {
 }
 
 // addingAsListed returns whether TakeAdd answers a conflict, as its row shows it.
-func (o *Open) addingAsListed(c *record.Conflict) (record.Adding, error) {
-	c, _, err := o.asItStands(c)
+func (o *Open) addingAsListed(ctx context.Context, c *record.Conflict) (record.Adding, error) {
+	c, _, err := o.asItStands(ctx, c)
 	_, adding := sumOf(c)
 	return adding, err
 }
@@ -72,7 +72,7 @@ func (o *Open) add(ctx context.Context, c *record.Conflict) error {
 }
 
 // LeftByAdd says why those of some conflict rows that are still open were not added up.
-func (o *Open) LeftByAdd(ids [][]byte) (left []NotAdded, err error) {
+func (o *Open) LeftByAdd(ctx context.Context, ids [][]byte) (left []NotAdded, err error) {
 	for _, id := range ids {
 		c, err := o.byPublicID(id)
 		if err != nil {
@@ -81,7 +81,7 @@ func (o *Open) LeftByAdd(ids [][]byte) (left []NotAdded, err error) {
 		if c == nil {
 			continue
 		}
-		adding, err := o.addingAsListed(c)
+		adding, err := o.addingAsListed(ctx, c)
 		if err != nil {
 			return nil, err
 		}

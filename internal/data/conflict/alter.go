@@ -140,7 +140,7 @@ func (o *Open) respell(ctx context.Context, was, now *table.Layout, row *table.R
 	if err != nil {
 		return err
 	}
-	text, err := from.cell(now, row.Key(), i)
+	text, err := o.cellThen(ctx, from, now, row.Key(), i)
 	if meant, mismatch := was.Columns[i].Type.Coerce(text); err != nil || mismatch != nil || text.IsNull() || !meant.Equal(row.Column(i)) {
 		return err
 	}
@@ -151,12 +151,19 @@ func (o *Open) respell(ctx context.Context, was, now *table.Layout, row *table.R
 	if err != nil {
 		return err
 	}
-	values, err := rowops.Read(rows, row.Key())
+	return setCell(rows, row.Key(), i, text)
+}
+
+// setCell changes one cell of a row that is there.
+func setCell(rows *table.Rows, key []byte, i int, v value.Value) error {
+	cells, err := rows.Get(key)
+	if err == nil {
+		cells, err = rowops.WithCell(rows.Layout, rowops.Row{Key: key, Data: cells}, i, v)
+	}
 	if err != nil {
 		return err
 	}
-	values[i] = text
-	return rows.Set(row.Key(), now.AppendCells(nil, values))
+	return rows.Set(key, cells)
 }
 
 // replaceMisfit puts a cell whose value doesn't fit its new type as from has it. old is its row before that.
@@ -166,11 +173,8 @@ func (o *Open) replaceMisfit(ctx context.Context, l *table.Layout, old *table.Ro
 	if err != nil {
 		return err
 	}
-	row, err := rowops.Read(rows, key)
+	then, err := o.cellThen(ctx, from, l, key, i)
 	if err != nil {
-		return err
-	}
-	if row[i], err = o.cellThen(ctx, from, l, key, i); err != nil {
 		return err
 	}
 	if err := o.askAboutMisfit(ctx, l, key, i, old.Column(i), from); err != nil {
@@ -180,16 +184,12 @@ func (o *Open) replaceMisfit(ctx context.Context, l *table.Layout, old *table.Ro
 	if err == nil {
 		err = o.note(listed, i, byAnswer) // if the value was typed by hand, the conflict row has it now
 	}
-	return cmp.Or(err, rows.Set(key, l.AppendCells(nil, row)))
+	return cmp.Or(err, setCell(rows, key, i, then))
 }
 
 // cellThen is versionReader.cell for a row that may have had another key in that version.
 func (o *Open) cellThen(ctx context.Context, from *versionReader, l *table.Layout, key []byte, i int) (value.Value, error) {
-	b, err := o.bridgeFrom(ctx, from)
-	if err != nil {
-		return value.Value{}, err
-	}
-	then, err := b.rowThen(l, key)
+	then, err := o.counterpart(ctx, from, l, key)
 	if then.Data == nil {
 		return value.Value{}, err
 	}
@@ -198,11 +198,11 @@ func (o *Open) cellThen(ctx context.Context, from *versionReader, l *table.Layou
 
 // askAboutMisfit gives a conflict row to a value that from's type has no room for, unless its cell has one, or is being answered.
 func (o *Open) askAboutMisfit(ctx context.Context, l *table.Layout, key []byte, i int, lost value.Value, from *versionReader) error {
-	b, err := o.conflictBridge(ctx)
+	version, err := o.mergedReader(ctx)
 	if err != nil {
 		return err
 	}
-	merged, err := b.rowThen(l, key)
+	merged, err := o.counterpart(ctx, version, l, key)
 	if err != nil {
 		return err
 	}
@@ -253,7 +253,7 @@ func (o *Open) copyColumn(ctx context.Context, l *table.Layout, i int, from *ver
 		if errors.Is(err, table.ErrRekey) {
 			others, err = o.matchByOldKey(ctx, l, i, from)
 		} else if err == nil {
-			others, err = o.underPresentKeys(ctx, l, others, from)
+			others, err = o.underPresentKeys(ctx, l, others)
 		}
 		if err != nil {
 			return err
@@ -272,21 +272,16 @@ func (o *Open) copyColumn(ctx context.Context, l *table.Layout, i int, from *ver
 }
 
 // underPresentKeys returns a version's rows under the keys that the working set has for them.
-func (o *Open) underPresentKeys(ctx context.Context, l *table.Layout, rows tree.Tree, from *versionReader) (tree.Tree, error) {
-	b, err := o.bridgeFrom(ctx, from)
+func (o *Open) underPresentKeys(ctx context.Context, l *table.Layout, rows tree.Tree) (tree.Tree, error) {
+	now, err := rowops.TreeOf(ctx, o.editor, l.Name)
 	if err != nil {
 		return rows, err
 	}
-	trail, err := b.trail(l)
+	changes, err := table.KeyChangesIn(tree.Diff(rows, now))
 	if err != nil {
 		return rows, err
 	}
-	changes, errMoves := trail.Changes()
-	reuses, err := b.reuses(l)
-	if err := errors.Join(errMoves, err); err != nil {
-		return rows, err
-	}
-	return rowops.Rearranged(ctx, rows, reuses.Correct(changes))
+	return rowops.Rearranged(ctx, rows, changes)
 }
 
 // dropTable removes a table.
@@ -337,18 +332,6 @@ func (o *Open) putTable(ctx context.Context, from *versionReader, name string, o
 	if err != nil {
 		return nil, err
 	}
-	l := o.editor.Catalog().Table(name)
-	return l, o.retrace(ctx, l, from)
-}
-
-// retrace records the moves that lead to a table as a version has it.
-func (o *Open) retrace(ctx context.Context, l *table.Layout, from *versionReader) error {
-	if err := o.editor.ForgetMoves(ctx, l); err != nil {
-		return err
-	}
-	b, err := o.bridgeFrom(ctx, from)
-	if err != nil {
-		return err
-	}
-	return b.route.Reversed().Repeat(o.editor, l)
+	o.forgetWhereabouts()
+	return o.editor.Catalog().Table(name), nil
 }

@@ -69,7 +69,7 @@ func (o *Open) Settle(ctx context.Context, e *table.Editor, id []byte, answer An
 		return e, fmt.Errorf("%s: %w", c, ErrOneRow) // now, and not when its turn is played
 	}
 	if answer.Adds() {
-		if adding, err := o.addingAsListed(c); adding != record.CanAdd || err != nil {
+		if adding, err := o.addingAsListed(ctx, c); adding != record.CanAdd || err != nil {
 			return e, err // LeftByAdd says why
 		}
 	}
@@ -162,13 +162,24 @@ func (o *Open) set(ctx context.Context, c *record.Conflict, v value.Value) (err 
 func (o *Open) parseValue(c *record.Conflict, v value.Value) (rowops.Row, error) {
 	switch {
 	case c.Kind == record.Delete:
-		return parseRow(c.Table, v)
+		row, err := parseRow(c.Table, v)
+		return asRowOf(c, row), err
 	case c.Key == nil || c.Column < 0 || c.Table.InKey(c.Column):
 		return rowops.Row{}, errors.New("no one value settles it; set take, or change the table")
 	}
 	now, _ := c.In(o.toCurrent)
 	v, err := now.Table.Columns[now.Column].Type.Coerce(v)
 	return rowops.Row{Data: rowops.EncodeCell(v)}, err
+}
+
+// asRowOf returns a typed row with the ID of the one that a delete conflict is about.
+func asRowOf(c *record.Conflict, typed rowops.Row) rowops.Row {
+	known := firstOf(c.Sides[Ours], c.Sides[Theirs], c.Sides[Base])
+	if c.Table.Keyless() && typed.Data != nil {
+		typed.Key = known.Key
+	}
+	typed.Data = table.WithID(typed.Key, typed.Data, known.ID())
+	return typed
 }
 
 // parseRow reads a row from a JSON object, as conflict rows show one. NULL is no row.
@@ -201,9 +212,6 @@ func parseRow(l *table.Layout, v value.Value) (row rowops.Row, err error) {
 
 // settle carries out a choice for a conflict that is not over a constraint.
 func (o *Open) settle(ctx context.Context, c *record.Conflict, chosen choice) error {
-	if c.Kind == record.Delete && chosen.Data != nil && c.Table.Keyless() && (chosen.how == record.ByValue || !c.OverTrackedRow()) {
-		chosen.Key = c.Key
-	}
 	if err := o.logResolution(c, chosen.how, chosen.Row); err != nil {
 		return err
 	}
@@ -214,8 +222,10 @@ func (o *Open) settle(ctx context.Context, c *record.Conflict, chosen choice) er
 		return o.put(ctx, c, chosen)
 	}
 	// The tables have held ours all along. If it was edited by hand since, or something has taken its place, that stands.
-	if _, overtaken, err := o.standing(c); overtaken || err != nil {
+	if _, overtaken, err := o.standing(ctx, c); err != nil || overtaken && c.InCell() {
 		return err
+	} else if overtaken {
+		return o.leaveRow(ctx, c)
 	}
 	before := o.editor
 	if !c.InCell() { // a cell is refused before anything changes

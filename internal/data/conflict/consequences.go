@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/history"
-	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
@@ -47,8 +46,6 @@ type consequenceFinder struct {
 	inDoubt map[string]bool
 	// kept has all the keys of each row that a decision kept under one of several, by the place of each.
 	kept map[string][][]byte
-	// route leads from the tables as the merge opened to the final ones.
-	route *moves.Route
 	// tables are by their layouts as the merge opened.
 	tables map[*table.Layout]*tableOutcome
 }
@@ -57,7 +54,8 @@ type consequenceFinder struct {
 type tableOutcome struct {
 	table.Table
 	final rowFinder
-	trail *moves.Trail
+	// went and came lead from the old key of each row that has moved to its new one, and back.
+	went, came map[string][]byte
 	// changed holds the keys of the rows that differ. It is nil if any may.
 	changed map[string]bool
 }
@@ -65,10 +63,6 @@ type tableOutcome struct {
 // find notes what became of each edit since the bases.
 func (f *consequenceFinder) find(ctx context.Context) error {
 	if err := f.reviseResults(); err != nil {
-		return err
-	}
-	var err error
-	if f.route, err = f.routeFrom(f.openedVersion(), f.final.Moves); err != nil {
 		return err
 	}
 	commits, err := f.workSinceBases()
@@ -194,8 +188,7 @@ func (f *consequenceFinder) outcome(l *table.Layout) (*tableOutcome, error) {
 	t := &tableOutcome{Table: f.opened.At(at)}
 	t.final = newRowFinder(l, f.final, table.MatchTables(f.final.Catalog, f.opened.Catalog)[at])
 	f.tables[l] = t
-	var err error
-	if t.trail, err = f.route.Trail(l); err != nil || t.final.there == nil || !t.final.there.SameRows() {
+	if err := t.findMoves(); err != nil || t.final.there == nil || !t.final.there.SameRows() {
 		return t, err
 	}
 	changed := map[string]bool{}
@@ -207,6 +200,23 @@ func (f *consequenceFinder) outcome(l *table.Layout) (*tableOutcome, error) {
 	}
 	t.changed = changed
 	return t, nil
+}
+
+func (t *tableOutcome) findMoves() error {
+	if t.final.there == nil || !t.final.there.SameKeys() {
+		return nil
+	}
+	t.went, t.came = map[string][]byte{}, map[string][]byte{}
+	for c, err := range table.DiffByID(tree.Diff(t.Rows, t.final.rows)) {
+		if err != nil {
+			return err
+		}
+		if c.Moved() {
+			t.went[string(c.OldKey)] = c.NewKey
+			t.came[string(c.NewKey)] = c.OldKey
+		}
+	}
+	return nil
 }
 
 // readEdits notes what became of one commit's edits to a table.
@@ -265,10 +275,8 @@ func (f *consequenceFinder) versionsOf(t *tableOutcome, edit tree.Change) (opene
 // versionsOf returns the cells of an edited row as the merge opened, and as it is committed. Nil is no row.
 // moved says that it has got another key meanwhile, or else that the row which is committed under its key has.
 func (t *tableOutcome) versionsOf(edit tree.Change) (opened, final []byte, moved bool, err error) {
-	opened, _, errRow := t.Rows.Get(edit.Key)
-	went, errWent := t.trail.Went(edit.Key)
-	came, errCame := t.trail.Came(edit.Key)
-	if err := errors.Join(errRow, errWent, errCame); err != nil {
+	opened, _, err = t.Rows.Get(edit.Key)
+	if err != nil {
 		return nil, nil, false, err
 	}
 	// A new key may have columns that were cells, so the row is sought by the latest cells that are known.
@@ -278,13 +286,13 @@ func (t *tableOutcome) versionsOf(edit tree.Change) (opened, final []byte, moved
 	} else if edit.New != nil {
 		sought.Data = edit.New
 	}
-	if moved = opened != nil && went != nil && !bytes.Equal(went, edit.Key); moved {
-		sought.Key = went
-	} else if opened == nil && came != nil {
-		_, moved, err = t.Rows.Get(came)
+	if went := t.went[string(edit.Key)]; went != nil {
+		sought = sought.Under(went)
+		moved = true
 	}
-	found, errFound := t.final.find(sought)
-	return opened, found.Data, moved, errors.Join(err, errFound)
+	moved = moved || opened == nil && t.came[string(edit.Key)] != nil
+	found, err := t.final.find(sought)
+	return opened, found.Data, moved, err
 }
 
 // readCells notes each value of an edit that stood when the merge opened, and doesn't in the end.

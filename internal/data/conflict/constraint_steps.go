@@ -129,11 +129,7 @@ func (e *enforcer) putParent(ctx context.Context, link *table.Link, key []byte, 
 	if err := e.put(ctx, link.Target, key, true, link.TargetColumns); err != nil || e.steps > steps {
 		return err
 	}
-	b, err := e.bridgeFrom(ctx, e.from)
-	if err != nil {
-		return err
-	}
-	now, err := b.rowNow(link.Target, key)
+	now, err := e.keyNow(ctx, e.from, link.Target, key)
 	if err != nil {
 		return err
 	}
@@ -191,11 +187,7 @@ func (e *enforcer) parentThere(ctx context.Context, v *table.Violation) ([]byte,
 	if v.Link == nil || v.Link.Broken != nil {
 		return nil, nil
 	}
-	b, err := e.bridgeFrom(ctx, e.from)
-	if err != nil {
-		return nil, err
-	}
-	child, err := b.counterpart(v.Table, v.Key)
+	child, err := e.counterpart(ctx, e.from, v.Table, v.Key)
 	if err != nil {
 		return nil, err
 	}
@@ -230,24 +222,18 @@ func (e *enforcer) put(ctx context.Context, old *table.Layout, key []byte, there
 
 // putAlone is put, but refuses if another row is in the way. It returns what it has placed.
 func (e *enforcer) putAlone(ctx context.Context, l *table.Layout, key []byte, there bool, columns []int) ([]*placement, error) {
-	b, err := e.bridgeFrom(ctx, e.from)
-	if err != nil {
-		return nil, err
-	}
 	if slices.ContainsFunc(columns, l.InKey) { // half of each version's key could be another row's
 		columns = slices.Concat(columns, l.KeyColumns)
 	}
-	p := &placement{table: l}
-	if p.Change, err = b.bothVersions(l, key, there); err != nil {
+	change, err := e.bothVersions(ctx, e.from, l, key, there)
+	if err != nil {
 		return nil, err
 	}
-	if err := b.requireNoSuccessor(l, p.Change); err != nil {
-		return nil, err
-	}
+	p := &placement{table: l, Change: change}
 	untouched := func(r reference) bool {
 		return p.Was.Data != nil && !slices.ContainsFunc(r.link.ChildColumns, func(i int) bool { return slices.Contains(columns, i) })
 	}
-	if p.Now, err = b.restate(ctx, l, p.Now, untouched); err != nil {
+	if p.Now, err = e.withParentsNow(ctx, e.from, l, p.Now, untouched); err != nil {
 		return nil, err
 	}
 	if p.Now, err = withColumnsOf(l, p.Change, columns); err != nil || p.Now.Equal(p.Was) || p.Now.Data == nil && p.Was.Data == nil {
@@ -302,6 +288,7 @@ func withColumnsOf(l *table.Layout, c rowops.Change, columns []int) (now rowops.
 	} else if own != nil {
 		now.Key, err = l.AppendKey(nil, row)
 	}
+	now.Data = table.WithID(now.Key, now.Data, firstOf(c.Was, c.Now).ID())
 	return now, err
 }
 

@@ -46,11 +46,11 @@ func (o *Open) requireUnedited(ctx context.Context, l *table.Layout, c rowops.Ch
 	if edited, err := o.mayBeEdited(ctx, l, key); !edited || key == nil || c.Was.Equal(c.Now) {
 		return err
 	}
-	b, err := o.conflictBridge(ctx)
+	version, err := o.mergedReader(ctx)
 	if err != nil {
 		return err
 	}
-	merged, err := b.counterpart(l, key)
+	merged, err := o.counterpart(ctx, version, l, key)
 	if err != nil {
 		return err
 	}
@@ -65,7 +65,7 @@ func (o *Open) requireUnedited(ctx context.Context, l *table.Layout, c rowops.Ch
 		return err
 	}
 	for _, i := range undone(rows[Base], rows[Ours], rows[Theirs]) {
-		if edited, err := o.mayBeByHand(row, i); edited || err != nil {
+		if edited, err := o.isByHand(row, i); edited || err != nil {
 			return cmp.Or(err, refuseUndoing(describeRow(l, key, c.Was, merged)))
 		}
 	}
@@ -129,7 +129,7 @@ func (o *Open) wasAltered(ctx context.Context, l *table.Layout, i int) (bool, er
 	if edited, err := o.mayBeEdited(ctx, l, definitionKey); !edited || i < 0 {
 		return edited, err
 	}
-	merged, err := o.reader(ctx, o.mergedVersion())
+	merged, err := o.mergedReader(ctx)
 	if err != nil {
 		return false, err
 	}
@@ -165,7 +165,7 @@ func (o *Open) requireUneditedTable(ctx context.Context, l *table.Layout) error 
 	if edited, err := o.mayBeEdited(ctx, l, nil); !edited {
 		return err
 	}
-	b, err := o.conflictBridge(ctx)
+	version, err := o.mergedReader(ctx)
 	if err != nil {
 		return err
 	}
@@ -173,7 +173,7 @@ func (o *Open) requireUneditedTable(ctx context.Context, l *table.Layout) error 
 	if err != nil {
 		return err
 	}
-	if merged, missing := b.from.data.Table(l.Name); missing != nil || !table.SameSchema(merged.Layout, l) || merged.Rows.Root() != rows.Root() {
+	if merged, missing := version.data.Table(l.Name); missing != nil || !table.SameSchema(merged.Layout, l) || merged.Rows.Root() != rows.Root() {
 		return refuseUndoing("the table " + l.Name)
 	}
 	return nil
@@ -221,11 +221,11 @@ func (o *Open) requireUneditedNamed(ctx context.Context, c *record.Conflict) err
 	if !o.Edited {
 		return nil
 	}
-	b, err := o.conflictBridge(ctx)
+	version, err := o.mergedReader(ctx)
 	if err != nil {
 		return err
 	}
-	merged, errMerged := o.meaningsOf(c.Subject, b.from.data.Catalog)
+	merged, errMerged := o.meaningsOf(c.Subject, version.data.Catalog)
 	now, errNow := o.meaningsOf(c.Subject, o.editor.Catalog())
 	if err := errors.Join(errMerged, errNow); err != nil || slices.Equal(merged, now) {
 		return err

@@ -33,11 +33,11 @@ func (o *Open) carryAddition(ctx context.Context, l *table.Layout, key []byte, i
 	if !o.Edited || l.Columns[i].Type.Kind != value.KindCounter {
 		return sum, false, nil
 	}
-	b, err := o.conflictBridge(ctx)
+	version, err := o.mergedReader(ctx)
 	if err != nil {
 		return sum, false, err
 	}
-	then, errThen := b.rowThen(l, key)
+	then, errThen := o.counterpart(ctx, version, l, key)
 	merged, errMerged := rowops.Decode(l, then.Key, then.Data)
 	now, errNow := o.readRow(l, key)
 	if err := errors.Join(errThen, errMerged, errNow); err != nil || merged == nil || now == nil {

@@ -2,6 +2,7 @@ package conflict
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -35,19 +36,19 @@ type Row struct {
 }
 
 // Row returns the conflict row with an ID, and reports whether there is one.
-func (o *Open) Row(catalog *table.Catalog, id []byte) (Row, bool, error) {
+func (o *Open) Row(ctx context.Context, catalog *table.Catalog, id []byte) (Row, bool, error) {
 	c, err := o.byPublicID(id)
 	if c == nil || err != nil {
 		return Row{}, false, err
 	}
 	c, _ = c.In(rowops.NewConverters(catalog))
-	row, err := o.list(c)
+	row, err := o.list(ctx, c)
 	return row, err == nil && bytes.Equal(row.ID, id), err
 }
 
 // Rows yields the conflict rows in order of table and key, under the names that catalog has. With a table's name it
 // yields only those of that table, and with an encoded key too, at least those of that row.
-func (o *Open) Rows(catalog *table.Catalog, tableName string, key []byte) iter.Seq2[Row, error] {
+func (o *Open) Rows(ctx context.Context, catalog *table.Catalog, tableName string, key []byte) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
 		converters := rowops.NewConverters(catalog)
 		for c, err := range o.conflicts.All(o.prefixFor(catalog, tableName, key)) {
@@ -59,7 +60,7 @@ func (o *Open) Rows(catalog *table.Catalog, tableName string, key []byte) iter.S
 			if tableName != "" && table.Fold(c.TableName()) != table.Fold(tableName) {
 				continue
 			}
-			if row, err := o.list(c); !yield(row, err) || err != nil {
+			if row, err := o.list(ctx, c); !yield(row, err) || err != nil {
 				return
 			}
 		}
@@ -143,8 +144,8 @@ func publicID(c *record.Conflict) []byte {
 }
 
 // list is show for a conflict that is still open. If its table clashes whole, each side says that its rows go with it.
-func (o *Open) list(c *record.Conflict) (Row, error) {
-	c, overtaken, err := o.asItStands(c)
+func (o *Open) list(ctx context.Context, c *record.Conflict) (Row, error) {
+	c, overtaken, err := o.asItStands(ctx, c)
 	if err != nil {
 		return Row{}, err
 	}

@@ -41,9 +41,6 @@ func (o *Open) logResolution(c *record.Conflict, how string, result rowops.Row) 
 		return o.writeLog()
 	}
 	r, err := o.resolutionOf(s)
-	if err == nil && c.TiesKnots() {
-		err = c.PutKnots(o.log, r, s.serial)
-	}
 	if err != nil {
 		return err
 	}

@@ -19,8 +19,8 @@ import (
 // A wayMaker gathers those rows.
 type wayMaker struct {
 	*Open
-	bridge *bridge
-	all    []*placement
+	from *versionReader
+	all  []*placement
 	// left and reached have the keys that the placements lead from, and those that they lead to.
 	left, reached map[rowName]bool
 	// childrenFollow says that the children of a row that stays just follow it.
@@ -43,9 +43,8 @@ func (o *Open) makeWay(ctx context.Context, from *versionReader, l *table.Layout
 func (w *wayMaker) put(ctx context.Context, from *versionReader, l *table.Layout, key []byte, there bool) (placed []*placement, err error) {
 	w.left = map[rowName]bool{}
 	w.reached = map[rowName]bool{}
-	if w.bridge, err = w.bridgeFrom(ctx, from); err == nil {
-		err = w.add(l, key, there)
-	}
+	w.from = from
+	err = w.add(ctx, l, key, there)
 	for i := 0; i < len(w.all) && err == nil; i++ {
 		err = cmp.Or(w.noteUndoneEdit(ctx, w.all[i].table, w.all[i].Change), w.addTied(ctx, w.all[i]))
 	}
@@ -56,22 +55,22 @@ func (w *wayMaker) put(ctx context.Context, from *versionReader, l *table.Layout
 }
 
 // add enters a row, unless it is there already. Only its key and its references change, and the values that others refer to.
-func (w *wayMaker) add(l *table.Layout, key []byte, there bool) error {
-	if key == nil || there && w.reached[rowName{l, string(key)}] || !there && w.left[rowName{l, string(key)}] {
+func (w *wayMaker) add(ctx context.Context, l *table.Layout, key []byte, there bool) error {
+	if key == nil || there && w.reached[rowName{l.ID, string(key)}] || !there && w.left[rowName{l.ID, string(key)}] {
 		return nil
 	}
-	c, err := w.bridge.bothVersions(l, key, there)
+	c, err := w.bothVersions(ctx, w.from, l, key, there)
 	if err != nil || c.Was.Data == nil && c.Now.Data == nil {
 		return err
 	}
-	if w.left[rowName{l, string(c.Was.Key)}] || c.Was.Data == nil {
+	if w.left[rowName{l.ID, string(c.Was.Key)}] || c.Was.Data == nil {
 		c.Was = rowops.Row{}
 	}
-	if w.reached[rowName{l, string(c.Now.Key)}] {
+	if w.reached[rowName{l.ID, string(c.Now.Key)}] {
 		c.Now = rowops.Row{}
 	}
-	w.left[rowName{l, string(c.Was.Key)}] = c.Was.Data != nil
-	w.reached[rowName{l, string(c.Now.Key)}] = c.Now.Data != nil
+	w.left[rowName{l.ID, string(c.Was.Key)}] = c.Was.Data != nil
+	w.reached[rowName{l.ID, string(c.Now.Key)}] = c.Now.Data != nil
 	columns := slices.Clone(l.KeyColumns)
 	for _, link := range w.editor.Catalog().Links() {
 		if link.Child == l {
@@ -88,7 +87,7 @@ func (w *wayMaker) add(l *table.Layout, key []byte, there bool) error {
 
 // addTied enters the row that has a placement's key, and those that each foreign key ties to it.
 func (w *wayMaker) addTied(ctx context.Context, p *placement) error {
-	err := w.add(p.table, p.Now.Key, false)
+	err := w.add(ctx, p.table, p.Now.Key, false)
 	for _, link := range w.editor.Catalog().Links() {
 		if err == nil && link.Broken == nil && link.Child == p.table {
 			err = w.addParent(ctx, link, p)
@@ -105,8 +104,8 @@ func (w *wayMaker) addParent(ctx context.Context, link *table.Link, child *place
 	if values == nil {
 		return err
 	}
-	key, err := w.bridge.from.parentOf(ctx, reference{link, rowops.Pick(values, link.ChildColumns)})
-	return cmp.Or(err, w.add(link.Target, key, true))
+	key, err := w.from.parentOf(ctx, reference{link, rowops.Pick(values, link.ChildColumns)})
+	return cmp.Or(err, w.add(ctx, link.Target, key, true))
 }
 
 // addRivalsAndChildren is for a parent that comes, goes or moves.
@@ -117,18 +116,18 @@ func (w *wayMaker) addRivalsAndChildren(ctx context.Context, link *table.Link, p
 	}
 	parents, err := w.editor.Table(link.Target.Name)
 	if err == nil && now != nil {
-		err = w.addAll(link.Target, parents.Find(ctx, link.TargetColumns, now))
+		err = w.addAll(ctx, link.Target, parents.Find(ctx, link.TargetColumns, now))
 	}
 	follow := w.childrenFollow && now != nil && !rowops.HasNull(now)
 	if err == nil && was != nil && !rowops.HasNull(was) && !follow {
-		err = w.addAll(link.Child, w.editor.Children(ctx, link, was))
+		err = w.addAll(ctx, link.Child, w.editor.Children(ctx, link, was))
 	}
 	return err
 }
 
-func (w *wayMaker) addAll(l *table.Layout, keys iter.Seq2[[]byte, error]) error {
+func (w *wayMaker) addAll(ctx context.Context, l *table.Layout, keys iter.Seq2[[]byte, error]) error {
 	for key, err := range keys {
-		if err = cmp.Or(err, w.add(l, key, false)); err != nil {
+		if err = cmp.Or(err, w.add(ctx, l, key, false)); err != nil {
 			return err
 		}
 	}

@@ -1,7 +1,6 @@
 package conflict
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -9,7 +8,6 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
-	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
@@ -18,7 +16,7 @@ import (
 )
 
 // format is the version of an open merge's chunk and of its trees.
-const format = 4
+const format = 5
 
 // An Open is a merge that has, or had, conflict rows. It holds no working set: each method is given the tables as
 // they are by then. It is not safe for concurrent use.
@@ -51,8 +49,8 @@ type Open struct {
 	overturned map[record.Identity]bool
 	// lastAnswers is nil, or has the stored answer that last changed each cell or row.
 	lastAnswers map[location]*storedAnswer
-	// lastChecked is nil, or reads the tables that were checked when it was made.
-	lastChecked *versionReader
+	// lastChecked is nil, or what asChecked last returned.
+	lastChecked *Open
 	// unseen is set while the turns are played with fresh answers that are Unseen.
 	unseen bool
 	// answering is the conflict whose answer is being carried out.
@@ -66,6 +64,7 @@ type Open struct {
 	editor    *table.Editor
 	toCurrent *rowops.Converters
 	found     workingRows
+	moved     whereabouts
 	versions  map[storedVersion]*versionReader
 }
 
@@ -88,24 +87,18 @@ type header struct {
 	Remaining int            `json:"remaining"`
 	Broken    int            `json:"broken"`
 	Logged    int            `json:"logged"`
-	// OpenedMoves and CheckedMoves are the moves that go with Opened and Checked.
-	OpenedMoves  chunk.Hash `json:"opened_moves,omitzero"`
-	CheckedMoves chunk.Hash `json:"checked_moves,omitzero"`
 	// Reaching says that the tables may have changed beyond the cells of the conflict rows.
 	Reaching bool `json:"reaching,omitempty"`
 	// Counted says that a table with a COUNTER was changed by other means than a decision.
 	Counted bool `json:"counted,omitempty"`
-	// Edited says that plain SQL may have changed something, and Edits lists what. EditsUnlisted says that it may be anything, since format 3 kept no list.
-	Edits         chunk.Hash `json:"edits,omitzero"`
-	Edited        bool       `json:"edited,omitempty"`
-	EditsUnlisted bool       `json:"edits_unlisted,omitempty"`
+	// Edited says that plain SQL may have changed something, and Edits lists what.
+	Edits  chunk.Hash `json:"edits,omitzero"`
+	Edited bool       `json:"edited,omitempty"`
 
 	// InTurn says that answers are carried out in their sources' turns, and Played is the tables as those left them.
-	InTurn bool       `json:"in_turn,omitempty"`
-	Played chunk.Hash `json:"played,omitzero"`
-	// PlayedMoves is the moves that go with those tables, which are no part of a snapshot's chunk.
-	PlayedMoves chunk.Hash `json:"played_moves,omitzero"`
-	Answers     chunk.Hash `json:"replies,omitzero"`
+	InTurn  bool       `json:"in_turn,omitempty"`
+	Played  chunk.Hash `json:"played,omitzero"`
+	Answers chunk.Hash `json:"replies,omitzero"`
 	// Answered counts the answers, and Rounds the statements that gave them.
 	Answered int `json:"replied,omitempty"`
 	Rounds   int `json:"rounds,omitempty"`
@@ -135,9 +128,6 @@ func (o *Open) Facts() (facts history.Fields) {
 		for _, h := range src.Asked {
 			facts = append(facts, history.AskedField(h))
 		}
-	}
-	if record.HasKnots(o.log.Cursor()) {
-		facts = append(facts, history.Field{Tag: history.TagKnots})
 	}
 	facts = append(facts, record.WholeAnswers(o.log.Cursor())...)
 	if len(o.Parents) > 1 && !o.Counted {
@@ -221,12 +211,11 @@ func (o *Open) Save(ctx context.Context) (_ chunk.Hash, err error) {
 	if err != nil {
 		return chunk.Hash{}, err
 	}
-	h.CheckedMoves = o.checked.Moves
 	h.Edits = edits.Root()
 	h.Conflicts = conflicts.Root()
 	h.Answers = answers.Root()
 	h.Log = log.Root()
-	refs := []chunk.Hash{h.Opened, h.OpenedMoves, h.Checked, h.CheckedMoves, h.Conflicts, h.Played, h.PlayedMoves, h.Answers, h.Log, h.Footprints, h.Edits}
+	refs := []chunk.Hash{h.Opened, h.Checked, h.Conflicts, h.Played, h.Answers, h.Log, h.Footprints, h.Edits}
 	refs = slices.Concat(refs, h.Ours.refs(), h.Parents)
 	for _, src := range h.Sources {
 		refs = append(refs, slices.Concat(src.Base.refs(), src.Theirs.refs(), src.Before.refs())...)
@@ -253,8 +242,7 @@ func Load(g *history.Graph, h chunk.Hash) (*Open, error) {
 	o.answers = trees.Open(o.Answers).Edit()
 	o.log = trees.Open(o.Log).Edit()
 	o.edits = trees.Open(o.Edits).Edit()
-	o.EditsUnlisted = o.EditsUnlisted || o.Format < format && o.Checked != o.Opened
-	o.Edited = o.Edited || o.EditsUnlisted
+	o.forgetWhereabouts()
 	if err != nil || len(o.Sources) == 0 {
 		return nil, fmt.Errorf("%w: the open merge %s can't be read", chunk.ErrCorrupt, h)
 	}
@@ -263,10 +251,6 @@ func Load(g *history.Graph, h chunk.Hash) (*Open, error) {
 	}
 	if o.checked, err = g.Env.Load(o.Checked); err != nil {
 		return nil, err
-	}
-	o.checked.Moves = o.CheckedMoves
-	if o.Format < format {
-		o.checked.Moves = cmp.Or(o.PlayedMoves, o.OpenedMoves)
 	}
 	var layouts []*table.Layout
 	for _, schema := range o.Layouts {
@@ -296,19 +280,11 @@ func (o *Open) use(e *table.Editor) {
 type storedVersion struct {
 	Commit chunk.Hash `json:"commit,omitzero"`
 	Data   chunk.Hash `json:"data,omitzero"`
-	// Moves go with Data. They start from Commit or, without one, from Start.
-	Moves chunk.Hash `json:"moves,omitzero"`
-	Start chunk.Hash `json:"start,omitzero"`
 }
 
-// storeVersion stores a version. If that is no commit's, start is the one that was merged into to make it, or nil.
-func storeVersion(v merge.Version, start *history.Commit) (stored storedVersion, err error) {
+func storeVersion(v merge.Version) (stored storedVersion, err error) {
 	if v.Data != nil {
 		stored.Data, err = v.Data.Save()
-		stored.Moves = v.Data.Moves
-	}
-	if v.Data != nil && start != nil {
-		stored.Start = start.Hash
 	}
 	if v.Commit != nil {
 		stored.Commit = v.Commit.Hash
@@ -316,31 +292,10 @@ func storeVersion(v merge.Version, start *history.Commit) (stored storedVersion,
 	return stored, err
 }
 
-func (v storedVersion) refs() []chunk.Hash { return []chunk.Hash{v.Commit, v.Data, v.Moves, v.Start} }
+func (v storedVersion) refs() []chunk.Hash { return []chunk.Hash{v.Commit, v.Data} }
 
 // openedVersion returns the tables as they were when the merge opened.
-func (o *Open) openedVersion() storedVersion {
-	return storedVersion{Data: o.Opened, Moves: o.OpenedMoves, Start: o.Ours.Commit}
-}
-
-// mergedVersion returns the tables in whose terms the conflicts are given, and which have no edit by hand.
-func (o *Open) mergedVersion() storedVersion {
-	if o.InTurn {
-		return storedVersion{Data: o.Played, Moves: o.PlayedMoves, Start: o.Ours.Commit}
-	}
-	return o.openedVersion()
-}
-
-// position returns where the version's rows are.
-func (v storedVersion) position(g *history.Graph) (_ moves.Position, err error) {
-	var start *history.Commit
-	if h := cmp.Or(v.Commit, v.Start); !h.IsZero() {
-		if start, err = g.Load(h); err != nil {
-			return moves.Position{}, err
-		}
-	}
-	return moves.At(g, start, v.Moves)
-}
+func (o *Open) openedVersion() storedVersion { return storedVersion{Data: o.Opened} }
 
 func (v storedVersion) snapshot(ctx context.Context, g *history.Graph) (table.Snapshot, error) {
 	switch {

@@ -52,13 +52,16 @@ func (o *Open) requireKept(ctx context.Context, p promise) error {
 // requireAllKept is requireKept for one statement's answers in a merge in turns. It looks at the tables that the turns
 // have made, before and after: edits by hand are merged in later, and refuse whatever would undo them.
 func (o *Open) requireAllKept(ctx context.Context, before *Open, answered []fit) error {
-	was, errWas := before.reader(ctx, before.mergedVersion())
+	was, errWas := before.played()
 	now, errNow := o.played()
 	if err := errors.Join(errWas, errNow); err != nil {
 		return err
 	}
-	played := o.Clone()
+	earlier, played := before.Clone(), o.Clone()
+	earlier.use(was.Edit())
+	earlier.forgetWhereabouts()
 	played.use(now.Edit())
+	played.forgetWhereabouts()
 	inRow := map[location]int{}
 	reaching := 0
 	for _, f := range answered {
@@ -71,7 +74,7 @@ func (o *Open) requireAllKept(ctx context.Context, before *Open, answered []fit)
 		if f.Sweeping || len(answered) > 1 && (reaching > 0 || inRow[locationOf(f.conflict)] > 1) {
 			continue
 		}
-		c, err := withCountOf(was, f)
+		c, err := earlier.withCountOf(ctx, f)
 		if err == nil {
 			err = played.requireKept(ctx, promise{f.Answer, c, len(answered) == 1})
 		}
@@ -82,15 +85,18 @@ func (o *Open) requireAllKept(ctx context.Context, before *Open, answered []fit)
 	return nil
 }
 
-// withCountOf returns the conflict of an answer. If that adds up, ours is the count that some tables have.
-func withCountOf(tables *versionReader, f fit) (*record.Conflict, error) {
+// withCountOf returns the conflict of an answer. If that adds up, ours is the count that the working set has.
+func (o *Open) withCountOf(ctx context.Context, f fit) (*record.Conflict, error) {
 	if !f.Adds() {
 		return f.conflict, nil
 	}
 	c := *f.conflict
-	count, err := tables.cell(c.Table, c.Key, c.Column)
-	c.Sides[Ours].Data = rowops.EncodeCell(count)
-	return &c, err
+	row, err := o.rowOf(ctx, &c)
+	values, errValues := rowops.Decode(c.Table, row.Key, row.Data)
+	if values != nil {
+		c.Sides[Ours].Data = rowops.EncodeCell(values[c.Column])
+	}
+	return &c, errors.Join(err, errValues)
 }
 
 // asksAgain reports whether a conflict row is open in the place of a conflict, or over its table's definition.
@@ -118,54 +124,45 @@ func (o *Open) isKept(ctx context.Context, p promise) (bool, error) {
 		return o.hasDefinition(p)
 	}
 	c, ok := p.conflict.In(o.toCurrent)
-	if !ok || !o.checked.Moves.IsZero() {
+	if !ok {
 		return true, nil
 	}
 	side, isSide := p.side()
 	switch {
-	case c.InCell() || c.Kind.IsConstraint() && !isSide:
+	case c.InCell():
 		return o.hasCell(ctx, c, p.cell(c))
-	case c.Kind.IsConstraint() && c.Sides[side].Data == nil:
-		row, err := o.rowAt(c.Table, c.Key)
-		return row.Data == nil || o.InTurn, err // a later source may have added another
+	case c.Kind.IsConstraint() && !isSide:
+		return true, nil // its conflict row stays unless the value mends it
 	case c.Kind.IsConstraint():
-		return o.hasRow(ctx, c.Table, c.Sides[side], c.Columns())
+		return o.hasRow(ctx, record.Member{Table: c.Table, Sides: c.Sides}, side, c.Columns())
 	case p.Take == "":
-		return true, nil // a typed row is its own promise, and is refused unless it can be put
+		return true, nil // a typed row is refused unless it can be put
 	}
 	return o.hasRows(ctx, c, side, !isSide)
 }
 
-// hasRows reports whether the rows of a conflict are as a side showed them. With both, that is only what it changed.
-func (o *Open) hasRows(ctx context.Context, c *record.Conflict, side Side, both bool) (has bool, err error) {
-	members := c.Rows()
-	if !both && takesKeyOfConflict(c) {
-		members[0].Sides[side].Key = c.Key
+// hasRows reports whether the rows of a conflict are as a side showed them. With both, that is only what it added or changed.
+func (o *Open) hasRows(ctx context.Context, c *record.Conflict, side Side, both bool) (bool, error) {
+	if both && c.Kind == record.Delete {
+		row, err := o.rowAt(c.Table, c.Sides[side].Key)
+		return row.Data != nil || c.Sides[side].Data == nil || o.keyRefers(c.Table), err
 	}
-	kept := map[rowName]bool{}
-	for _, m := range members {
-		kept[rowName{m.Table, string(m.Sides[side].Key)}] = true
-	}
-	has = true
-	for n := 0; n < len(members) && has && err == nil; n++ {
-		m := members[n]
-		shown, ours := m.Sides[side], m.Sides[Ours]
-		switch {
-		case both && !m.Changed(Theirs):
-		case shown.Data != nil:
-			has, err = o.hasRow(ctx, m.Table, shown, rowops.CellColumns(m.Table))
-		case !both && ours.Data != nil && !kept[rowName{m.Table, string(ours.Key)}]:
-			var now rowops.Row
-			now, err = o.rowAt(m.Table, ours.Key)
-			has = !now.Equal(ours) || o.keyRefers(m.Table)
+	shown := map[rowName]bool{}
+	for _, m := range c.Rows() {
+		if row := m.Sides[side]; row.Data != nil {
+			shown[rowName{m.Table.ID, row.ID().First}] = true
 		}
 	}
-	return has, err
-}
-
-// takesKeyOfConflict reports whether a conflict is over rows without a key that were only taken for one.
-func takesKeyOfConflict(c *record.Conflict) bool {
-	return c.Table.Keyless() && c.Kind == record.Delete && !c.OverTrackedRow()
+	for _, m := range c.Rows() {
+		sharesID := m.Sides[side].Data == nil && shown[rowName{m.Table.ID, firstOf(m.Sides[:]...).ID().First}] // as rows from before format 5 may
+		if sharesID || both && !m.Changed(Theirs) {
+			continue
+		}
+		if has, err := o.hasRow(ctx, m, side, rowops.CellColumns(m.Table)); !has || err != nil {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // cell returns the value that an answer promises for the one column of its conflict.
@@ -183,22 +180,28 @@ func (a Answer) cell(c *record.Conflict) value.Value {
 
 // hasCell reports whether the cell of a conflict has a value.
 func (o *Open) hasCell(ctx context.Context, c *record.Conflict, v value.Value) (bool, error) {
-	row, err := o.readRow(c.Table, c.Key)
-	if row == nil {
+	now, errNow := o.rowOf(ctx, c)
+	row, err := rowops.Decode(c.Table, now.Key, now.Data)
+	if err := errors.Join(errNow, err); row == nil || err != nil {
 		return c.Kind == record.Schema, err // that side has deleted the row
 	}
-	return o.hasShown(ctx, c.Table, c.Key, c.Column, row[c.Column], v)
+	return o.hasShown(ctx, c.Table, now.Key, c.Column, row[c.Column], v)
 }
 
-// hasRow reports whether a row is as it was shown, in some columns.
-func (o *Open) hasRow(ctx context.Context, l *table.Layout, shown rowops.Row, columns []int) (bool, error) {
+// hasRow reports whether a row is as a side showed it, in some columns, or is gone if the side lacks it.
+func (o *Open) hasRow(ctx context.Context, m record.Member, side Side, columns []int) (bool, error) {
+	l, shown := m.Table, m.Sides[side]
+	now, err := o.conflictRowNow(ctx, l, firstOf(shown, m.Sides[Ours], m.Sides[Theirs], m.Sides[Base]))
+	if shown.Data == nil || now.Data == nil || err != nil {
+		return (shown.Data == nil) == (now.Data == nil), err
+	}
 	wanted, errWanted := rowops.Decode(l, shown.Key, shown.Data)
-	row, errRow := o.readRow(l, shown.Key)
-	if err := errors.Join(errWanted, errRow); row == nil || err != nil {
-		return o.keyRefers(l), err
+	row, errRow := rowops.Decode(l, now.Key, now.Data)
+	if err := errors.Join(errWanted, errRow); err != nil {
+		return false, err
 	}
 	for _, i := range columns {
-		if has, err := o.hasShown(ctx, l, shown.Key, i, row[i], wanted[i]); !has || err != nil {
+		if has, err := o.hasShown(ctx, l, now.Key, i, row[i], wanted[i]); !has || err != nil {
 			return false, err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 )
 
@@ -44,7 +45,11 @@ func (o *Open) keepBoth(ctx context.Context, stored *record.Conflict) error {
 		return err
 	}
 	if c.Kind == record.Delete { // theirs is another row
-		placements[0].Was = rowops.Row{Key: placements[0].Now.Key}
+		p := placements[0]
+		if id := p.Now.ID(); p.Was.Is(id) {
+			p.Now.Data = table.DerivedBirth([]byte(id.String()), p.Now.Key).Mark(p.Now.Data)
+		}
+		p.Was = rowops.Row{Key: p.Now.Key}
 	}
 	if err := o.requireAllUnedited(ctx, placements); err != nil {
 		return err

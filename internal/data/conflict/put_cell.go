@@ -14,8 +14,8 @@ import (
 	"tabletrail/internal/storage/tree"
 )
 
-// write puts a row. A column that can't hold its value first gets the type that it has in from.
-func (o *Open) write(ctx context.Context, l *table.Layout, key []byte, row []value.Value, from *versionReader) error {
+// write gives a row some values, and keeps its key and its ID. A column that can't hold its value first gets the type that it has in from.
+func (o *Open) write(ctx context.Context, l *table.Layout, at rowops.Row, row []value.Value, from *versionReader) error {
 	for i, v := range row {
 		fitted, err := o.graph.Env.Fit(ctx, l.Columns[i].Type, v)
 		needsOwnType := (err != nil || rowops.LosesMeaning(v, l.Columns[i].Type)) && !table.BecomesFile(v, l.Columns[i].Type)
@@ -26,14 +26,14 @@ func (o *Open) write(ctx context.Context, l *table.Layout, key []byte, row []val
 		}
 		row[i] = fitted
 		if err != nil {
-			return fmt.Errorf("%s, %s, column %s: %w", l.Name, l.DescribeKey(key), l.Columns[i].Name, err)
+			return fmt.Errorf("%s, %s, column %s: %w", l.Name, l.DescribeKey(at.Key), l.Columns[i].Name, err)
 		}
 	}
 	rows, err := o.editor.Table(l.Name)
 	if err != nil {
 		return err
 	}
-	return rows.Set(key, l.AppendCells(make([]byte, 0, 4*len(row)), row))
+	return rows.Set(at.Key, l.Recode(at.Data, row))
 }
 
 // putCell settles a conflict in one cell, and touches no other.
@@ -76,18 +76,18 @@ func (o *Open) carryCell(ctx context.Context, c *record.Conflict, chosen *choice
 	if c.Kind.IsConstraint() { // those are found anew after each change
 		return c.Key, nil
 	}
-	b, err := o.conflictBridge(ctx)
-	if err != nil {
-		return nil, err
-	}
-	now, err := b.rowNow(c.Table, c.Key)
+	now, err := o.rowOf(ctx, c)
 	refers := func(link *table.Link) bool {
 		return link.Child == c.Table && slices.Contains(link.ChildColumns, c.Column)
 	}
 	if err != nil || chosen.how == record.ByValue || chosen.Data == nil || !slices.ContainsFunc(o.editor.Catalog().Links(), refers) {
 		return now.Key, err
 	}
-	row, err := b.from.row(c.Table, c.Key)
+	merged, err := o.mergedReader(ctx)
+	if err != nil {
+		return nil, err
+	}
+	row, err := merged.row(c.Table, c.Key)
 	if err == nil {
 		row.Data, err = rowops.WithCell(c.Table, row, c.Column, rowops.DecodeCell(chosen.Data))
 	}
@@ -95,7 +95,7 @@ func (o *Open) carryCell(ctx context.Context, c *record.Conflict, chosen *choice
 		row, err = o.withReference(row, *chosen)
 	}
 	if err == nil {
-		row, err = b.restate(ctx, c.Table, row, func(r reference) bool { return !refers(r.link) })
+		row, err = o.withParentsNow(ctx, merged, c.Table, row, func(r reference) bool { return !refers(r.link) })
 	}
 	if err != nil {
 		return nil, err
@@ -109,15 +109,16 @@ func (o *Open) carryCell(ctx context.Context, c *record.Conflict, chosen *choice
 
 // putValue puts a value that someone typed in a cell, and refuses one that the row can't hold.
 func (o *Open) putValue(ctx context.Context, c *record.Conflict, key []byte, chosen choice) error {
-	row, err := o.readRow(c.Table, key)
-	if row == nil && err == nil {
-		row, err = o.openedRow(ctx, c.Table, c.Key)
+	at, err := o.rowAt(c.Table, key)
+	if at.Data == nil && err == nil {
+		at, err = o.openedRow(ctx, c.Table, c.Key)
 	}
-	if row == nil {
+	row, errRow := rowops.Decode(c.Table, at.Key, at.Data)
+	if err := errors.Join(err, errRow); row == nil || err != nil {
 		return err
 	}
 	row[c.Column] = rowops.DecodeCell(chosen.Data)
-	if err := o.write(ctx, c.Table, key, row, nil); err != nil {
+	if err := o.write(ctx, c.Table, at, row, nil); err != nil {
 		return err
 	}
 	return o.refuseValue(c, rowops.Row{Key: key, Data: c.Table.AppendCells(nil, row)})
@@ -130,14 +131,14 @@ func (o *Open) putSideCell(ctx context.Context, c *record.Conflict, key []byte, 
 	if l == nil || err != nil {
 		return err
 	}
-	row, err := o.readRow(l, key)
-	if err != nil || row != nil && row[c.Column].Equal(v) {
-		return err
+	at, err := o.rowAt(l, key)
+	isLost := at.Data == nil
+	if isLost && err == nil {
+		at, err = o.lostRow(ctx, c, l, chosen.side)
 	}
-	if row == nil {
-		if row, err = o.lostRow(ctx, c, l, chosen.side); row == nil {
-			return err
-		}
+	row, errRow := rowops.Decode(l, at.Key, at.Data)
+	if err := errors.Join(err, errRow); row == nil || err != nil || !isLost && row[c.Column].Equal(v) {
+		return err
 	}
 	row[c.Column] = v
 	if !rowops.FitsInRow(l, row) {
@@ -145,7 +146,7 @@ func (o *Open) putSideCell(ctx context.Context, c *record.Conflict, key []byte, 
 			return err
 		}
 	}
-	return o.write(ctx, l, key, row, nil)
+	return o.write(ctx, l, at, row, nil)
 }
 
 // layoutForCell gives a conflict's column the type that a side has for it, if that side's value needs it, and returns
@@ -180,29 +181,30 @@ func (o *Open) isDeletedIn(ctx context.Context, from *versionReader, c *record.C
 		return true, nil
 	}
 	merged, err := o.openedRow(ctx, c.Table, c.Key)
-	return merged != nil, err
+	return merged.Data != nil, err
 }
 
 // lostRow is for a cell that is decided after its row has gone. It returns the row as it was when the merge opened, or
-// nil if the chosen side has no such row either.
-func (o *Open) lostRow(ctx context.Context, c *record.Conflict, l *table.Layout, side Side) ([]value.Value, error) {
-	from, err := o.side(ctx, side)
-	if err != nil {
-		return nil, err
+// nothing if the chosen side has no such row either.
+func (o *Open) lostRow(ctx context.Context, c *record.Conflict, l *table.Layout, side Side) (rowops.Row, error) {
+	from, errFrom := o.side(ctx, side)
+	opened, err := o.openedRow(ctx, l, c.Key)
+	if err := errors.Join(errFrom, err); err != nil {
+		return rowops.Row{}, err
 	}
-	if there, err := from.row(l, c.Key); there.Data == nil {
-		return nil, err
+	if there, err := o.rowThen(ctx, from, l, opened); there.Data == nil {
+		return rowops.Row{}, err
 	}
-	return o.openedRow(ctx, l, c.Key)
+	return opened, nil
 }
 
-// openedRow returns the values of a row as it was when the merge opened, or nil.
-func (o *Open) openedRow(ctx context.Context, l *table.Layout, key []byte) ([]value.Value, error) {
+// openedRow returns a row as it was when the merge opened, or nothing.
+func (o *Open) openedRow(ctx context.Context, l *table.Layout, key []byte) (rowops.Row, error) {
 	opened, err := o.openedReader(ctx)
 	if err != nil {
-		return nil, err
+		return rowops.Row{}, err
 	}
-	return opened.values(l, key)
+	return opened.row(l, key)
 }
 
 // readRow returns the values of a row of the working set, or nil.

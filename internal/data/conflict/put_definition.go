@@ -329,9 +329,6 @@ func (o *Open) refill(ctx context.Context, l *table.Layout, i int, from *version
 		w, err := o.writerOf(row, i)
 		if w != byMerge && err == nil {
 			err = rows.Set(bytes.Clone(change.Key), bytes.Clone(change.Old))
-		} else if row.unlisted && err == nil {
-			was := rowops.Row{Key: change.Key, Data: change.Old}
-			err = o.requireUnedited(ctx, l, rowops.Change{Was: was, Now: rowops.Row{Key: change.Key, Data: change.New}})
 		}
 		if err != nil {
 			return err

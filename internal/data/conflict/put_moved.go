@@ -5,15 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
-	"tabletrail/internal/storage/tree"
 )
 
-// A decision puts rows, not keys. So it records their moves, and takes their children along.
+// A decision puts rows, not keys. So each keeps its ID, and takes its children along.
 
 // A placement puts one row of the working set.
 type placement struct {
@@ -24,14 +24,6 @@ type placement struct {
 	follows bool
 	// orphaned says that its parent goes.
 	orphaned bool
-	// unrelated says that Was and Now may be two rows, so that no move is recorded from one to the other.
-	unrelated bool
-}
-
-// A rowName finds a placement.
-type rowName struct {
-	table *table.Layout
-	key   string
 }
 
 // A placer carries out placements all at once, so that rows can take each other's keys.
@@ -43,12 +35,6 @@ type placer struct {
 	orphans []reference
 }
 
-// A reference is the values by which a link refers to a parent.
-type reference struct {
-	link   *table.Link
-	values []value.Value
-}
-
 // errInTheWay refuses an answer that would replace a row, or give a child to another parent.
 var errInTheWay = errors.New("take another answer, or change that row first")
 
@@ -58,7 +44,7 @@ func (o *Open) place(ctx context.Context, chosen []*placement, types func(*table
 	p := &placer{Open: o, all: chosen, byRow: map[rowName]*placement{}}
 	for _, row := range chosen {
 		if row.Was.Data != nil {
-			p.byRow[rowName{row.table, string(row.Was.Key)}] = row
+			p.byRow[rowName{row.table.ID, string(row.Was.Key)}] = row
 		}
 	}
 	for queue := chosen; len(queue) > 0; queue = queue[1:] {
@@ -81,7 +67,20 @@ func (o *Open) place(ctx context.Context, chosen []*placement, types func(*table
 			return nil, err
 		}
 	}
-	return p.all, nil
+	return p.withRescued(ctx, chosen)
+}
+
+// withRescued brings back what went with the chosen rows, and returns all placements.
+func (p *placer) withRescued(ctx context.Context, chosen []*placement) ([]*placement, error) {
+	all := slices.Clip(p.all)
+	for _, row := range chosen {
+		rescued, err := p.rescueChildren(ctx, p.currentTable(row.table), row.Now)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, rescued...)
+	}
+	return all, nil
 }
 
 // addChildren makes the children of a row follow it, and returns those that this changed.
@@ -111,14 +110,14 @@ func (p *placer) addChildren(ctx context.Context, parent *placement) (changed []
 
 // redirect makes the child with a key refer to other values, unless it was chosen itself, and appends it to changed.
 func (p *placer) redirect(changed []*placement, from reference, key []byte, to []value.Value) ([]*placement, error) {
-	name := rowName{from.link.Child, string(key)}
+	name := rowName{from.link.Child.ID, string(key)}
 	child := p.byRow[name]
 	if child == nil {
-		row, err := p.rowAt(name.table, bytes.Clone(key))
+		row, err := p.rowAt(from.link.Child, bytes.Clone(key))
 		if err != nil {
 			return nil, err
 		}
-		child = &placement{table: name.table, Change: rowops.Change{Was: row, Now: row}, follows: true}
+		child = &placement{table: from.link.Child, Change: rowops.Change{Was: row, Now: row}, follows: true}
 		p.byRow[name] = child
 		p.all = append(p.all, child)
 	}
@@ -138,52 +137,16 @@ func (p *placer) redirect(changed []*placement, from reference, key []byte, to [
 	return append(changed, child), nil
 }
 
-// workingRows reads one table of the working set. Conflicts are mostly settled in the order of their keys.
-type workingRows struct {
-	rows *table.Rows
-	*tree.Finder
-}
-
-// rowAt returns what the working set has under a key, which may be nil.
-func (o *Open) rowAt(l *table.Layout, key []byte) (row rowops.Row, err error) {
-	rows, err := o.editor.Table(l.Name)
-	if err != nil || key == nil {
-		return row, err
-	}
-	if o.found.rows != rows {
-		o.found = workingRows{rows, rows.Finder()}
-	}
-	row.Key = key
-	row.Data, _, err = o.found.Get(key)
-	return row, err
-}
-
-// vacate takes the rows out of their tables, and records where they will be.
+// vacate takes the rows out of their tables.
 func (p *placer) vacate() error {
-	moves := map[*table.Layout][]table.KeyChange{}
-	listed := p.edits.Clone()
 	for _, row := range p.all {
-		switch {
-		case row.Now.Data == nil || bytes.Equal(row.Was.Key, row.Now.Key):
-		case row.Was.Key != nil && !row.unrelated:
-			move := table.KeyChange{From: row.Was.Key, To: row.Now.Key}
-			moves[row.table] = append(moves[row.table], move)
-			if err := p.moveEntries(listed, row.table, move); err != nil {
-				return err
-			}
-		default:
-			moves[row.table] = append(moves[row.table], table.Replacement(row.Now.Key))
-		}
+		p.moved.enter(row.table, row.Was)
+		p.moved.enter(row.table, row.Now)
 		rows, err := p.editor.Table(row.table.Name)
 		if err == nil && row.Was.Data != nil {
 			err = rows.Set(row.Was.Key, nil)
 		}
 		if err != nil {
-			return err
-		}
-	}
-	for _, l := range p.editor.Catalog().Tables {
-		if err := p.editor.RecordMoves(l, moves[l]...); err != nil {
 			return err
 		}
 	}
@@ -206,7 +169,11 @@ func (p *placer) put(ctx context.Context, row *placement, types func(*table.Layo
 			return err
 		}
 	}
-	return p.write(ctx, l, row.Now.Key, values, from)
+	now := row.Now
+	if id := now.ID(); row.Was.Is(id) { // a side may lack some of the row's births
+		now.Data = table.WithID(now.Key, now.Data, rowops.JoinIDs(id, row.Was.ID()))
+	}
+	return p.write(ctx, l, now, values, from)
 }
 
 // requireRoom refuses a row whose key another has, or any values by which children refer to it.

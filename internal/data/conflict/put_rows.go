@@ -30,7 +30,6 @@ func (o *Open) putRows(ctx context.Context, stored *record.Conflict, chosen choi
 	if err != nil {
 		return err
 	}
-	placements[0].unrelated = mayBeAnotherRow(c, chosen)
 	if row := placements[0].Now; chosen.how == record.ByValue && row.Data != nil {
 		if err := o.refuseValue(c, row); err != nil {
 			return err
@@ -54,7 +53,7 @@ func mayBeAnotherRow(c *record.Conflict, chosen choice) bool {
 
 // refuseGuessedParent refuses a side that would hand children from one row to what may be another.
 func refuseGuessedParent(c *record.Conflict, chosen choice, followers []*placement) error {
-	if !mayBeAnotherRow(c, chosen) || len(followers) == 0 {
+	if !mayBeAnotherRow(c, chosen) || len(followers) == 0 || !followers[0].follows {
 		return nil
 	}
 	return fmt.Errorf("%s may be over two different rows, and one would get the other's rows of %s. "+
@@ -73,7 +72,7 @@ func (o *Open) requireAllUnedited(ctx context.Context, placements []*placement) 
 
 // placementsOf returns what puts some of a conflict's rows as a side has them.
 func (o *Open) placementsOf(ctx context.Context, c *record.Conflict, members []record.Member, chosen choice) (placements []*placement, err error) {
-	b, err := o.conflictBridge(ctx)
+	merged, err := o.mergedReader(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +86,7 @@ func (o *Open) placementsOf(ctx context.Context, c *record.Conflict, members []r
 	}
 	for _, m := range members {
 		p := &placement{table: m.Table, Change: rowops.Change{Now: m.Sides[chosen.side]}}
-		if p.Was, err = ourRow(b, c, m); err != nil {
+		if p.Was, err = o.ourRow(ctx, m); err != nil {
 			return nil, err
 		}
 		switch {
@@ -97,7 +96,7 @@ func (o *Open) placementsOf(ctx context.Context, c *record.Conflict, members []r
 			p.Now.Data, err = rowops.WithMisfits(m.Table, p.Was.Data, p.Now)
 			p.Now.Key = p.Was.Key
 		case chosen.how != record.ByValue:
-			p.Now, err = b.restate(ctx, m.Table, p.Now, given)
+			p.Now, err = o.withParentsNow(ctx, merged, m.Table, p.Now, given)
 		}
 		if err != nil {
 			return nil, err
@@ -107,22 +106,36 @@ func (o *Open) placementsOf(ctx context.Context, c *record.Conflict, members []r
 	return placements, nil
 }
 
-// ourRow returns what the working set has of a conflict's row.
-func ourRow(b *bridge, c *record.Conflict, m record.Member) (rowops.Row, error) {
-	if m.Sides[Ours].Key != nil {
-		return b.rowNow(m.Table, m.Sides[Ours].Key)
+// ourRow returns what the working set has of a conflict's row. If ours lacked it, another answer may have brought it back.
+func (o *Open) ourRow(ctx context.Context, m record.Member) (rowops.Row, error) {
+	if ours := m.Sides[Ours]; ours.Data != nil {
+		return o.conflictRowNow(ctx, m.Table, ours)
 	}
-	key := m.Vacated
-	if c.Kind == record.Delete && !c.OverTrackedRow() {
-		key = c.Key
-	}
-	if key == nil {
-		return rowops.Row{}, nil
-	}
-	if other, err := b.from.row(m.Table, key); other.Data != nil || err != nil { // the merge put another row there
+	merged, err := o.mergedReader(ctx)
+	if err != nil {
 		return rowops.Row{}, err
 	}
-	return b.rowNow(m.Table, key)
+	now, err := o.rowNow(ctx, merged, m.Table, firstOf(m.Sides[Theirs], m.Sides[Base]))
+	if now.Data == nil || o.InTurn {
+		return now, err
+	}
+	if other, err := o.rowThen(ctx, merged, m.Table, now); other.Data != nil || err != nil { // rows from before format 5 may share an ID
+		return rowops.Row{}, err
+	}
+	return now, nil
+}
+
+// leaveRow keeps ours in a delete conflict whose row has changed since. It stays as it is, with its children.
+func (o *Open) leaveRow(ctx context.Context, stored *record.Conflict) error {
+	c, ok := stored.In(o.toCurrent)
+	if !ok {
+		return nil
+	}
+	row, err := o.rowOf(ctx, c)
+	if err == nil {
+		_, err = o.rescueChildren(ctx, c.Table, row)
+	}
+	return err
 }
 
 // A target is a parent as a reference names it.

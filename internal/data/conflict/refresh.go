@@ -16,13 +16,8 @@ import (
 // Refresh brings the conflict rows in step with the working set. A constraint that the tables no longer break loses
 // its rows, and one that a decision broke gets some. So the tables are valid whenever none remains.
 func (o *Open) Refresh(ctx context.Context, data table.Snapshot) error {
-	if o.needsTurns() {
-		if err := o.takeTurns(ctx); err != nil {
-			return err
-		}
-	}
+	o.forgetWhereabouts()
 	if !o.stale && data.Hash() == o.checked.Hash() {
-		o.checked = data // which has its moves
 		return nil
 	}
 	if err := o.catchUp(ctx, data); err != nil {

@@ -11,7 +11,6 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
 	"tabletrail/internal/data/merge/bases"
-	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
@@ -287,9 +286,6 @@ func (s *series) result(ctx context.Context) (merged merge.Result, err error) {
 		merged.Parents = append(merged.Parents, t.Theirs.Commit)
 	}
 	merged.Data, err = s.batch.tables.Snapshot(ctx)
-	if start := s.batch.parents[0]; start != s.ours && err == nil {
-		merged.Data, err = moves.Rebase(ctx, s.graph, s.ours, start, merged.Data, merged.Parents[1:]...)
-	}
 	if err := cmp.Or(err, s.collect()); err != nil {
 		return merged, err
 	}
@@ -320,7 +316,6 @@ func (s *series) open(ctx context.Context, merged merge.Result) (*Open, error) {
 	o.InTurn = true
 	o.merger = s.batch.merger
 	o.Played = o.Opened
-	o.PlayedMoves = o.OpenedMoves
 	o.conflicts = merged.Conflicts
 	o.log = s.log
 	o.Logged = s.logged

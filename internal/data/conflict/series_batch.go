@@ -6,7 +6,6 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
-	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/rules"
@@ -80,8 +79,6 @@ func (b *batch) commit(ctx context.Context, g *history.Graph) (_ *history.Commit
 	}
 	if o.Reaching = b.opened != nil; o.Reaching {
 		o.opened = *b.opened
-		o.OpenedMoves = o.opened.Moves
-		o.Ours.Commit = b.parents[0].Hash
 	}
 	if d.Data, err = b.tables.Snapshot(ctx); err != nil {
 		return nil, err
@@ -96,9 +93,6 @@ func (b *batch) commit(ctx context.Context, g *history.Graph) (_ *history.Commit
 	}
 	if prepared, err := rules.Prepare(ctx, start, d.Data); err == nil { // the real commit refuses a rule that can't be read
 		d.Data = prepared
-	}
-	if d.Data, err = moves.Prune(ctx, g, d.Data, d, true); err != nil {
-		return nil, err
 	}
 	return g.Write(ctx, d)
 }

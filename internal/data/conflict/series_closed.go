@@ -52,18 +52,18 @@ func (all *closures) add(f fit) {
 	}
 	side, _ := f.side()
 	for _, m := range c.Rows() {
-		addRow(m.Table, keyOf(m.Sides[side], m.Sides[Ours], m.Sides[Base]), -1)
+		addRow(m.Table, firstOf(m.Sides[side], m.Sides[Ours], m.Sides[Theirs], m.Sides[Base]).Key, -1)
 	}
 }
 
-// keyOf returns the key of the first of some rows that has one.
-func keyOf(rows ...rowops.Row) []byte {
-	for _, row := range rows {
-		if row.Key != nil {
-			return row.Key
+// firstOf returns the first of some versions of a row that is there.
+func firstOf(versions ...rowops.Row) rowops.Row {
+	for _, row := range versions {
+		if row.Data != nil {
+			return row
 		}
 	}
-	return []byte{}
+	return rowops.Row{}
 }
 
 // within returns the closures in the rows that a turn may be about.
@@ -133,13 +133,18 @@ func (c closure) doubtsInRow(before, after *versionReader) (doubts []bases.Doubt
 	if rows, back := after.table(c.table); rows != nil && !back.SameKeys() {
 		return nil, nil // a doubt would have the table clash whole
 	}
-	was, errWas := before.values(c.table, c.key)
-	now, errNow := after.values(c.table, c.key)
+	old, errOld := before.row(c.table, c.key)
+	row, errRow := after.row(c.table, c.key)
+	if err := errors.Join(errOld, errRow); err != nil {
+		return nil, err
+	}
+	was, errWas := rowops.Decode(c.table, old.Key, old.Data)
+	now, errNow := rowops.Decode(c.table, row.Key, row.Data)
 	if err := errors.Join(errWas, errNow); was == nil || err != nil {
 		return nil, err
 	}
 	d := bases.Doubt{Name: c.table.Name, Table: c.table, Keys: [][]byte{c.key}, Column: -1}
-	if now == nil {
+	if !row.Is(old.ID()) {
 		return []bases.Doubt{d}, nil
 	}
 	for _, d.Column = range rowops.CellColumns(c.table) {

@@ -1,43 +1,39 @@
 package conflict
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 
-	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/merge/schemaops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
+	"tabletrail/internal/storage/tree"
 )
 
 // A versionReader finds the rows of the working set in another version.
 type versionReader struct {
-	version storedVersion
-	data    table.Snapshot
-	editor  *table.Editor
+	data   table.Snapshot
+	editor *table.Editor
 	// toVersion converts to the version's layouts, and back from them, by the layout that it leads to.
 	toVersion *rowops.Converters
 	back      map[*table.Layout]*table.Converter
 	// rules are the version's, under the names of the catalog that a layout is in.
 	rules map[*table.Layout][]schemaops.Rule
-	// reused has, for each table that was asked about, the keys that have been given to new rows since the version.
-	reused map[*table.Layout]moves.Reuses
-	// bridge is the last one that was asked for, or nil.
-	bridge *bridge
 }
 
-func newReader(v storedVersion, data table.Snapshot) *versionReader {
-	return &versionReader{version: v, data: data, editor: data.Edit(), toVersion: rowops.NewConverters(data.Catalog),
-		back: map[*table.Layout]*table.Converter{}, rules: map[*table.Layout][]schemaops.Rule{}, reused: map[*table.Layout]moves.Reuses{}}
+func newReader(data table.Snapshot) *versionReader {
+	r := readerOf(data.Edit())
+	r.data = data
+	return r
 }
 
 // readerOf returns a reader of an editor's rows, which belong to no stored version.
 func readerOf(e *table.Editor) *versionReader {
-	return &versionReader{editor: e, toVersion: rowops.NewConverters(e.Catalog()), back: map[*table.Layout]*table.Converter{}}
+	return &versionReader{editor: e, toVersion: rowops.NewConverters(e.Catalog()), back: map[*table.Layout]*table.Converter{},
+		rules: map[*table.Layout][]schemaops.Rule{}}
 }
 
 func (o *Open) reader(ctx context.Context, v storedVersion) (*versionReader, error) {
@@ -48,13 +44,21 @@ func (o *Open) reader(ctx context.Context, v storedVersion) (*versionReader, err
 	if err != nil {
 		return nil, err
 	}
-	o.versions[v] = newReader(v, data)
+	o.versions[v] = newReader(data)
 	return o.versions[v], nil
 }
 
 // openedReader returns a reader of the tables as they were when the merge opened.
 func (o *Open) openedReader(ctx context.Context) (*versionReader, error) {
 	return o.reader(ctx, o.openedVersion())
+}
+
+// mergedReader returns a reader of the tables in whose terms the conflicts are given, and which have no edit by hand.
+func (o *Open) mergedReader(ctx context.Context) (*versionReader, error) {
+	if o.InTurn {
+		return o.reader(ctx, storedVersion{Data: o.Played})
+	}
+	return o.openedReader(ctx)
 }
 
 // lastSource is the position of the source that answers are carried out against. It is the only one, except for a conflict
@@ -64,7 +68,7 @@ func (o *Open) lastSource() int { return len(o.Sources) - 1 }
 // side returns a reader of one side. Outside the turns, ours is what they have made.
 func (o *Open) side(ctx context.Context, side Side) (*versionReader, error) {
 	if o.InTurn && side == Ours {
-		return o.reader(ctx, o.mergedVersion())
+		return o.mergedReader(ctx)
 	}
 	src := o.Sources[o.lastSource()]
 	return o.reader(ctx, [...]storedVersion{Base: src.Base, Ours: cmp.Or(src.Before, o.Ours), Theirs: src.Theirs}[side])
@@ -83,6 +87,23 @@ func (r *versionReader) table(l *table.Layout) (*table.Rows, *table.Converter) {
 	return rows, r.back[l]
 }
 
+// keyedLike returns the version's rows of a table under keys like those of l. It has none if they can't be given those.
+func (r *versionReader) keyedLike(ctx context.Context, l *table.Layout) (tree.Tree, error) {
+	env := r.editor.Env()
+	rows, back := r.table(l)
+	if rows == nil {
+		return rowops.EmptyTree(env), nil
+	}
+	own, err := rows.Tree(ctx)
+	if err == nil && !back.SameKeys() {
+		own, err = env.Carry(ctx, table.Table{Layout: rows.Layout, Rows: own}, l)
+	}
+	if errors.Is(err, table.ErrRekey) {
+		return rowops.EmptyTree(env), nil
+	}
+	return own, err
+}
+
 // row returns the version's row with a key of l, in that layout.
 func (r *versionReader) row(l *table.Layout, key []byte) (rowops.Row, error) {
 	return r.find(l, rowops.Row{Key: key, Data: []byte{}})
@@ -95,18 +116,6 @@ func (r *versionReader) values(l *table.Layout, key []byte) ([]value.Value, erro
 		return nil, err
 	}
 	return rowops.Decode(l, key, row.Data)
-}
-
-// rowByOldKey is row for a table that has another key in the version. It goes by what a row's cells say of that key.
-func (r *versionReader) rowByOldKey(l *table.Layout, own rowops.Row) (rowops.Row, error) {
-	if there := r.toVersion.From(l); there == nil || there.SameKeys() {
-		return rowops.Row{}, nil
-	}
-	row, err := r.find(l, own)
-	if !l.Keyless() && !bytes.Equal(row.Key, own.Key) { // under a narrower key, another row may hold the place
-		return rowops.Row{}, err
-	}
-	return row, err
 }
 
 // find returns the row that is where the version would keep another.
@@ -148,22 +157,13 @@ func (r *versionReader) column(l *table.Layout, i int) *table.Column {
 // fillSides looks up a conflict's row on these sides.
 func (o *Open) fillSides(ctx context.Context, c *record.Conflict, sides ...Side) error {
 	for _, side := range sides {
-		b, err := o.sideBridge(ctx, side)
+		from, err := o.side(ctx, side)
 		if err == nil {
-			c.Sides[side], err = b.counterpart(c.Table, c.Key)
+			c.Sides[side], err = o.counterpart(ctx, from, c.Table, c.Key)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// sideBridge returns the bridge from one side.
-func (o *Open) sideBridge(ctx context.Context, side Side) (*bridge, error) {
-	from, err := o.side(ctx, side)
-	if err != nil {
-		return nil, err
-	}
-	return o.bridgeFrom(ctx, from)
 }

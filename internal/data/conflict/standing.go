@@ -1,6 +1,9 @@
 package conflict
 
 import (
+	"bytes"
+	"context"
+
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
@@ -12,47 +15,73 @@ import (
 
 // standing returns what the checked tables have in the place of a conflict's ours, and reports whether that is
 // something else. The conflict is in their terms.
-func (o *Open) standing(c *record.Conflict) (stands rowops.Row, overtaken bool, err error) {
+func (o *Open) standing(ctx context.Context, c *record.Conflict) (stands rowops.Row, overtaken bool, err error) {
 	untouched := !o.InTurn && o.Logged == 0 && !o.Edited
-	if untouched || c.Kind != record.Cell && c.Kind != record.Delete || !o.checked.Moves.IsZero() {
+	if untouched || c.Kind != record.Cell && c.Kind != record.Delete {
 		return stands, false, nil
 	}
-	rows := o.checkedRows(c.Table)
+	checked := o.asChecked()
 	ours := c.Sides[Ours]
-	if rows == nil || c.Kind == record.Delete && hasMisfit(c.Table, ours) { // the tables never had such a row
-		return stands, false, nil
+	if !table.SameSchema(checked.editor.Catalog().Table(c.Table.Name), c.Table) || c.Kind == record.Delete && hasMisfit(c.Table, ours) {
+		return stands, false, nil // the tables never had such a row
 	}
-	row := rowops.Row{Key: c.Key}
-	if c.Kind == record.Delete && ours.Key != nil {
-		row.Key = ours.Key
-	}
-	if row.Data, err = rows.Get(row.Key); row.Data == nil {
+	row, err := checked.rowOf(ctx, c)
+	if row.Data == nil {
 		return stands, ours.Data != nil, err
 	}
-	if c.Kind == record.Cell {
-		values, err := rowops.Decode(c.Table, row.Key, row.Data)
-		if err != nil {
-			return stands, false, err
-		}
-		stands.Data = rowops.EncodeCell(values[c.Column])
-		return stands, !isAsShown(c.Table.Columns[c.Column].Type, values[c.Column], rowops.DecodeCell(ours.Data)), nil
+	if c.Kind == record.Delete {
+		return row, !bytes.Equal(row.Key, ours.Key) || !table.SameCells(row.Data, ours.Data), nil
 	}
-	return row, !row.Equal(ours), nil
+	values, err := rowops.Decode(c.Table, row.Key, row.Data)
+	if err != nil {
+		return stands, false, err
+	}
+	stands.Data = rowops.EncodeCell(values[c.Column])
+	return stands, !isAsShown(c.Table.Columns[c.Column].Type, values[c.Column], rowops.DecodeCell(ours.Data)), nil
 }
 
-// checkedRows returns the checked rows of a table, or nil unless they have this layout.
-func (o *Open) checkedRows(l *table.Layout) *table.Rows {
-	rows, err := o.checkedReader().editor.Table(l.Name)
-	if err != nil || !table.SameSchema(rows.Layout, l) {
-		return nil
+// rowOf returns what the working set has of the one row that a conflict is about.
+func (o *Open) rowOf(ctx context.Context, c *record.Conflict) (rowops.Row, error) {
+	if !c.InCell() {
+		return o.ourRow(ctx, c.Rows()[0])
 	}
-	return rows
+	from, err := o.mergedReader(ctx)
+	if err != nil {
+		return rowops.Row{}, err
+	}
+	if c.Mark != nil {
+		return o.conflictRowNow(ctx, c.Table, rowops.Row{Key: c.Key, Data: table.WithID(c.Key, []byte{}, table.IDOf(nil, c.Mark))})
+	}
+	row, err := from.row(c.Table, c.Key)
+	if row.Data == nil && err == nil { // an answer or an edit has added it
+		return o.rowAt(c.Table, c.Key)
+	}
+	return o.rowNow(ctx, from, c.Table, row)
 }
 
-// checkedReader returns a reader of the tables as they were at the last Refresh.
-func (o *Open) checkedReader() *versionReader {
-	if r := o.lastChecked; r == nil || r.data.Hash() != o.checked.Hash() || r.data.Moves != o.checked.Moves {
-		o.lastChecked = newReader(storedVersion{Moves: o.checked.Moves, Start: o.Ours.Commit}, o.checked)
+// conflictRowNow is rowNow for a row as a conflict has it. That is in the terms of its own turn, if it has one.
+func (o *Open) conflictRowNow(ctx context.Context, l *table.Layout, row rowops.Row) (rowops.Row, error) {
+	from, err := o.mergedReader(ctx)
+	if err != nil {
+		return rowops.Row{}, err
+	}
+	now, err := o.rowNow(ctx, from, l, row)
+	if now.Data != nil || !o.InTurn || err != nil {
+		return now, err
+	}
+	if from, err = o.reader(ctx, o.Ours); err != nil {
+		return rowops.Row{}, err
+	}
+	return o.rowNow(ctx, from, l, row)
+}
+
+// asChecked returns the merge with the tables of the last Refresh as its working set. It is only for reading.
+func (o *Open) asChecked() *Open {
+	if o.lastChecked == nil || o.lastChecked.checked.Hash() != o.checked.Hash() || o.lastChecked.Played != o.Played {
+		view := &Open{graph: o.graph, header: o.header, checked: o.checked, versions: o.versions}
+		view.use(o.checked.Edit())
+		view.forgetWhereabouts()
+		o.lastChecked = view
 	}
 	return o.lastChecked
 }
@@ -64,8 +93,8 @@ func isAsShown(t value.Type, cell, shown value.Value) bool {
 }
 
 // asItStands returns a conflict with the ours that the tables hold by now, and reports whether that is another.
-func (o *Open) asItStands(c *record.Conflict) (_ *record.Conflict, overtaken bool, err error) {
-	stands, overtaken, err := o.standing(c)
+func (o *Open) asItStands(ctx context.Context, c *record.Conflict) (_ *record.Conflict, overtaken bool, err error) {
+	stands, overtaken, err := o.standing(ctx, c)
 	if !overtaken || err != nil {
 		return c, false, err
 	}

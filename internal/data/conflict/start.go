@@ -120,27 +120,20 @@ func newOpen(g *history.Graph, merged merge.Result) (o *Open, err error) {
 		versions:  map[storedVersion]*versionReader{},
 	}
 	o.use(merged.Data.Edit())
+	o.forgetWhereabouts()
 	o.Parents = slices.Grow(o.Parents, len(merged.Parents))
 	for _, c := range merged.Parents {
 		o.Parents = append(o.Parents, c.Hash)
 	}
-	store := func(v merge.Version, start *history.Commit) storedVersion {
-		stored, failure := storeVersion(v, start)
+	store := func(v merge.Version) storedVersion {
+		stored, failure := storeVersion(v)
 		err = cmp.Or(err, failure)
 		return stored
 	}
-	o.Ours = store(merged.Ours, nil)
-	o.Opened = store(merge.Version{Data: &merged.Data}, nil).Data
-	o.OpenedMoves = merged.Data.Moves
+	o.Ours = store(merged.Ours)
+	o.Opened = store(merge.Version{Data: &merged.Data}).Data
 	for _, in := range merged.Inputs {
-		var firstBase *history.Commit
-		if len(in.Bases) > 0 {
-			firstBase = in.Bases[0]
-		}
-		o.Sources = append(o.Sources, storedSource{
-			Name: in.Name, Base: store(in.Base, firstBase), Theirs: store(in.Theirs, nil), Before: store(in.Before, merged.Ours.Commit),
-			Asked: in.Asked,
-		})
+		o.Sources = append(o.Sources, storedSource{Name: in.Name, Base: store(in.Base), Theirs: store(in.Theirs), Before: store(in.Before), Asked: in.Asked})
 	}
 	return o, err
 }

@@ -41,6 +41,12 @@ func (f fit) staysInPlace() bool {
 	return f.kind == record.Cell || f.kind == record.Rule || standsAlone(f.conflict) && f.takes(Ours)
 }
 
+// mayRescue reports whether an answer may keep a parent, and so bring back its children.
+func (f fit) mayRescue(catalog *table.Catalog) bool {
+	side, _ := f.side()
+	return f.kind == record.Delete && (f.Take == "" || f.conflict.Sides[side].Data != nil) && takesChildrenAlong(catalog, f.conflict.Table)
+}
+
 // mayUndo reports whether an answer may change more than its conflict row shows, other than by keeping ours.
 func (f fit) mayUndo() bool { return !standsAlone(f.conflict) && !f.takes(Ours) }
 
@@ -48,6 +54,7 @@ func (f fit) mayUndo() bool { return !standsAlone(f.conflict) && !f.takes(Ours) 
 func (t *turn) settle(ctx context.Context) error {
 	b := t.series.batch
 	tables, remaining := b.merger.State()
+	merged := readerOf(tables)
 	if len(t.answers)+len(t.ruled)+remaining.BrokenConstraints() > 0 {
 		if err := t.replay(ctx); err != nil {
 			return err
@@ -63,6 +70,9 @@ func (t *turn) settle(ctx context.Context) error {
 	}
 	for c, err := range remaining.All(nil) {
 		if err != nil {
+			return err
+		}
+		if err := identify(c, merged); err != nil {
 			return err
 		}
 		c.Source = len(b.sources)
@@ -81,12 +91,24 @@ func (t *turn) settle(ctx context.Context) error {
 		for _, f := range r.fits {
 			t.series.closed.add(f)
 		}
-		if slices.ContainsFunc(r.fits, func(f fit) bool { return !f.staysInPlace() }) {
+		if slices.ContainsFunc(r.fits, func(f fit) bool { return !f.staysInPlace() || f.mayRescue(tables.Catalog()) }) {
 			b.opened = &t.open.opened
 		}
 	}
 	b.enter(t.playedTurn, tables)
 	return nil
+}
+
+// identify tells a conflict in a cell which row it is in, since later turns may give that another key.
+func identify(c *record.Conflict, merged *versionReader) error {
+	if !c.InCell() {
+		return nil
+	}
+	row, err := merged.row(c.Table, c.Key)
+	if row.Data != nil {
+		c.Mark = table.WithID(nil, []byte{}, row.ID())
+	}
+	return err
 }
 
 // replay opens the turn, and gives it its answers: first those about rules, on which its merge depends, and then the
@@ -199,7 +221,7 @@ func (t *turn) replayRound(ctx context.Context, answers []storedAnswer) error {
 		return err
 	}
 	stands := false
-	if len(r.fits) == r.rows || len(r.fits) == len(answers) && answers[0].wasAsked(r.asked) {
+	if len(r.fits) == r.rows || len(r.fits) == len(answers) && answers[0].asked == r.asked {
 		if stands, err = t.try(ctx, r); stands && slices.ContainsFunc(r.fits, fit.mayUndo) {
 			var held bool
 			held, err = t.holdsBack(ctx, r)

@@ -49,11 +49,8 @@ func stampOf(c *record.Conflict, source int) record.Stamp {
 
 	w = nil
 	record.WriteOptional(&w, c.Sides[Ours].Data)
-	switch {
-	case c.Kind == record.Rule || c.Kind == record.Tangle:
+	if c.Kind == record.Rule || c.Kind == record.Tangle {
 		w.Raw(c.Sides[Theirs].Data)
-	case c.Key == nil || c.Kind.IsConstraint():
-		w.Count(0) // format 2 counted earlier answers here
 	}
 	for _, own := range c.Sides[Ours:] { // which rows a merge takes for one may change too
 		if c.Key != nil && own.Key != nil && !bytes.Equal(own.Key, c.Key) {
@@ -86,7 +83,7 @@ type storedAnswer struct {
 	round int
 	fresh bool
 	stamp record.Stamp
-	// asked are the conflict rows that its turn had then. Format 2 doesn't tell.
+	// asked are the conflict rows that its turn had then.
 	asked questions
 	// previewed is a digest of the three sides, if it was given while the merge was only previewed.
 	previewed uint64
@@ -110,9 +107,6 @@ func (a storedAnswer) location() location {
 	return location{table: a.table, column: a.column, key: string(a.key)}
 }
 
-// wasAsked reports whether the answer was given while its turn had just these conflict rows.
-func (a storedAnswer) wasAsked(q questions) bool { return a.asked == q || a.asked == 0 }
-
 func digestOfSides(c *record.Conflict) uint64 {
 	var w wire.Writer
 	for _, own := range c.Sides {
@@ -121,9 +115,6 @@ func digestOfSides(c *record.Conflict) uint64 {
 	sum := chunk.Sum(w)
 	return binary.BigEndian.Uint64(sum[:])
 }
-
-// lastTurn is where format 2 kept the answers that it carried out after all sources. Each is offered to every turn.
-const lastTurn = 1<<31 - 1
 
 // remember stores an answer to a conflict.
 func (o *Open) remember(ctx context.Context, c *record.Conflict, answer Answer) error {
@@ -138,9 +129,6 @@ func (o *Open) remember(ctx context.Context, c *record.Conflict, answer Answer) 
 	}
 	record.WriteOptional(&w, rowops.EncodeCell(answer.Value))
 	w.Bool(answer.Sweeping)
-	if answer.Sweeping {
-		w.Count(0)
-	}
 	w.Uint(uint64(o.Sources[c.Source].Unanswered))
 	var previewed uint64
 	if o.Previewed && standsAlone(c) {
@@ -245,16 +233,10 @@ func (o *Open) answersOf(source int) (answers []storedAnswer, err error) {
 		a.column = table.ID(in.Text())
 		a.authors = [3]string{Ours: in.Text(), Theirs: in.Text()}
 		a.Value = rowops.DecodeCell(record.ReadOptional(in))
-		a.Sweeping = rowops.Same(record.ReadOptional(in), []byte{}) // format 2 had their key here
-		if in.More() {
-			a.asked = questions(in.Uint())
-		}
-		if in.More() {
-			a.previewed = in.Uint()
-		}
-		if in.More() {
-			a.readAsShown(in)
-		}
+		a.Sweeping = in.Bool()
+		a.asked = questions(in.Uint())
+		a.previewed = in.Uint()
+		a.readAsShown(in)
 		a.source = source
 		a.entry = bytes.Clone(cursor.Key())
 		a.fresh = a.round == o.Rounds

@@ -118,11 +118,11 @@ func (o *Open) combine(ctx context.Context, c *record.Conflict, keepsOurs bool) 
 func (o *Open) combinedCount(ctx context.Context, c *record.Conflict) (_ rowops.Row, ok bool, err error) {
 	keys := [][]byte{c.Key}
 	for _, side := range [...]Side{Base, Ours} {
-		b, err := o.sideBridge(ctx, side)
+		from, err := o.side(ctx, side)
 		if err != nil {
 			return rowops.Row{}, false, err
 		}
-		row, err := b.rowThen(c.Table, c.Key)
+		row, err := o.counterpart(ctx, from, c.Table, c.Key)
 		if err != nil {
 			return rowops.Row{}, false, err
 		}
@@ -163,7 +163,7 @@ func (o *Open) combinedRow(c *record.Conflict, keepsOurs bool) (row rowops.Row, 
 			return row, false, nil
 		}
 	}
-	row.Data = c.Table.AppendCells(nil, values)
+	row.Data = table.WithID(row.Key, c.Table.AppendCells(nil, values), c.Sides[Ours].ID())
 	return row, true, nil
 }
 
@@ -194,10 +194,7 @@ func (o *Open) followBrokenRows(ctx context.Context) error {
 	if !o.InTurn || o.conflicts.BrokenConstraints() == 0 {
 		return nil
 	}
-	b, err := o.checkedBridge(ctx)
-	if err != nil {
-		return err
-	}
+	before := newReader(o.checked)
 	var moved []*record.Conflict
 	for stored, err := range o.conflicts.All(nil) {
 		if err != nil {
@@ -207,7 +204,7 @@ func (o *Open) followBrokenRows(ctx context.Context) error {
 		if !ok || !followsItsRow(c) {
 			continue
 		}
-		now, err := b.rowNow(c.Table, c.Key)
+		now, err := o.keyNow(ctx, before, c.Table, c.Key)
 		if err == nil && now.Data != nil && !bytes.Equal(now.Key, c.Key) {
 			err = o.conflicts.Remove(c)
 			c.Key = now.Key
@@ -231,7 +228,7 @@ func hasTurn(c *record.Conflict) bool { return c.Stamp != record.Stamp{} }
 
 // comesFromEdit reports whether a conflict has no turn, so that no source has a side in it.
 func (o *Open) comesFromEdit(c *record.Conflict) bool {
-	return o.InTurn && !o.EditsUnlisted && !hasTurn(c) && mayFollow(c)
+	return o.InTurn && !hasTurn(c) && mayFollow(c)
 }
 
 // returnToTurns follows answers that had no turn. An edit that they took back may have been all that mended a turn's

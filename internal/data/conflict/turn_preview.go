@@ -22,7 +22,7 @@ var errNoPreview = errors.New("all turns must be played")
 
 // previewed returns a copy of the merge in which the rows of some conflicts are as their answers leave them.
 func (o *Open) previewed(ctx context.Context, answered []fit) (*Open, error) {
-	reaches := func(f fit) bool { return mayReachFurther(f.conflict) }
+	reaches := func(f fit) bool { return mayReachFurther(f.conflict) || f.mayRescue(o.checked.Catalog) }
 	if o.Footprints.IsZero() || len(answered) >= o.Count() || slices.ContainsFunc(answered, reaches) {
 		return nil, errNoPreview
 	}
@@ -33,6 +33,7 @@ func (o *Open) previewed(ctx context.Context, answered []fit) (*Open, error) {
 	next := o.Clone()
 	next.Sources = slices.Clone(o.Sources)
 	next.use(played.Edit())
+	next.forgetWhereabouts()
 	if err := next.previewRows(ctx, answered); err != nil {
 		return nil, err
 	}
@@ -119,7 +120,7 @@ func (o *Open) writeAnswer(ctx context.Context, f fit) (err error) {
 	if values == nil {
 		return rows.Set(c.Key, nil)
 	}
-	return o.write(ctx, rows.Layout, c.Key, values, nil)
+	return o.write(ctx, rows.Layout, rowops.Row{Key: c.Key, Data: chosen.Data}, values, nil)
 }
 
 func mayReachFurther(c *record.Conflict) bool { return !standsAlone(c) || c.Masked }

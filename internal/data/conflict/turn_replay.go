@@ -52,7 +52,6 @@ func (o *Open) playAgain(ctx context.Context, answered []fit) error {
 	}
 	next.opened = asOpened.opened
 	next.Opened = asOpened.Opened
-	next.OpenedMoves = asOpened.OpenedMoves
 	next.Reaching = true
 	next.Answered = o.Answered
 	next.Rounds = o.Rounds
@@ -87,9 +86,7 @@ func (o *Open) noteRevisions(earlier *record.Ledger) error {
 
 // played returns the tables as the turns last left them.
 func (o *Open) played() (table.Snapshot, error) {
-	data, err := o.graph.Env.Load(o.Played)
-	data.Moves = o.PlayedMoves
-	return data, err
+	return o.graph.Env.Load(o.Played)
 }
 
 func anyAnswer(storedAnswer) bool { return true }
@@ -122,10 +119,6 @@ func (o *Open) playTurns(ctx context.Context, counts func(storedAnswer) bool) (*
 	if err != nil {
 		return nil, err
 	}
-	last, err := o.answersOf(lastTurn)
-	if err != nil {
-		return nil, err
-	}
 	for i, src := range o.Sources {
 		head, errHead := o.graph.Load(cmp.Or(src.Head, src.Theirs.Commit))
 		answers, errAnswers := o.answersOf(i)
@@ -134,7 +127,7 @@ func (o *Open) playTurns(ctx context.Context, counts func(storedAnswer) bool) (*
 		}
 		answers, replaced := splitReplaced(answers)
 		s.spent = append(s.spent, replaced...) // or one would count again once the last is spent
-		answers = slices.DeleteFunc(append(answers, last...), func(a storedAnswer) bool { return !counts(a) })
+		answers = slices.DeleteFunc(answers, func(a storedAnswer) bool { return !counts(a) })
 		if err := s.play(ctx, i, Source{src.Name, head}, answers); err != nil {
 			return nil, err
 		}

@@ -23,14 +23,14 @@ func (o *Open) roomFor(ctx context.Context, stored *record.Conflict, answer Answ
 	if !o.Edited || !ok || table.Fold(answer.Take) != TakeBoth || c.Table.KeySpace() != stored.Table.KeySpace() {
 		return nil, nil
 	}
-	b, err := o.conflictBridge(ctx)
+	merged, err := o.mergedReader(ctx)
 	if err != nil {
 		return nil, err
 	}
 	keys := c.Keys()
 	for n := 0; n < len(keys); n++ {
-		was, errWas := b.from.row(c.Table, keys[n])
-		now, errNow := b.rowNow(c.Table, keys[n])
+		was, errWas := merged.row(c.Table, keys[n])
+		now, errNow := o.rowNow(ctx, merged, c.Table, was)
 		if err := errors.Join(errWas, errNow); err != nil {
 			return nil, err
 		}
@@ -51,18 +51,18 @@ func (o *Open) makeRoomFor(ctx context.Context, f fit) error {
 	if len(f.room) == 0 || l == nil {
 		return nil
 	}
-	b, err := o.conflictBridge(ctx)
+	merged, err := o.mergedReader(ctx)
 	if err != nil {
 		return err
 	}
 	var placements []*placement
 	for _, change := range f.room {
-		was, err := b.rowNow(l, change.From) // another answer may have needed the same room
+		was, err := o.keyNow(ctx, merged, l, change.From) // another answer may have needed the same room
 		if err != nil {
 			return err
 		}
 		if was.Data != nil && bytes.Equal(was.Key, change.From) {
-			placements = append(placements, &placement{table: l, Change: rowops.Change{Was: was, Now: rowops.Row{Key: change.To, Data: was.Data}}})
+			placements = append(placements, &placement{table: l, Change: rowops.Change{Was: was, Now: was.Under(change.To)}})
 		}
 	}
 	if _, err := o.place(ctx, placements, o.typesOf(ctx, Ours)); err != nil {

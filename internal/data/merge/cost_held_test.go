@@ -1,6 +1,7 @@
 package merge_test
 
 import (
+	"context"
 	"fmt"
 	"testing"
 
@@ -70,7 +71,7 @@ func readsToAnswer(t *testing.T, others int) int64 {
 	b.ok(err)
 	tables := open.AsOpened().Edit()
 	b.reads.Store(0)
-	for row, err := range open.Rows(tables.Catalog(), "t", keyOf(0)) {
+	for row, err := range open.Rows(context.Background(), tables.Catalog(), "t", keyOf(0)) {
 		b.ok(err)
 		tables, err = open.Settle(t.Context(), tables, row.ID, conflict.Answer{Take: "theirs"})
 		b.ok(err)

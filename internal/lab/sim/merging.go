@@ -135,7 +135,7 @@ func (p *process) settle(ctx context.Context, w *repo.Work, sources []repo.Sourc
 		if err != nil {
 			return err
 		}
-		q, err := firstQuestion(open, w, whole)
+		q, err := firstQuestion(ctx, open, w, whole)
 		if err != nil {
 			return err
 		}
@@ -157,8 +157,8 @@ func (p *process) settle(ctx context.Context, w *repo.Work, sources []repo.Sourc
 
 // firstQuestion returns what a curator who goes source by source, and rules first, would answer next. It notes
 // in whole the turns whose source can only be taken or turned down whole.
-func firstQuestion(open *conflict.Open, w *repo.Work, whole map[int]bool) (first question, err error) {
-	for row, err := range open.Rows(w.Data.Catalog, "", nil) {
+func firstQuestion(ctx context.Context, open *conflict.Open, w *repo.Work, whole map[int]bool) (first question, err error) {
+	for row, err := range open.Rows(ctx, w.Data.Catalog, "", nil) {
 		if err != nil {
 			return first, err
 		}

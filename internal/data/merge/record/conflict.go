@@ -59,6 +59,8 @@ type Conflict struct {
 	// Key is nil if the table's definition clashes, and column is -1 unless just one column does.
 	Key    []byte
 	Column int
+	// Mark may have the ID of a cell's row, as table.IDOf reads it under no key.
+	Mark []byte
 	// Sides are what each Side has: a cell in Data; a row with its key; or a definition, as JSON in Key and as SQL in
 	// Data. Nil Data means that the side has nothing there. For a rule, Data is a sentence, and their Key is the rule's name.
 	Sides [3]rowops.Row

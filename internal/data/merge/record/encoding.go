@@ -31,7 +31,7 @@ func (l *Ledger) UpdateHeading(c *Conflict) error {
 	}
 	w.Text(c.Subject)
 	WriteOptional(&w, c.Key)
-	WriteOptional(&w, nil)
+	WriteOptional(&w, c.Mark)
 	for side, own := range c.Sides {
 		WriteOptional(&w, own.Key)
 		WriteOptional(&w, own.Data)
@@ -71,7 +71,7 @@ func (l *Ledger) decode(id, data []byte) (*Conflict, error) {
 	c.Revision = r.Below(most)
 	c.Subject = r.Text()
 	c.Key = bytes.Clone(ReadOptional(r)) // whoever keeps it must not keep the rows too
-	ReadOptional(r)                      // the conflict that a row waited for, which only format 2 had
+	c.Mark = ReadOptional(r)
 	for side := range c.Sides {
 		c.Sides[side] = rowops.Row{Key: ReadOptional(r), Data: ReadOptional(r)}
 		c.Authors[side] = r.Text()

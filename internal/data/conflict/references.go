@@ -1,0 +1,95 @@
+package conflict
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
+)
+
+// A reference means a parent, and not its values. So a row that is taken from a version gets the values that its parents
+// have by now.
+
+// A reference is the values by which a link refers to a parent.
+type reference struct {
+	link   *table.Link
+	values []value.Value
+}
+
+// withParentsNow returns one of a version's rows, with each reference as the working set has that parent. It leaves the
+// references alone for which given is true.
+func (o *Open) withParentsNow(ctx context.Context, from *versionReader, l *table.Layout, row rowops.Row, given func(reference) bool) (rowops.Row, error) {
+	return o.redirected(l, row, func(r reference) ([]value.Value, error) {
+		if given(r) {
+			return nil, nil
+		}
+		return o.parentNow(ctx, from, r)
+	})
+}
+
+// redirected returns a row with each of its references changed to the values that to returns, unless those are nil.
+func (o *Open) redirected(l *table.Layout, row rowops.Row, to func(reference) ([]value.Value, error)) (rowops.Row, error) {
+	values, err := rowops.Decode(l, row.Key, row.Data)
+	for _, link := range o.editor.Catalog().Links() {
+		if link.Child != l || link.Broken != nil || values == nil || err != nil || rowops.HasNull(rowops.Pick(values, link.ChildColumns)) {
+			continue
+		}
+		var now []value.Value
+		if now, err = to(reference{link, rowops.Pick(values, link.ChildColumns)}); now != nil {
+			row, err = rowops.WithReference(link, row, now)
+		}
+	}
+	return row, err
+}
+
+// parentNow returns the values that the working set has for the parent of a reference, or nil if they need no change.
+func (o *Open) parentNow(ctx context.Context, from *versionReader, r reference) ([]value.Value, error) {
+	key, err := from.parentOf(ctx, r)
+	if key == nil {
+		return nil, err
+	}
+	parent, err := o.keyNow(ctx, from, r.link.Target, key)
+	if err != nil {
+		return nil, err
+	}
+	_, now, err := rowops.TargetsOf(r.link, rowops.Change{Now: parent})
+	switch {
+	case err != nil:
+		return nil, err
+	case now == nil:
+		return nil, o.requireNoParent(ctx, r)
+	case r.link.AsParent(now) == r.link.AsParent(r.values):
+		return nil, nil
+	}
+	return now, nil
+}
+
+// parentOf returns the key of the version's parent for a reference, or nil.
+func (r *versionReader) parentOf(ctx context.Context, to reference) ([]byte, error) {
+	parents, back := r.table(to.link.Target)
+	if parents == nil {
+		return nil, nil
+	}
+	columns := rowops.Pick(back.Sources, to.link.TargetColumns)
+	if slices.Contains(columns, -1) || parents.PathOn(columns) == nil {
+		return nil, nil
+	}
+	for key, err := range parents.Find(ctx, columns, to.values) {
+		parent := rowops.Row{Key: bytes.Clone(key)}
+		if err == nil {
+			parent.Data, err = parents.Get(key)
+		}
+		if err == nil {
+			parent, err = rowops.ConvertRow(back, parent)
+		}
+		if errors.Is(err, table.ErrRekey) {
+			return nil, nil
+		}
+		return parent.Key, err
+	}
+	return nil, nil
+}
