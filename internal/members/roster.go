@@ -251,7 +251,7 @@ func (r Roster) RevokedAsIn(ctx context.Context, other Roster) (Roster, error) {
 			}
 			wasRevoked := row.Revoked
 			row.Revoked = false
-			undoes := wasRevoked && (change.New == nil || history.SameRow(row.Cells(), change.New))
+			undoes := wasRevoked && (change.New == nil || table.SameCells(row.Cells(), change.New))
 			if (err != nil || undoes) && !yield(change, err) {
 				return
 			}
