@@ -60,7 +60,7 @@ func nameInConflict(w *repo.Work, name string) string {
 	if err != nil {
 		return ""
 	}
-	for row, err := range open.Rows(w.Data.Catalog, name, nil) {
+	for row, err := range open.Rows(context.Background(), w.Data.Catalog, name, nil) {
 		if err == nil {
 			return string(row.Values[slices.Index(record.Columns(), "table_name")].Bytes())
 		}
@@ -215,6 +215,11 @@ func (r Resolution) isForOneRound() bool {
 	return r.ID != nil || r.Take == "" || table.Fold(r.Take) == conflict.TakeAdd
 }
 
+// sweeps reports whether it takes theirs for every conflict row.
+func (r Resolution) sweeps() bool {
+	return table.Fold(r.Take) == merge.Theirs.String() && r.Filter == (ConflictFilter{}) && r.Pick == nil && r.ID == nil
+}
+
 // pickedRows yields the conflict rows that match. They have their Values if r needs those, and otherwise just the source.
 func (s *Session) pickedRows(ctx context.Context, r Resolution, from, where string) iter.Seq2[conflict.Row, error] {
 	if r.ID != nil {
@@ -254,7 +259,7 @@ func (s *Session) rowByID(ctx context.Context, r Resolution) iter.Seq2[conflict.
 			yield(conflict.Row{}, err)
 			return
 		}
-		row, found, err := open.Row(s.txn.state.Editor.Catalog(), r.ID)
+		row, found, err := open.Row(ctx, s.txn.state.Editor.Catalog(), r.ID)
 		if err != nil || found && (r.Pick == nil || r.Pick(row)) {
 			yield(row, err)
 		}
@@ -325,7 +330,7 @@ func (s *Session) settleRound(ctx context.Context, r Resolution, rows iter.Seq2[
 	next := s.txn.state.clone()
 	next.inserts = repo.Inserts{}
 	for row, err := range rows {
-		answer := conflict.Answer{Take: r.Take, Unseen: r.unseen}
+		answer := conflict.Answer{Take: r.Take, Unseen: r.unseen, Sweeping: r.sweeps()}
 		if err == nil && r.Take == "" {
 			answer.Value, err = r.Value(catalog, row)
 		}

@@ -20,6 +20,8 @@ type turn struct {
 	ruled []*record.Conflict
 	// doubts are the places in which it is made to clash.
 	doubts []bases.Doubt
+	// unasked is set with them.
+	unasked *unaskedMerge
 	// open is the merge that it would be by itself, or nil if nothing needs that.
 	open *Open
 	// carried are the rounds of answers that have been carried out.
@@ -39,6 +41,12 @@ func (f fit) staysInPlace() bool {
 	return f.kind == record.Cell || f.kind == record.Rule || standsAlone(f.conflict) && f.takes(Ours)
 }
 
+// mayRescue reports whether an answer may keep a parent, and so bring back its children.
+func (f fit) mayRescue(catalog *table.Catalog) bool {
+	side, _ := f.side()
+	return f.kind == record.Delete && (f.Take == "" || f.conflict.Sides[side].Data != nil) && takesChildrenAlong(catalog, f.conflict.Table)
+}
+
 // mayUndo reports whether an answer may change more than its conflict row shows, other than by keeping ours.
 func (f fit) mayUndo() bool { return !standsAlone(f.conflict) && !f.takes(Ours) }
 
@@ -46,6 +54,7 @@ func (f fit) mayUndo() bool { return !standsAlone(f.conflict) && !f.takes(Ours) 
 func (t *turn) settle(ctx context.Context) error {
 	b := t.series.batch
 	tables, remaining := b.merger.State()
+	merged := readerOf(tables)
 	if len(t.answers)+len(t.ruled)+remaining.BrokenConstraints() > 0 {
 		if err := t.replay(ctx); err != nil {
 			return err
@@ -63,6 +72,9 @@ func (t *turn) settle(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if err := identify(c, merged); err != nil {
+			return err
+		}
 		c.Source = len(b.sources)
 		c.Stamp = stampOf(c, t.number)
 		t.unanswered.toggle(c)
@@ -76,12 +88,27 @@ func (t *turn) settle(ctx context.Context) error {
 	}
 	for _, r := range t.carried {
 		t.series.effects.add(r)
-		if slices.ContainsFunc(r.fits, func(f fit) bool { return !f.staysInPlace() }) {
+		for _, f := range r.fits {
+			t.series.closed.add(f)
+		}
+		if slices.ContainsFunc(r.fits, func(f fit) bool { return !f.staysInPlace() || f.mayRescue(tables.Catalog()) }) {
 			b.opened = &t.open.opened
 		}
 	}
 	b.enter(t.playedTurn, tables)
 	return nil
+}
+
+// identify tells a conflict in a cell which row it is in, since later turns may give that another key.
+func identify(c *record.Conflict, merged *versionReader) error {
+	if !c.InCell() {
+		return nil
+	}
+	row, err := merged.row(c.Table, c.Key)
+	if row.Data != nil {
+		c.Mark = table.WithID(nil, []byte{}, row.ID())
+	}
+	return err
 }
 
 // replay opens the turn, and gives it its answers: first those about rules, on which its merge depends, and then the
@@ -132,7 +159,7 @@ func (t *turn) logVoidAnswers() error {
 		asked[t.series.first.at(at)] = true
 	}
 	for _, a := range t.answers {
-		cell := t.series.first.at(location{table: a.table, key: string(a.key), column: a.column})
+		cell := t.series.first.at(a.location())
 		row := location{table: cell.table, key: cell.key}
 		if a.asLogged[0] == nil || asked[location{table: cell.table}] || asked[row] || asked[cell] {
 			continue
@@ -161,6 +188,7 @@ func (t *turn) begin(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	merged.Inputs[0].Base = t.Base
 	if in := &merged.Inputs[0]; in.Before.Data == nil && len(b.sources) > 0 {
 		var before table.Snapshot
 		if before, err = b.tables.Snapshot(ctx); err != nil {
@@ -193,7 +221,7 @@ func (t *turn) replayRound(ctx context.Context, answers []storedAnswer) error {
 		return err
 	}
 	stands := false
-	if len(r.fits) == r.rows || len(r.fits) == len(answers) && answers[0].wasAsked(r.asked) {
+	if len(r.fits) == r.rows || len(r.fits) == len(answers) && answers[0].asked == r.asked {
 		if stands, err = t.try(ctx, r); stands && slices.ContainsFunc(r.fits, fit.mayUndo) {
 			var held bool
 			held, err = t.holdsBack(ctx, r)

@@ -2,7 +2,6 @@ package conflict
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -119,11 +118,11 @@ func (o *Open) combine(ctx context.Context, c *record.Conflict, keepsOurs bool) 
 func (o *Open) combinedCount(ctx context.Context, c *record.Conflict) (_ rowops.Row, ok bool, err error) {
 	keys := [][]byte{c.Key}
 	for _, side := range [...]Side{Base, Ours} {
-		b, err := o.sideBridge(ctx, side)
+		from, err := o.side(ctx, side)
 		if err != nil {
 			return rowops.Row{}, false, err
 		}
-		row, err := b.rowThen(c.Table, c.Key)
+		row, err := o.counterpart(ctx, from, c.Table, c.Key)
 		if err != nil {
 			return rowops.Row{}, false, err
 		}
@@ -164,7 +163,7 @@ func (o *Open) combinedRow(c *record.Conflict, keepsOurs bool) (row rowops.Row, 
 			return row, false, nil
 		}
 	}
-	row.Data = c.Table.AppendCells(nil, values)
+	row.Data = table.WithID(row.Key, c.Table.AppendCells(nil, values), c.Sides[Ours].ID())
 	return row, true, nil
 }
 
@@ -195,10 +194,7 @@ func (o *Open) followBrokenRows(ctx context.Context) error {
 	if !o.InTurn || o.conflicts.BrokenConstraints() == 0 {
 		return nil
 	}
-	b, err := o.checkedBridge(ctx)
-	if err != nil {
-		return err
-	}
+	before := newReader(o.checked)
 	var moved []*record.Conflict
 	for stored, err := range o.conflicts.All(nil) {
 		if err != nil {
@@ -208,7 +204,7 @@ func (o *Open) followBrokenRows(ctx context.Context) error {
 		if !ok || !followsItsRow(c) {
 			continue
 		}
-		now, err := b.rowNow(c.Table, c.Key)
+		now, err := o.keyNow(ctx, before, c.Table, c.Key)
 		if err == nil && now.Data != nil && !bytes.Equal(now.Key, c.Key) {
 			err = o.conflicts.Remove(c)
 			c.Key = now.Key
@@ -232,7 +228,7 @@ func hasTurn(c *record.Conflict) bool { return c.Stamp != record.Stamp{} }
 
 // comesFromEdit reports whether a conflict has no turn, so that no source has a side in it.
 func (o *Open) comesFromEdit(c *record.Conflict) bool {
-	return o.InTurn && !o.EditsUnlisted && !hasTurn(c) && mayFollow(c)
+	return o.InTurn && !hasTurn(c) && mayFollow(c)
 }
 
 // returnToTurns follows answers that had no turn. An edit that they took back may have been all that mended a turn's
@@ -246,15 +242,26 @@ func (o *Open) returnToTurns(ctx context.Context) error {
 	if err := o.Refresh(ctx, data); err != nil {
 		return err
 	}
+	if broke, err := o.hasBrokenSince(before); !broke || err != nil {
+		return err
+	}
+	return o.playAgain(ctx, nil)
+}
+
+// hasBrokenSince reports whether there is a conflict that an earlier ledger lacks, of a kind that answers can cause.
+func (o *Open) hasBrokenSince(earlier *record.Ledger) (bool, error) {
 	for c, err := range o.conflicts.All(nil) {
 		if err != nil {
-			return err
+			return false, err
 		}
-		if known, err := before.Get(c.ID); known == nil {
-			return cmp.Or(err, o.playAgain(ctx, nil))
+		if !mayFollow(c) {
+			continue
+		}
+		if known, err := earlier.Get(c.ID); known == nil {
+			return true, err
 		}
 	}
-	return nil
+	return false, nil
 }
 
 // placeOf names a conflict's row, or else its table or view.

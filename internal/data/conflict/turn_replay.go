@@ -15,14 +15,17 @@ import (
 
 // takeAnswers brings the merge in step with the answers that some conflicts have just been given.
 func (o *Open) takeAnswers(ctx context.Context, answered []fit) error {
+	before := *o
 	next, err := o.previewed(ctx, answered)
 	if errors.Is(err, errNoPreview) {
-		return o.playAgain(ctx, answered)
-	}
-	if err == nil {
+		err = o.playAgain(ctx, answered)
+	} else if err == nil {
 		*o = *next
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return o.requireAllKept(ctx, &before, answered)
 }
 
 // playAgain plays all turns with the answers so far, and makes the outcome the working set.
@@ -49,7 +52,6 @@ func (o *Open) playAgain(ctx context.Context, answered []fit) error {
 	}
 	next.opened = asOpened.opened
 	next.Opened = asOpened.Opened
-	next.OpenedMoves = asOpened.OpenedMoves
 	next.Reaching = true
 	next.Answered = o.Answered
 	next.Rounds = o.Rounds
@@ -69,7 +71,7 @@ func (o *Open) noteRevisions(earlier *record.Ledger) error {
 		}
 		was, err := earlier.Get(c.ID)
 		if err == nil && was != nil && c.Key != nil && !c.Kind.IsConstraint() {
-			c.Revision = was.Revision
+			c.Revision = max(c.Revision, was.Revision)
 			if !was.Sides[Ours].Equal(c.Sides[Ours]) {
 				c.Revision++
 			}
@@ -84,9 +86,7 @@ func (o *Open) noteRevisions(earlier *record.Ledger) error {
 
 // played returns the tables as the turns last left them.
 func (o *Open) played() (table.Snapshot, error) {
-	data, err := o.graph.Env.Load(o.Played)
-	data.Moves = o.PlayedMoves
-	return data, err
+	return o.graph.Env.Load(o.Played)
 }
 
 func anyAnswer(storedAnswer) bool { return true }
@@ -119,10 +119,6 @@ func (o *Open) playTurns(ctx context.Context, counts func(storedAnswer) bool) (*
 	if err != nil {
 		return nil, err
 	}
-	last, err := o.answersOf(lastTurn)
-	if err != nil {
-		return nil, err
-	}
 	for i, src := range o.Sources {
 		head, errHead := o.graph.Load(cmp.Or(src.Head, src.Theirs.Commit))
 		answers, errAnswers := o.answersOf(i)
@@ -131,7 +127,7 @@ func (o *Open) playTurns(ctx context.Context, counts func(storedAnswer) bool) (*
 		}
 		answers, replaced := splitReplaced(answers)
 		s.spent = append(s.spent, replaced...) // or one would count again once the last is spent
-		answers = slices.DeleteFunc(append(answers, last...), func(a storedAnswer) bool { return !counts(a) })
+		answers = slices.DeleteFunc(answers, func(a storedAnswer) bool { return !counts(a) })
 		if err := s.play(ctx, i, Source{src.Name, head}, answers); err != nil {
 			return nil, err
 		}

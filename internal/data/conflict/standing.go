@@ -1,0 +1,152 @@
+package conflict
+
+import (
+	"bytes"
+	"context"
+
+	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
+)
+
+// To keep ours in a cell or a row is to leave it as it stands. Later sources, other answers and edits by hand may have
+// changed it since its conflict arose, so a conflict row shows as ours what the tables hold by now.
+
+// standing returns what the checked tables have in the place of a conflict's ours, and reports whether that is
+// something else. The conflict is in their terms.
+func (o *Open) standing(ctx context.Context, c *record.Conflict) (stands rowops.Row, overtaken bool, err error) {
+	untouched := !o.InTurn && o.Logged == 0 && !o.Edited
+	if untouched || c.Kind != record.Cell && c.Kind != record.Delete {
+		return stands, false, nil
+	}
+	checked := o.asChecked()
+	ours := c.Sides[Ours]
+	if !table.SameSchema(checked.editor.Catalog().Table(c.Table.Name), c.Table) || c.Kind == record.Delete && hasMisfit(c.Table, ours) {
+		return stands, false, nil // the tables never had such a row
+	}
+	row, err := checked.rowOf(ctx, c)
+	if row.Data == nil {
+		return stands, ours.Data != nil, err
+	}
+	if c.Kind == record.Delete {
+		return row, !bytes.Equal(row.Key, ours.Key) || !table.SameCells(row.Data, ours.Data), nil
+	}
+	values, err := rowops.Decode(c.Table, row.Key, row.Data)
+	if err != nil {
+		return stands, false, err
+	}
+	stands.Data = rowops.EncodeCell(values[c.Column])
+	return stands, !isAsShown(c.Table.Columns[c.Column].Type, values[c.Column], rowops.DecodeCell(ours.Data)), nil
+}
+
+// rowOf returns what the working set has of the one row that a conflict is about.
+func (o *Open) rowOf(ctx context.Context, c *record.Conflict) (rowops.Row, error) {
+	if !c.InCell() {
+		return o.ourRow(ctx, c.Rows()[0])
+	}
+	from, err := o.mergedReader(ctx)
+	if err != nil {
+		return rowops.Row{}, err
+	}
+	if c.Mark != nil {
+		return o.conflictRowNow(ctx, c.Table, rowops.Row{Key: c.Key, Data: table.WithID(c.Key, []byte{}, table.IDOf(nil, c.Mark))})
+	}
+	row, err := from.row(c.Table, c.Key)
+	if row.Data == nil && err == nil { // an answer or an edit has added it
+		return o.rowAt(c.Table, c.Key)
+	}
+	return o.rowNow(ctx, from, c.Table, row)
+}
+
+// conflictRowNow is rowNow for a row as a conflict has it. That is in the terms of its own turn, if it has one.
+func (o *Open) conflictRowNow(ctx context.Context, l *table.Layout, row rowops.Row) (rowops.Row, error) {
+	from, err := o.mergedReader(ctx)
+	if err != nil {
+		return rowops.Row{}, err
+	}
+	now, err := o.rowNow(ctx, from, l, row)
+	if now.Data != nil || !o.InTurn || err != nil {
+		return now, err
+	}
+	if from, err = o.reader(ctx, o.Ours); err != nil {
+		return rowops.Row{}, err
+	}
+	return o.rowNow(ctx, from, l, row)
+}
+
+// asChecked returns the merge with the tables of the last Refresh as its working set. It is only for reading.
+func (o *Open) asChecked() *Open {
+	if o.lastChecked == nil || o.lastChecked.checked.Hash() != o.checked.Hash() || o.lastChecked.Played != o.Played {
+		view := &Open{graph: o.graph, header: o.header, checked: o.checked, versions: o.versions}
+		view.use(o.checked.Edit())
+		view.forgetWhereabouts()
+		o.lastChecked = view
+	}
+	return o.lastChecked
+}
+
+// isAsShown reports whether a cell of some type holds a value that was shown, perhaps while it had another type.
+func isAsShown(t value.Type, cell, shown value.Value) bool {
+	fitted, mismatch := t.Coerce(shown)
+	return cell.Equal(shown) || mismatch == nil && cell.Equal(fitted) || table.BecomesFile(shown, t)
+}
+
+// asItStands returns a conflict with the ours that the tables hold by now, and reports whether that is another.
+func (o *Open) asItStands(ctx context.Context, c *record.Conflict) (_ *record.Conflict, overtaken bool, err error) {
+	stands, overtaken, err := o.standing(ctx, c)
+	if !overtaken || err != nil {
+		return c, false, err
+	}
+	now := *c
+	now.Sides[Ours] = stands
+	last, err := o.lastAnswerAfter(c)
+	now.Authors[Ours] = ""
+	if last != nil && last.takes(Theirs) {
+		now.Authors[Ours] = last.authors[Theirs]
+	}
+	if now.Adding == record.CanAdd && (stands.Data == nil || last != nil && !last.Adds()) {
+		now.Adding = record.Replaced // the sum would start from a number that is no longer there
+	}
+	return &now, true, err
+}
+
+// lastAnswerAfter returns the last of the answers for later sources that have changed a conflict's cell or its row, or nil.
+func (o *Open) lastAnswerAfter(c *record.Conflict) (*storedAnswer, error) {
+	if o.Answered == 0 || c.Kind != record.Cell {
+		return nil, nil
+	}
+	if o.lastAnswers == nil {
+		if err := o.findLastAnswers(); err != nil {
+			return nil, err
+		}
+	}
+	row := o.FirstIDs.at(location{table: c.Table.ID, key: string(c.Key)})
+	last := o.lastAnswers[location{table: row.table, key: row.key, column: o.FirstIDs.of(c.ColumnID())}]
+	if whole := o.lastAnswers[row]; whole != nil && whole.source > c.Source {
+		last = whole
+	}
+	if last == nil || last.source <= c.Source {
+		return nil, nil
+	}
+	return last, nil
+}
+
+// findLastAnswers sets lastAnswers. A sum doesn't hide the answer that it was added to.
+func (o *Open) findLastAnswers() error {
+	all := map[location]*storedAnswer{}
+	for source := range o.Sources {
+		answers, err := o.answersOf(source)
+		if err != nil {
+			return err
+		}
+		for _, a := range answers {
+			at := o.FirstIDs.at(a.location())
+			if a.key != nil && !a.takes(Ours) && (!a.Adds() || all[at] == nil) {
+				all[at] = &a
+			}
+		}
+	}
+	o.lastAnswers = all
+	return nil
+}
