@@ -214,10 +214,5 @@ func (fields Fields) Refilled(id table.ID) bool { return fields.Marks(TagRefille
 // ownCopy is the bytes of a field of TagRefilled whose query only copied rows that the table had at that moment.
 const ownCopy = "own"
 
-// WithOwnCopy returns the fields with such a one.
-func (fields Fields) WithOwnCopy(id table.ID) Fields {
-	return fields.WithOnce(Field{Tag: TagRefilled, Table: id, Bytes: []byte(ownCopy)})
-}
-
-// IsOwnCopy reports whether a field is such a one.
+// IsOwnCopy reports whether a field has those bytes.
 func (f Field) IsOwnCopy() bool { return f.Tag == TagRefilled && string(f.Bytes) == ownCopy }

@@ -74,9 +74,7 @@ func (g *Graph) Write(ctx context.Context, d Draft) (*Commit, error) {
 // newCommit returns a draft's commit, as yet without its tables.
 func (g *Graph) newCommit(d Draft, catalog chunk.Hash) (c *Commit, err error) {
 	c = &Commit{Height: 1, Author: d.Author, Time: d.Time, Message: d.Message, Resolutions: d.Resolutions, Catalog: catalog}
-	if c.Fields, err = g.fieldsOf(d); err != nil {
-		return nil, err
-	}
+	c.Fields = fieldsOf(d)
 	if d.StampedLike == nil {
 		c.Fields = c.Fields.stamped(Format)
 	} else if d.StampedLike.IsStamped() {

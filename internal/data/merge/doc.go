@@ -16,9 +16,9 @@
 //  3. Merge the catalogs into a plan for each table (package definitions).
 //  4. For each row that theirs changed, look ours up and merge the cells (rows*.go). Package counts decides a
 //     count that both sides changed.
-//  5. Merge again, by identity, the rows whose keys changed and the children that depend on them (package moves, by
-//     way of rows_moved.go and routes.go). If the moves can't be trusted (track.go), the table may clash whole
-//     instead (untraced.go).
+//  5. Merge again, by their IDs, the rows whose keys changed and the children that depend on them (package moves, by
+//     way of rows_moved.go and past.go). After commits from before format 5, the table may clash whole instead
+//     (untraced.go).
 //  6. Check what was written against the constraints, views and foreign keys (constraints.go).
 //
 // If theirs changed far more than ours, the step runs in the other direction (reverse.go).

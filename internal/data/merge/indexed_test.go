@@ -5,12 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"tabletrail/internal/base/must"
-	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
-	"tabletrail/internal/data/merge/moves"
-	"tabletrail/internal/data/table"
-	"tabletrail/internal/data/value"
 	"tabletrail/internal/repo"
 )
 
@@ -41,27 +36,6 @@ func TestAKeyThatWasUsedAgainUnderAnotherTypeClashes(t *testing.T) {
 	l.on("start").exec("UPDATE t SET b = 'about the old row'").commit()
 	if l.on("main").merge("start") == 0 {
 		t.Error("the edit of the old row went to the new one")
-	}
-}
-
-func TestAReusedKeyIsFoundUnderItsFormerType(t *testing.T) {
-	l := indexedLab(t, "DELETE FROM t", "INSERT INTO t VALUES (1, 'new', NULL)", keyToText)
-	w := l.view()
-	key := value.AppendKey(nil, value.Text("1"))
-	if !must.Get(moves.ReusesSince(t.Context(), l.repo.Graph, l.head("start"), []*history.Commit{w.Head}, w.Data.Catalog.Table("t"))).Cuts(key, key) {
-		t.Error("it was not seen to be used again")
-	}
-}
-
-func TestPruneKeepsAMoveFromAKeyOfAFormerType(t *testing.T) {
-	l := indexedLab(t, "INSERT INTO t VALUES (2, 'gone', NULL)", "DELETE FROM t WHERE k = 2", keyToText)
-	w := l.exec("INSERT INTO t VALUES ('3', 'gone', NULL)").view()
-	e := w.Data.Edit()
-	move := table.KeyChange{From: value.AppendKey(nil, value.Text("2")), To: value.AppendKey(nil, value.Text("3"))}
-	l.ok(e.RecordMoves(w.Data.Catalog.Table("t"), move))
-	draft := history.Draft{Parents: []*history.Commit{w.Head}}
-	if must.Get(moves.Prune(t.Context(), l.repo.Graph, must.Get(e.Snapshot(t.Context())), draft, true)).Moves.IsZero() {
-		t.Error("the move is lost")
 	}
 }
 

@@ -33,7 +33,7 @@ type Merger struct {
 	// former holds what ours has removed from the tables in which a source has deleted rows.
 	former map[table.ID]*formerRows
 	// log has the keys that ours and the sources have shifted since the bases so far.
-	log *moves.ShiftLog
+	log *moves.Log
 	// joining says that this merge is itself one of those that make a virtual base.
 	joining bool
 	*memory

@@ -12,7 +12,8 @@ func TestRecountClashesWithAnotherRowOfAnEqualCount(t *testing.T) {
 		"a row that takes the key":    {[]string{remove, "UPDATE sites SET id = 1 WHERE id = 2"}, true},
 		"a new name":                  {[]string{"UPDATE sites SET name = 'spring' WHERE id = 1"}, false},
 		"another row is replaced":     {[]string{"DELETE FROM sites WHERE id = 2", "INSERT INTO sites VALUES (2, 'spring', 1)"}, false},
-		"the row is typed in again":   {[]string{remove, "INSERT INTO sites VALUES (1, 'weir', 1)"}, false},
+		"the row is typed in again":   {[]string{remove + "; INSERT INTO sites VALUES (1, 'weir', 1); INSERT INTO sites VALUES (3, 'bay', 1)"}, false},
+		"it is typed in again later":  {[]string{remove, "INSERT INTO sites VALUES (1, 'weir', 1)"}, true},
 	} {
 		for _, sides := range [][2]string{{"bob", "office"}, {"office", "bob"}} {
 			t.Run(name+" into "+sides[0], func(t *testing.T) {

@@ -29,9 +29,6 @@ type Move struct {
 	Came []byte
 }
 
-// Undone returns the move that takes m back.
-func (m Move) Undone() Move { return Move{Key: m.Key, Went: m.Came, Came: m.Went} }
-
 func stays(key []byte) Move { return Move{Key: key, Went: key, Came: key} }
 
 // A KeyChange says that the row with one key got another.
@@ -180,66 +177,10 @@ func (e *Editor) RecordMoves(l *Layout, changes ...KeyChange) error {
 	return e.moves.add(l.keySpace, changes)
 }
 
-// RecordDelete is for a row that is deleted. If it had moved to its key, a row that is inserted there later is a new one.
-func (e *Editor) RecordDelete(l *Layout, key []byte) error {
-	move, moved, err := e.MoveAt(l, key)
-	if !moved || move.Came == nil {
-		return err
-	}
-	return e.RecordMoves(l, Replacement(key))
-}
-
-// MoveAt returns the move that has been recorded at the key of a row, and whether there is one.
-func (e *Editor) MoveAt(l *Layout, key []byte) (Move, bool, error) {
-	// Replacements need not be written first, so that one statement can delete many rows that had moved.
-	if n := len(e.moves.waiting); n > 0 && !e.moves.waiting[n-1].Replaced {
-		if err := e.moves.flush(context.Background()); err != nil {
-			return Move{}, false, err
-		}
-	}
-	if e.moves.built.Root().IsZero() {
-		return stays(key), false, nil
-	}
-	data, moved, err := e.moves.built.Get(l.keySpace.entry(key))
-	if !moved {
-		return stays(key), false, err
-	}
-	move, err := decodeMove(key, data)
-	return move, err == nil, err
-}
-
 // Moves builds the tree of moves as it now stands, and returns its root.
 func (e *Editor) Moves(ctx context.Context) (chunk.Hash, error) {
 	err := e.moves.flush(ctx)
 	return e.moves.built.Root(), err
-}
-
-// ForgetMoves drops the record of a table's moves.
-func (e *Editor) ForgetMoves(ctx context.Context, l *Layout) error {
-	return e.moves.edit(ctx, func(entries *tree.Editor) error {
-		cursor := entries.Cursor()
-		for ok := cursor.Seek(l.keySpace[:]); ok && bytes.HasPrefix(cursor.Key(), l.keySpace[:]); ok = cursor.Next() {
-			if err := entries.Delete(cursor.Key()); err != nil {
-				return err
-			}
-		}
-		return cursor.Err()
-	})
-}
-
-// startEntry is the key of the entry that names the commit from which the moves start. Other keys are longer.
-var startEntry = []byte{0}
-
-// StartMovesFrom is for a merge. It says that the moves start from a parent other than the first.
-func (e *Editor) StartMovesFrom(ctx context.Context, commit chunk.Hash) error {
-	return e.moves.edit(ctx, func(entries *tree.Editor) error { return entries.Put(startEntry, commit[:]) })
-}
-
-// MovesStart returns the commit that StartMovesFrom named in a tree of moves, or zero.
-func (env *Env) MovesStart(root chunk.Hash) (commit chunk.Hash, err error) {
-	data, _, err := env.Trees.Open(root).Get(startEntry)
-	copy(commit[:], data)
-	return commit, err
 }
 
 // RecordedMoves yields the moves and replacements that a tree has in one key space. The caller may keep them.
@@ -256,3 +197,6 @@ func (env *Env) RecordedMoves(root chunk.Hash, space KeySpace) iter.Seq2[KeyChan
 		}
 	}
 }
+
+// Undone returns the move that takes m back.
+func (m Move) Undone() Move { return Move{Key: m.Key, Went: m.Came, Came: m.Went} }

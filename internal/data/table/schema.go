@@ -29,7 +29,7 @@ type Schema struct {
 	// Key names the primary key's columns. Without one, each row has a hidden key (see Env.NewHiddenKey).
 	Key []string `json:"key,omitempty"`
 	// Rekeyed is new whenever the key changes in a way that the record of moves can't follow, or the table is
-	// filled in such a way (see UntracedID). It is empty at first.
+	// filled in such a way (see IsUntraced). It is empty at first.
 	Rekeyed ID `json:"rekeyed,omitempty"`
 	// Pinned says that the table's key has been changed since format 5, so a Converter puts first keys in rows' marks.
 	Pinned      bool         `json:"pinned,omitempty"`

@@ -11,7 +11,6 @@ import (
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
-	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
 )
 
@@ -114,12 +113,4 @@ func (v Version) storedChangesTo(ctx context.Context, g *history.Graph, to Versi
 		return table.Delta{}, err
 	}
 	return table.Diff(ctx, was, now)
-}
-
-// Moves returns the root of the tree of moves that go with Data, or zero.
-func (v Version) Moves() chunk.Hash {
-	if v.Data == nil {
-		return chunk.Hash{}
-	}
-	return v.Data.Moves
 }

@@ -93,6 +93,12 @@ func (t *tracker) doubtedWith(ctx context.Context, side Side, key []byte) (keys 
 		}
 	}
 	ties, err := t.past[side].oldTies(ctx, key)
+	for i := 0; i < len(bothSides) && len(ties) > 0 && err == nil; i++ { // the row may have gone on from there, with a mark
+		var s *shifts
+		if s, err = t.shiftsAt(ctx, bothSides[i], key); err == nil {
+			keys = append(keys, s.strays[string(key)]...)
+		}
+	}
 	return append(keys, ties...), err
 }
 

@@ -11,9 +11,9 @@ import (
 	"tabletrail/internal/storage/tree"
 )
 
-// A ShiftLog knows which keys some commits may have shifted, so that a merge need not read the changes of a large side. It
+// A Log knows which keys some commits may have shifted, so that a merge need not read the changes of a large side. It
 // only grows, and so a merge of many sources reads each commit once. Forks of a merge share it.
-type ShiftLog struct {
+type Log struct {
 	graph *history.Graph
 	// floor is a commit below which nothing has been read. It is nil until Reach is called.
 	floor   *history.Commit
@@ -25,7 +25,7 @@ type ShiftLog struct {
 	tables  map[table.KeySpace]*tableLog
 }
 
-// A tableLog is what a ShiftLog's commits did to one table.
+// A tableLog is what a Log's commits did to one table.
 type tableLog struct {
 	layout *table.Layout
 	// shifted has the commits that shifted a key, by its digest, and anyKey those that may have shifted any.
@@ -46,20 +46,20 @@ type largeEdits struct {
 // mostRead is the most edits to one table that are read of a commit which lists none of its shifts.
 const mostRead = 2000
 
-// Logged passes the commits that a ShiftLog needs.
+// Logged passes the commits that a Log needs.
 func Logged() history.Filter {
 	return history.Shifting().Or(history.Reshaping(), history.Unmarked(), history.Deciding(), history.Tagged(history.TagHolding))
 }
 
 // NewLog returns the log of some commits.
-func NewLog(g *history.Graph, commits ...*history.Commit) *ShiftLog {
-	log := &ShiftLog{graph: g, entered: map[chunk.Hash]bool{}, tables: map[table.KeySpace]*tableLog{}}
+func NewLog(g *history.Graph, commits ...*history.Commit) *Log {
+	log := &Log{graph: g, entered: map[chunk.Hash]bool{}, tables: map[table.KeySpace]*tableLog{}}
 	log.Add(commits)
 	return log
 }
 
 // Add enters more commits.
-func (log *ShiftLog) Add(commits []*history.Commit) {
+func (log *Log) Add(commits []*history.Commit) {
 	for _, c := range commits {
 		if log.isWanted(c) && !log.entered[c.Hash] {
 			log.entered[c.Hash] = true
@@ -68,7 +68,7 @@ func (log *ShiftLog) Add(commits []*history.Commit) {
 	}
 }
 
-func (log *ShiftLog) isWanted(c *history.Commit) bool {
+func (log *Log) isWanted(c *history.Commit) bool {
 	if c.Shifts() || !c.KeepsIDs() || judges(c) {
 		return true
 	}
@@ -77,7 +77,7 @@ func (log *ShiftLog) isWanted(c *history.Commit) bool {
 }
 
 // Reach makes the log have all that is behind heads and not behind base. It may have more.
-func (log *ShiftLog) Reach(base *history.Commit, heads func() []*history.Commit) (err error) {
+func (log *Log) Reach(base *history.Commit, heads func() []*history.Commit) (err error) {
 	g := log.graph
 	if log.floor != nil {
 		if base, err = g.Ancestry(log.floor).FirstBase(base); err != nil || base != nil && base.Hash == log.floor.Hash {
@@ -97,11 +97,11 @@ func (log *ShiftLog) Reach(base *history.Commit, heads func() []*history.Commit)
 }
 
 // Note enters keys that were shifted while a commit was merged, as its rows followed their parents.
-func (log *ShiftLog) Note(l *table.Layout, merged *history.Commit, digests []uint32) {
+func (log *Log) Note(l *table.Layout, merged *history.Commit, digests []uint32) {
 	log.table(l).enter(merged, digests)
 }
 
-func (log *ShiftLog) table(l *table.Layout) *tableLog {
+func (log *Log) table(l *table.Layout) *tableLog {
 	if log.tables[l.KeySpace()] == nil {
 		log.tables[l.KeySpace()] = &tableLog{layout: l, shifted: map[uint32][]*history.Commit{}}
 	}
@@ -115,7 +115,7 @@ func (t *tableLog) enter(c *history.Commit, digests []uint32) {
 }
 
 // readShifts brings a table's log up to date.
-func (log *ShiftLog) readShifts(ctx context.Context, t *tableLog) error {
+func (log *Log) readShifts(ctx context.Context, t *tableLog) error {
 	versions := newVersions(log.graph, t.layout)
 	for ; t.read < len(log.commits); t.read++ {
 		c := log.commits[t.read]
@@ -182,7 +182,7 @@ func (t *tableLog) readEdits(ctx context.Context, g *history.Graph, c *history.C
 // A Past is the commits that one side has made since the base.
 type Past struct {
 	// Log has at least those.
-	Log *ShiftLog
+	Log *Log
 	// Has reports whether a commit of the log is one of them. If it is nil, all are.
 	Has func(*history.Commit) (bool, error)
 	// Partial says that the side has changes which are in none of them.

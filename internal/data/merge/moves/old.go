@@ -3,6 +3,7 @@ package moves
 import (
 	"bytes"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -54,7 +55,7 @@ func judges(c *history.Commit) bool {
 }
 
 // findOldWork brings log.old up to date.
-func (log *ShiftLog) findOldWork() error {
+func (log *Log) findOldWork() error {
 	unread := log.commits[log.scanned:]
 	if len(unread) == 0 {
 		return nil
@@ -133,16 +134,20 @@ func (p Past) Untraces(l *table.Layout) (bool, error) {
 }
 
 // readOldTables brings up to date what a table's log says of old work on the table as a whole.
-func (log *ShiftLog) readOldTables(t *tableLog) error {
+func (log *Log) readOldTables(t *tableLog) error {
 	if err := log.findOldWork(); err != nil || t.tablesRead == len(log.old) {
 		return err
 	}
 	versions := newVersions(log.graph, t.layout)
 	for ; t.tablesRead < len(log.old); t.tablesRead++ {
 		c := log.old[t.tablesRead]
+		bears, errBears := versions.bearsOn(c)
 		untraces, err := versions.untraces(c.Commit)
-		if err != nil {
+		if err := errors.Join(errBears, err); err != nil {
 			return err
+		}
+		if !bears {
+			continue
 		}
 		if untraces {
 			t.untraced = append(t.untraced, c.by)
@@ -208,7 +213,7 @@ func (v *versions) swapsInOlderTable(c *history.Commit, was, now *table.Layout) 
 }
 
 // readOldKeys brings up to date the keys that old work moved and deleted.
-func (log *ShiftLog) readOldKeys(ctx context.Context, t *tableLog) error {
+func (log *Log) readOldKeys(ctx context.Context, t *tableLog) error {
 	if err := log.findOldWork(); err != nil || t.keysRead == len(log.old) {
 		return err
 	}
@@ -218,24 +223,42 @@ func (log *ShiftLog) readOldKeys(ctx context.Context, t *tableLog) error {
 	}
 	versions := newVersions(log.graph, t.layout)
 	for ; t.keysRead < len(log.old); t.keysRead++ {
-		c := log.old[t.keysRead]
-		moves, err := versions.oldMoves(c.Commit)
-		if err != nil {
+		if err := t.readOld(ctx, versions, log.old[t.keysRead]); err != nil {
 			return err
-		}
-		for _, move := range moves {
-			t.moved[string(move.From)] = append(t.moved[string(move.From)], oldMove{move.To, true, c.by})
-			t.moved[string(move.To)] = append(t.moved[string(move.To)], oldMove{move.From, false, c.by})
-		}
-		digests, err := versions.oldDeletions(ctx, c.Commit)
-		if err != nil {
-			return err
-		}
-		for _, digest := range digests {
-			t.deleted[digest] = append(t.deleted[digest], c.by)
 		}
 	}
 	return nil
+}
+
+func (t *oldTable) readOld(ctx context.Context, v *versions, c oldWork) error {
+	if bears, err := v.bearsOn(c); !bears {
+		return err
+	}
+	moves, errMoves := v.oldMoves(c.Commit)
+	for _, move := range moves {
+		t.moved[string(move.From)] = append(t.moved[string(move.From)], oldMove{move.To, true, c.by})
+		t.moved[string(move.To)] = append(t.moved[string(move.To)], oldMove{move.From, false, c.by})
+	}
+	digests, err := v.oldDeletions(ctx, c.Commit)
+	for _, digest := range digests {
+		t.deleted[digest] = append(t.deleted[digest], c.by)
+	}
+	return errors.Join(errMoves, err)
+}
+
+// bearsOn reports whether old work counts in the table. A hold takes none back in a table of which nothing waits.
+func (v *versions) bearsOn(c oldWork) (bool, error) {
+	holding := c.by.Holding()
+	if holding == nil || holding.Definitions > 0 || c.by == c.Commit {
+		return true, nil
+	}
+	own, err := v.in(c.by)
+	if own == nil {
+		return false, err
+	}
+	places := v.graph.Env.Trees.Open(holding.Reasons).Cursor()
+	place := record.TablePlace(own.From.Name)
+	return places.Seek(place) && bytes.HasPrefix(places.Key(), place), places.Err()
 }
 
 // oldMoves returns the moves that an old commit recorded. A merge repeats those of others, and has its own only by an

@@ -18,19 +18,15 @@ import (
 type Member struct {
 	Table *table.Layout
 	Sides [3]rowops.Row
-	// Vacated is the last key that ours had for a row which it lacks, or nil.
-	Vacated []byte
 	// TheirKey is the key that theirs has for a row of a tangle, which Sides may have changed to follow a parent.
 	TheirKey []byte
-	// Passed are other keys that moves tie this row's to, and that no row of the tangle has.
-	Passed [][]byte
 	// Rehomed says which sides gave it another parent. That one may have the values that the old one had.
 	Rehomed [3]bool
 }
 
-// ForTrackedRow returns the delete conflict over a row whose moves are all recorded, so that nothing was guessed.
+// ForTrackedRow returns the delete conflict over a row whose sides are known by its ID, so that nothing was guessed.
 func ForTrackedRow(row Member, key []byte) *Conflict {
-	return &Conflict{Kind: Delete, Table: row.Table, Key: key, Column: -1, Sides: row.Sides, Subject: "r" + string(row.Vacated)}
+	return &Conflict{Kind: Delete, Table: row.Table, Key: key, Column: -1, Sides: row.Sides, Subject: "r"}
 }
 
 // OverTrackedRow reports whether ForTrackedRow made a conflict.
@@ -82,14 +78,10 @@ func membersAsJSON(members []Member, side Side) ([]byte, error) {
 
 // Rows returns the rows that a tangle or a delete conflict is about, and nothing for any other.
 func (c *Conflict) Rows() []Member {
-	switch {
-	case c.Kind != Delete:
-		return c.Members
-	case c.OverTrackedRow() && len(c.Subject) > 1:
-		return []Member{{Table: c.Table, Sides: c.Sides, Vacated: []byte(c.Subject[1:])}}
-	default:
+	if c.Kind == Delete {
 		return []Member{{Table: c.Table, Sides: c.Sides}}
 	}
+	return c.Members
 }
 
 // HasTwoRows reports whether both sides can be kept. That is so if a delete conflict is over rows under different
@@ -146,7 +138,9 @@ func membersIn(catalog *rowops.Converters, members []Member) (converted []Member
 // A tangle may have any number of members, so each is an entry of its own in the ledger, after all the conflicts.
 //
 //	key    memberMark | digest of the tangle's ID | position (4)
-//	value  layout | vacated key | their key | each side's key, cells and whether it is rehomed | passed keys
+//	value  layout | unused key | their key | each side's key, cells and whether it is rehomed | unused keys
+//
+// Only formats 3 and 4 have keys in the unused places.
 const memberMark = 0xff
 
 func memberPrefix(id []byte) []byte {
@@ -166,15 +160,12 @@ func (l *Ledger) putMembers(id []byte, members []Member) error {
 	for n, m := range members {
 		var w wire.Writer
 		w.Count(l.positionOf(m.Table))
-		WriteOptional(&w, m.Vacated)
+		WriteOptional(&w, nil)
 		WriteOptional(&w, m.TheirKey)
 		for side, row := range m.Sides {
 			WriteOptional(&w, row.Key)
 			WriteOptional(&w, row.Data)
 			w.Bool(m.Rehomed[side])
-		}
-		for _, key := range m.Passed {
-			WriteOptional(&w, key)
 		}
 		if err := l.rows.Put(binary.BigEndian.AppendUint32(slices.Clip(prefix), uint32(n)), w); err != nil {
 			return err
@@ -188,13 +179,15 @@ func (l *Ledger) members(id []byte) (members []Member, err error) {
 	cursor := l.rows.Cursor()
 	for ok := cursor.Seek(prefix); ok && bytes.HasPrefix(cursor.Key(), prefix); ok = cursor.Next() {
 		r := wire.NewReader(bytes.Clone(cursor.Value()))
-		m := Member{Table: l.layouts[r.Below(len(l.layouts))], Vacated: ReadOptional(r), TheirKey: ReadOptional(r)}
+		m := Member{Table: l.layouts[r.Below(len(l.layouts))]}
+		ReadOptional(r)
+		m.TheirKey = ReadOptional(r)
 		for side := range m.Sides {
 			m.Sides[side] = rowops.Row{Key: ReadOptional(r), Data: ReadOptional(r)}
 			m.Rehomed[side] = r.Bool()
 		}
 		for r.More() {
-			m.Passed = append(m.Passed, ReadOptional(r))
+			ReadOptional(r)
 		}
 		if err := r.End("a row of a tangle"); err != nil {
 			return nil, err

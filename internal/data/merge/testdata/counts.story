@@ -590,7 +590,10 @@ main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (
 ours: DELETE FROM t
 ours: INSERT INTO t VALUES (1, 3) ON CONFLICT DO UPDATE SET n = n + excluded.n
 theirs: UPDATE t SET n = 0
-conflicts: cell,t,[1],n
+conflicts: tangle,t,[1],-
+do: UPDATE trail_conflicts SET take = '{ours}'
+done:
+want: SELECT * FROM t => 1,3
 
 == a tally that is emptied and refilled after it has followed its parent
 main: CREATE TABLE p (id INTEGER PRIMARY KEY); INSERT INTO p VALUES (1);
@@ -707,10 +710,9 @@ theirs: UPDATE t SET n = n + 100
 conflicts: cell,t,[1],n
 want: SELECT n FROM t WHERE id = 1 => 113
 
-== an addition before a rebuild with another key, in one commit
+== an addition before a new key, in one commit
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, tag INTEGER, n COUNTER); INSERT INTO t VALUES (1, 2, 10), (2, 1, 20)
-ours: UPDATE t SET n = n + 3 WHERE id = 1; CREATE TABLE new (id INTEGER, tag INTEGER PRIMARY KEY, n COUNTER); INSERT INTO new SELECT * FROM t;
-  DROP TABLE t; ALTER TABLE new RENAME TO t
+ours: UPDATE t SET n = n + 3 WHERE id = 1; ALTER TABLE t DROP PRIMARY KEY; ALTER TABLE t ADD PRIMARY KEY (tag)
 theirs: UPDATE t SET n = n + 100
 conflicts:
 want: SELECT n FROM t ORDER BY id => 113 / 120

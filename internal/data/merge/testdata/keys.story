@@ -35,13 +35,11 @@ ours: CREATE TABLE x (s TEXT PRIMARY KEY, p TEXT); INSERT INTO x  SELECT * FROM 
 theirs: INSERT INTO t VALUES ('a', 'y')
 conflicts: schema,t,-,-
 
-== a table gets a key, and another loses its own and clashes whole
+== a table gets a key, and another loses its own
 main: CREATE TABLE t (s TEXT, n INT); INSERT INTO t VALUES ('a', 1), ('b', 2); CREATE TABLE u (s TEXT PRIMARY KEY, n INT); INSERT INTO u SELECT * FROM t
 ours: ALTER TABLE t ADD CONSTRAINT k PRIMARY KEY (s); ALTER TABLE u DROP PRIMARY KEY
 theirs: UPDATE t SET n = 5 WHERE s = 'a'; INSERT INTO t VALUES ('c', 3); UPDATE u SET n = 6 WHERE s = 'b'; ALTER TABLE t ADD g INT DEFAULT 4
-conflicts: schema,u,-,-
-do: UPDATE trail_conflicts SET take = '{theirs}'
-done:
+conflicts:
 want: SELECT * FROM t => a,5,4 / b,2,4 / c,3,4
 want: SELECT * FROM u ORDER BY s => a,1 / b,6
 
@@ -53,29 +51,30 @@ conflicts: schema,t,-,-
 
 == a laptop goes on under the old key after a made-up one came
 main: CREATE TABLE t (s TEXT PRIMARY KEY, n COUNTER); INSERT INTO t VALUES ('a', 1), ('b', 2)
-ours: CREATE TABLE x (id INTEGER PRIMARY KEY, s TEXT UNIQUE, n COUNTER); INSERT INTO x (s, n) SELECT * FROM t; DROP TABLE t; ALTER TABLE x RENAME TO t
+ours: ALTER TABLE t ADD id UUID DEFAULT (uuid()); ALTER TABLE t DROP PRIMARY KEY; ALTER TABLE t ADD PRIMARY KEY (id); CREATE UNIQUE INDEX names ON t (s)
 theirs: INSERT INTO t VALUES ('c', 3)
 ours merges theirs:
 ours: UPDATE t SET n = n + 10
 theirs: UPDATE t SET n = n + 100 WHERE s > 'a'; INSERT INTO t VALUES ('d', 4)
 conflicts:
-want: SELECT s, n, length(id) FROM t ORDER BY s => a,11,15 / b,112,15 / c,113,15 / d,4,15
+want: SELECT s, n, length(id) FROM t ORDER BY s => a,11,36 / b,112,36 / c,113,36 / d,4,36
 
-== a table without a key is rebuilt with UUIDs
+== a table without a key is given UUIDs
 main: CREATE TABLE t (s TEXT, n INT); INSERT INTO t VALUES ('a', 1), ('a', 1), ('b', 2), ('c', 3)
-ours: CREATE TABLE x (id UUID PRIMARY KEY DEFAULT (uuid()), s TEXT, n INT); INSERT INTO x (s, n) SELECT * FROM t; DROP TABLE t; ALTER TABLE x RENAME TO t
+ours: ALTER TABLE t ADD id UUID DEFAULT (uuid()); ALTER TABLE t ADD PRIMARY KEY (id)
 theirs: INSERT INTO t VALUES ('a', 1); UPDATE t SET n = 5 WHERE s = 'b'; DELETE FROM t WHERE s = 'c'
 conflicts:
 want: SELECT s, n FROM t ORDER BY s => a,1 / a,1 / a,1 / b,5
 
 == the old key stays unique beside the new one
 main: CREATE TABLE t (s TEXT PRIMARY KEY, ring TEXT); INSERT INTO t VALUES ('a', 'K1'), ('b', 'K2')
-ours: CREATE TABLE x (id INTEGER PRIMARY KEY, s TEXT, ring TEXT UNIQUE); INSERT INTO x (s, ring) SELECT * FROM t; DROP TABLE t; ALTER TABLE x RENAME TO t; UPDATE t SET id = iif(s = 'a', 1, 2)
+ours: ALTER TABLE t ADD id INTEGER; UPDATE t SET id = iif(s = 'a', 1, 2); ALTER TABLE t DROP PRIMARY KEY; ALTER TABLE t ADD PRIMARY KEY (id);
+  CREATE UNIQUE INDEX rings ON t (ring)
 theirs: UPDATE t SET ring = 'K1' WHERE s = 'b'
 conflicts: unique,t,[1],ring / unique,t,[2],ring
 do: UPDATE trail_conflicts SET take = '{theirs}'
 done:
-want: SELECT * FROM t => 1,a,K1 / 2,b,K1
+want: SELECT id, s, ring FROM t => 1,a,K1 / 2,b,K1
 
 == a new foreign key means the old key
 main: CREATE TABLE t (a INT PRIMARY KEY, b INT); INSERT INTO t VALUES (1, 2), (2, 1)
@@ -95,11 +94,14 @@ theirs: UPDATE t SET n = 23 WHERE id = 2
 conflicts:
 want: SELECT * FROM t WHERE id = 2 => 2,fen,23
 
-== a key that came and went in one commit hides which row is which
+== rows that swap keys while the table has none keep their IDs
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, site TEXT, n INT); INSERT INTO t VALUES (1, 'weir', 10), (2, 'marsh', 10)
 ours: ALTER TABLE t DROP PRIMARY KEY; UPDATE t SET id = 3 - id; ALTER TABLE t ADD PRIMARY KEY (id)
 theirs: UPDATE t SET n = 23 WHERE id = 2
-conflicts: schema,t,-,-
+conflicts: tangle,t,[2],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM t => 1,weir,10 / 2,marsh,23
 
 == ours displaces a row that has come to its parent's key since
 main: CREATE TABLE p (id INTEGER PRIMARY KEY, code TEXT UNIQUE); CREATE TABLE c (id INTEGER PRIMARY KEY, code TEXT REFERENCES p (code))
@@ -196,9 +198,7 @@ main: CREATE TABLE notes (tag TEXT, v TEXT); INSERT INTO notes VALUES ('a', 'x')
 ours: DELETE FROM notes WHERE tag = 'a'
 theirs: ALTER TABLE notes ADD PRIMARY KEY (tag)
 theirs: ALTER TABLE notes DROP PRIMARY KEY
-conflicts: schema,notes,-,-
-do: UPDATE trail_conflicts SET take = '{ours}'
-done:
+conflicts:
 want: SELECT tag FROM notes => b
 
 == a key that a foreign key needs stays, and a new reference has no default
@@ -224,7 +224,7 @@ main: CREATE TABLE s (id INTEGER PRIMARY KEY, name TEXT, d REAL); INSERT INTO s 
 ours: DROP TABLE s
 ours: CREATE TABLE s (id INTEGER PRIMARY KEY, name TEXT, d REAL); INSERT INTO s VALUES (1, 'ford', NULL)
 theirs: UPDATE s SET d = 2
-conflicts: schema,s,-,-
+conflicts: tangle,s,[1],-
 do: UPDATE trail_conflicts SET take = '{ours}'
 done:
 want: SELECT * FROM s => 1,ford,-

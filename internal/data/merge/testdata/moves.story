@@ -117,7 +117,7 @@ want: SELECT * FROM t => x,7
 main: CREATE TABLE t (a TEXT, n INT); INSERT INTO t VALUES ('x', 7), ('x', 7)
 ours: CREATE TABLE u AS SELECT DISTINCT * FROM t; DROP TABLE t; ALTER TABLE u RENAME TO t
 theirs: DELETE FROM t LIMIT 1
-conflicts: delete,t,*,-
+conflicts: tangle,t,*,-
 do: UPDATE trail_conflicts SET take = 'ours'
 done:
 want: SELECT * FROM t => x,7
@@ -219,46 +219,61 @@ do: UPDATE trail_conflicts SET take = '{ours}'
 done:
 want: SELECT * FROM t => 3,4
 
-== edits follow a rebuild that renames a column and the table
+== edits clash with a rebuild that renames the table
 main: CREATE TABLE fish (id INTEGER PRIMARY KEY, mass INT); INSERT INTO fish VALUES (1, 9999), (2, 20), (3, 30)
 ours: CREATE TABLE catches (mass_g INT, no INTEGER PRIMARY KEY); INSERT INTO catches SELECT mass, id FROM fish; DROP TABLE fish
 theirs: UPDATE fish SET mass = NULL WHERE id = 1; DELETE FROM fish WHERE id = 2; INSERT INTO fish VALUES (4, 40)
-conflicts:
-want: SELECT * FROM catches => -,1 / 30,3 / 40,4
+conflicts: schema,fish,-,-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM fish => 1,- / 3,30 / 4,40
 
-== edits go to the rebuilt table, not to the old one that was kept
+== edits clash with the rebuilt table, and not with the old one that was kept
 main: CREATE TABLE t (a TEXT, n INT); INSERT INTO t VALUES ('x', 1)
 ours: ALTER TABLE t RENAME TO kept; CREATE TABLE t (a TEXT NOT NULL, m INT); INSERT INTO t SELECT * FROM kept
 theirs: UPDATE t SET n = 2
-conflicts:
-want: SELECT t.m, kept.n FROM t, kept => 2,1
+conflicts: schema,t,-,n / tangle,t,*,-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT a, n FROM t => x,2
+want: SELECT * FROM kept => x,1
 
 == a rebuild over several commits
 main: CREATE TABLE t (a TEXT, n INT); INSERT INTO t VALUES ('x', 1), ('y', 2)
 ours: CREATE TABLE u AS SELECT upper(a) AS a, n AS m FROM t
 ours: DROP TABLE t; ALTER TABLE u RENAME TO t
 theirs: UPDATE t SET n = NULL WHERE a = 'x'
-conflicts:
-want: SELECT * FROM t => X,- / Y,2
+conflicts: schema,t,-,n / tangle,t,*,-
+do: UPDATE trail_conflicts SET take = '{ours}'
+done:
+want: SELECT * FROM t ORDER BY a => X,1 / Y,2
 
-== a rebuild that gives rows other keys moves them
+== a rebuild that gives a row another key, against its deletion
 main: CREATE TABLE t (code TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('a', 1)
 ours: CREATE TABLE u (code TEXT PRIMARY KEY, n INT); INSERT INTO u SELECT upper(code), n * 10 FROM t; DROP TABLE t; ALTER TABLE u RENAME TO t
 theirs: DELETE FROM t
-conflicts: delete,t,["a"],-
+conflicts: tangle,t,["a"],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT count(*) FROM t => 0
 
 == the same rebuild without a key, in another order
 main: CREATE TABLE t (depth INT, gear TEXT); INSERT INTO t VALUES (1, 'net'), (2, 'trap')
 ours: CREATE TABLE u AS SELECT depth * 100 AS depth, upper(gear) AS gear FROM t ORDER BY 1 DESC; DROP TABLE t; ALTER TABLE u RENAME TO t
 theirs: CREATE TABLE u AS SELECT depth * 100 AS depth, upper(gear) AS gear FROM t; DROP TABLE t; ALTER TABLE u RENAME TO t
-conflicts:
-want: SELECT * FROM t => 200,TRAP / 100,NET
+conflicts: tangle,t,*,-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM t ORDER BY depth => 100,NET / 200,TRAP
 
 == a rebuild whose rows can't be traced is one conflict
 main: CREATE TABLE t (depth INT, gear TEXT); INSERT INTO t VALUES (1, 'net'), (2, 'trap')
 ours: CREATE TABLE u AS SELECT DISTINCT depth * 100 AS depth, upper(gear) AS gear FROM t; DROP TABLE t; ALTER TABLE u RENAME TO t
 theirs: UPDATE t SET gear = 'line' WHERE depth = 1
-conflicts: schema,t,-,-
+conflicts: tangle,t,*,-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM t ORDER BY depth => 1,line / 2,trap
 
 == a removed value doesn't come back in a column that was computed from its own
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, mass INT); INSERT INTO t VALUES (1, 9999)
@@ -384,7 +399,7 @@ ours: UPDATE t SET id = 2
 ours merges gone: UPDATE trail_conflicts SET take = 'ours'
 theirs: UPDATE t SET id = 3
 theirs merges gone: UPDATE trail_conflicts SET take = 'ours'
-conflicts: tangle,t,[1],-
+conflicts: delete,t,[2],-
 do: UPDATE trail_conflicts SET take = '{ours}'
 done:
 want: SELECT * FROM t => 2,7
@@ -420,10 +435,10 @@ theirs: UPDATE t SET n = n + 5 WHERE name = 'heron'
 ana: UPDATE t SET id = id + 10; UPDATE t SET id = 13 - id; INSERT INTO t VALUES (3, 'tern', 0), (4, 'tern', 0)
 ours: ALTER TABLE t DROP PRIMARY KEY; ALTER TABLE t ADD PRIMARY KEY (name)
 ours merges ana: UPDATE trail_conflicts SET take = 'theirs'
-conflicts: schema,t,-,-
+conflicts: tangle,t,[1],-
 do: UPDATE trail_conflicts SET take = '{theirs}'
 done:
-want: SELECT * FROM t => 1,heron,5 / 2,egret,0
+want: SELECT * FROM t => 1,heron,5 / 2,egret,0 / 3,tern,0 / 4,tern,0
 
 == a new table is merged in with its rows swapped
 main: CREATE TABLE u (id INTEGER PRIMARY KEY)
@@ -468,13 +483,15 @@ theirs: UPDATE t SET b = 2
 conflicts:
 want: SELECT * FROM t => 1,1,2
 
-== a row that one commit deletes and inserts again is the same row
+== a row that one commit deletes and inserts again with other values is a new row
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, a INT, b INT); INSERT INTO t VALUES (1, 0, 0), (2, 0, 0)
 ours: DELETE FROM t WHERE id = 2
 ours: DELETE FROM t; INSERT INTO t VALUES (1, 1, 0)
 theirs: UPDATE t SET b = 2 WHERE id = 1
-conflicts:
-want: SELECT * FROM t => 1,1,2
+conflicts: tangle,t,[1],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM t => 1,0,2
 
 == both takes a new child to its renumbered parent
 main: CREATE TABLE sites (id INT PRIMARY KEY, name TEXT); INSERT INTO sites VALUES (1, 'weir');

@@ -15,7 +15,9 @@ theirs: UPDATE t SET n = n + 1 WHERE id = 1
 ours: DELETE FROM t WHERE id = 1
 ours: INSERT INTO t VALUES (1, 'weir', 1)
 ours: UPDATE t SET name = 'Weir' WHERE id = 1
-conflicts:
+conflicts: tangle,t,[1],-
+do: UPDATE trail_conflicts SET take = '{ours}'
+done:
 want: SELECT * FROM t => 1,Weir,1 / 2,ford,4
 
 == a count is back at its number, and another row's key is used again
@@ -34,9 +36,9 @@ theirs: UPDATE t SET n = n + 1 WHERE id = 1
 ours: DELETE FROM t WHERE id = 1
 ours: INSERT INTO t VALUES (1, 'spring', 1)
 ours: UPDATE t SET id = 8 WHERE id = 1
-conflicts: tangle,t,[1],-
+conflicts: delete,t,[1],-
 do: UPDATE trail_conflicts SET take = '{theirs}'
-want: SELECT * FROM t => 1,weir,1 / 2,ford,4
+want: SELECT * FROM t => 1,weir,1 / 2,ford,4 / 8,spring,1
 
 == a count is back at its number, and a refill puts a row with an equal count under its key
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, n COUNTER); INSERT INTO t VALUES (1, 'weir', 1); CREATE TABLE list (name TEXT); INSERT INTO list VALUES ('spring')
@@ -64,7 +66,10 @@ theirs: UPDATE t SET n = 0 WHERE id = 1
 theirs: UPDATE t SET n = n + 1 WHERE id = 1
 ours: DROP TABLE t
 ours: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, n COUNTER); INSERT INTO t VALUES (1, 'spring', 1)
-conflicts: schema,t,-,-
+conflicts: tangle,t,[1],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM t => 1,weir,1
 
 == a count is back at its number, and an untraced rebuild swaps its row with one of an equal count
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, n COUNTER); INSERT INTO t VALUES (1, 'weir', 1), (2, 'ford', 1)
@@ -77,9 +82,9 @@ conflicts: tangle,t,[1],-
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, n COUNTER); INSERT INTO t VALUES (1, 'weir', 1), (2, 'ford', 1)
 theirs: UPDATE t SET n = n - 1 WHERE id = 1
 theirs: UPDATE t SET n = n + 1 WHERE id = 1
-ours: CREATE TABLE u (id INTEGER PRIMARY KEY, name TEXT, n COUNTER); INSERT INTO u SELECT id, upper(name), n FROM t; DROP TABLE t; ALTER TABLE u RENAME TO t
+ours: CREATE TABLE u (id INTEGER PRIMARY KEY, name TEXT, n COUNTER); INSERT INTO u SELECT id, name, n FROM t; DROP TABLE t; ALTER TABLE u RENAME TO t
 conflicts:
-want: SELECT * FROM t => 1,WEIR,1 / 2,FORD,1
+want: SELECT * FROM t => 1,weir,1 / 2,ford,1
 
 == a count is back at its number, and a committed copy takes its table's place
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, n COUNTER); INSERT INTO t VALUES (1, 'weir', 1), (2, 'ford', 1)

@@ -49,7 +49,9 @@ main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO
   CREATE TABLE s (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO s VALUES (5, 'bay')
 ours: DELETE FROM t WHERE id = 2; UPDATE t SET name = 'weir'; INSERT INTO t (id, name) SELECT * FROM s
 theirs: UPDATE t SET note = 'deep' WHERE id = 1; DELETE FROM t WHERE id = 2
-conflicts:
+conflicts: tangle,t,[2],-
+do: UPDATE trail_conflicts SET take = '{ours}'
+done:
 want: SELECT * FROM t => 1,weir,deep / 5,bay,-
 
 == both sides refresh a summary alike
@@ -94,12 +96,15 @@ ours: INSERT INTO new SELECT id + 100, upper(name) FROM t; DROP TABLE t; ALTER T
 theirs: DELETE FROM t WHERE id = 1
 conflicts: tangle,t,[1],-
 
-== an untraced rebuild, against the dropping of the column that tells the rows apart
+== a rebuild that swaps rows, against the dropping of the column that tells them apart
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL)
 ours: CREATE TABLE new (id INTEGER PRIMARY KEY, name TEXT, note TEXT)
 ours: INSERT INTO new SELECT 3 - id, name, note FROM t; DROP TABLE t; ALTER TABLE new RENAME TO t
 theirs: UPDATE t SET note = 'deep' WHERE id = 1; ALTER TABLE t DROP name
-conflicts: schema,t,-,-
+conflicts: schema,t,-,name / tangle,t,[1],-
+do: UPDATE trail_conflicts SET take = '{ours}'
+done:
+want: SELECT * FROM t => 1,ford,- / 2,weir,-
 
 == a foreign key is made and dropped again, against a swap of its parents
 main: CREATE TABLE p (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO p VALUES (1, 'weir'), (2, 'ford'); CREATE TABLE c (id INTEGER PRIMARY KEY, site INTEGER)
@@ -134,14 +139,18 @@ conflicts: schema,t,-,name / tangle,t,[1],-
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'wier', NULL), (2, 'ford', NULL)
 ours: UPDATE t SET name = 'weir' WHERE id = 1; CREATE TABLE keep AS SELECT * FROM t; DELETE FROM t; INSERT INTO t SELECT * FROM keep; DROP TABLE keep
 theirs: UPDATE t SET note = 'deep' WHERE id = 1
-conflicts:
-want: SELECT * FROM t => 1,weir,deep / 2,ford,-
+conflicts: tangle,t,[1],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM t => 1,wier,deep / 2,ford,-
 
 == a rebuild without a key adds a column of UUIDs, against a deletion
 main: CREATE TABLE t (name TEXT); INSERT INTO t VALUES ('weir'), ('ford'), ('ford')
 ours: CREATE TABLE new (name TEXT, tag UUID DEFAULT (uuid())); INSERT INTO new (name) SELECT * FROM t; DROP TABLE t; ALTER TABLE new RENAME TO t
 theirs: DELETE FROM t WHERE name = 'weir'
-conflicts:
+conflicts: delete,t,*,-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
 want: SELECT name, count(DISTINCT tag) FROM t GROUP BY name => ford,2
 
 == a rebuild through a staging table adds a column of UUIDs, against a deletion
@@ -149,7 +158,9 @@ main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO t VALUES (
 ours: CREATE TABLE staging AS SELECT * FROM t; DROP TABLE t; CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, tag TEXT DEFAULT (uuid()));
   INSERT INTO t (id, name) SELECT * FROM staging; DROP TABLE staging
 theirs: DELETE FROM t WHERE name = 'weir'
-conflicts:
+conflicts: delete,t,[1],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
 want: SELECT name, count(DISTINCT tag) FROM t GROUP BY name => ford,2
 
 == a table is emptied, and a later commit refills it with keys that it never had, against a deletion
@@ -266,8 +277,10 @@ want: SELECT * FROM t => 1,weir,deep / 2,ford,- / 3,marsh,-
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)
 ours: REPLACE INTO t SELECT id, upper(name), note FROM t WHERE id = 1; DELETE FROM t WHERE id = 3
 theirs: UPDATE t SET note = 'deep' WHERE id = 1; DELETE FROM t WHERE id = 3
-conflicts:
-want: SELECT * FROM t => 1,WEIR,deep / 2,ford,-
+conflicts: tangle,t,[1],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM t => 1,weir,deep / 2,ford,-
 
 == REPLACE takes its keys from the table, and its cells from other rows of that
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)
@@ -371,8 +384,10 @@ main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO
 ours: CREATE TABLE s (id INTEGER, name TEXT); INSERT INTO s VALUES (5, 'bay'); DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 'Weir', NULL);
   INSERT INTO t (id, name) SELECT * FROM s
 theirs: UPDATE t SET note = 'deep' WHERE name = 'weir'
-conflicts:
-want: SELECT * FROM t => 1,Weir,deep / 2,ford,- / 3,marsh,- / 5,bay,-
+conflicts: tangle,t,[1],-
+do: UPDATE trail_conflicts SET take = '{ours}'
+done:
+want: SELECT * FROM t => 1,Weir,- / 2,ford,- / 3,marsh,- / 5,bay,-
 
 == every row is added to, one is deleted, and one comes from an archive, against an addition
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 3), (2, 5), (3, 0)
@@ -387,15 +402,19 @@ main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO
 ours: INSERT INTO t SELECT id + 20, name, 'new' FROM t WHERE id = 1; DELETE FROM t WHERE id = 3
 ours: UPDATE t SET id = id + 10 WHERE id < 3; UPDATE t SET id = 13 - id WHERE id IN (11, 12)
 theirs: DELETE FROM t WHERE id = 3
-conflicts:
+conflicts: tangle,t,[3],-
+do: UPDATE trail_conflicts SET take = '{ours}'
+done:
 want: SELECT * FROM t => 1,ford,- / 2,weir,- / 21,weir,new
 
 == both sides type a table in again
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)
 ours: DROP TABLE t; CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'Weir', NULL), (2, 'ford', NULL)
 theirs: DROP TABLE t; CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', 'deep'), (2, 'ford', NULL)
-conflicts:
-want: SELECT * FROM t => 1,Weir,deep / 2,ford,-
+conflicts: tangle,t,[1],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM t => 1,weir,deep / 2,ford,-
 
 == a table is typed in again with another key
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)

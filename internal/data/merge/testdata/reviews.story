@@ -281,7 +281,7 @@ want: SELECT * FROM t => 1,20 / 2,10 / 9,2 / 20,7
 == a view gets back a dropped column, in a table that another branch gave a new key
 main: CREATE TABLE s (a INT PRIMARY KEY, c INT); INSERT INTO s VALUES (7, 70), (9, 90)
 ours: ALTER TABLE s DROP c; INSERT INTO s VALUES (8)
-ben: CREATE TABLE x (k INTEGER PRIMARY KEY, a INT, c INT); INSERT INTO x SELECT NULL, * FROM s; DROP TABLE s; ALTER TABLE x RENAME TO s
+ben: ALTER TABLE s ADD k UUID DEFAULT (uuid()); ALTER TABLE s DROP PRIMARY KEY; ALTER TABLE s ADD PRIMARY KEY (k)
 caz: CREATE VIEW v AS SELECT a, c FROM s
 conflicts of ben caz: schema,v,-,-
 do: UPDATE trail_conflicts SET take = 'theirs'

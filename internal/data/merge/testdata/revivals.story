@@ -5,7 +5,7 @@ main: UPDATE sites SET id = 3 WHERE id = 1
 main: DELETE FROM sites WHERE id = 3
 ours reverts main
 theirs restores first sites
-conflicts: tangle,sites,[1],-
+conflicts: delete,sites,[1],-
 do: UPDATE trail_conflicts SET take = '{ours}'
 want: SELECT * FROM sites => 2,marsh / 3,weir
 done
@@ -17,7 +17,7 @@ main: DELETE FROM sites WHERE id = 3
 ours reverts main
 ours: UPDATE sites SET id = 4 WHERE id = 3
 theirs reverts main
-conflicts: tangle,sites,[3],-
+conflicts: delete,sites,[3],-
 do: UPDATE trail_conflicts SET take = '{ours}'
 want: SELECT * FROM sites => 2,marsh / 4,weir
 done

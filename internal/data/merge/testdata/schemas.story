@@ -360,15 +360,20 @@ main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO
 theirs: UPDATE t SET note = 'dry' WHERE id = 2
 ours: CREATE TABLE new (id INTEGER, k TEXT DEFAULT 'a', name TEXT, note TEXT, PRIMARY KEY (id, k));
   INSERT INTO new (id, name, note) SELECT id + 1, name, note FROM t; DROP TABLE t; ALTER TABLE new RENAME TO t
-conflicts: schema,t,-,-
+conflicts: tangle,t,[2,"a"],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT id, name, note FROM t => 1,weir,- / 2,marsh,dry
 
 == a rebuild from a join that keeps the keys
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'marsh', NULL)
 theirs: UPDATE t SET note = 'dry' WHERE id = 2
 ours: CREATE TABLE new (id INTEGER PRIMARY KEY, name TEXT, note TEXT);
   INSERT INTO new SELECT t.id, upper(name), note FROM (SELECT 1) JOIN t; DROP TABLE t; ALTER TABLE new RENAME TO t
-conflicts:
-want: SELECT lower(name) FROM t WHERE note = 'dry' => marsh
+conflicts: tangle,t,[2],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM t => 1,weir,- / 2,marsh,dry
 
 == a rebuild in batches that keeps the keys
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'marsh', NULL)
@@ -376,8 +381,10 @@ theirs: UPDATE t SET note = 'dry' WHERE id = 2
 ours: CREATE TABLE new (id INTEGER PRIMARY KEY, name TEXT, note TEXT);
   INSERT INTO new SELECT id, upper(name), note FROM t WHERE id = 1; INSERT INTO new SELECT id, upper(name), note FROM t WHERE id = 2;
   DROP TABLE t; ALTER TABLE new RENAME TO t
-conflicts:
-want: SELECT lower(name) FROM t WHERE note = 'dry' => marsh
+conflicts: tangle,t,[2],-
+do: UPDATE trail_conflicts SET take = '{ours}'
+done:
+want: SELECT * FROM t => 1,WEIR,- / 2,MARSH,-
 
 == a rebuild in two commits that changes no row
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'marsh', NULL)
@@ -392,13 +399,19 @@ main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO
 theirs: UPDATE t SET note = 'dry' WHERE id = 2
 ours: CREATE TABLE new (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO new SELECT id + 1, name, note FROM t
 ours: DROP TABLE t; ALTER TABLE new RENAME TO t
-conflicts: schema,t,-,-
+conflicts: tangle,t,[2],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM t => 1,weir,- / 2,marsh,dry
 
 == a rebuild without a key whose new values are other rows' old ones
 main: CREATE TABLE t (n INTEGER, note TEXT); INSERT INTO t VALUES (10, NULL), (20, NULL)
 theirs: UPDATE t SET note = 'dry' WHERE n = 20
 ours: CREATE TABLE new (n INTEGER, note TEXT); INSERT INTO new SELECT DISTINCT n * 2, note FROM t; DROP TABLE t; ALTER TABLE new RENAME TO t
-conflicts: schema,t,-,-
+conflicts: tangle,t,*,-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM t ORDER BY n => 10,- / 20,dry
 
 == a rebuild through a staging table, after an edit in the same commit
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'marsh', NULL)
@@ -428,8 +441,10 @@ main: CREATE TABLE t (n INTEGER, note TEXT); INSERT INTO t VALUES (10, NULL), (2
 theirs: UPDATE t SET note = 'dry' WHERE n = 20
 ours: CREATE TABLE new (n INTEGER, note TEXT); INSERT INTO new SELECT n * 2, note FROM t WHERE n = 10;
   INSERT INTO new SELECT n * 2, note FROM t WHERE n = 20; DROP TABLE t; ALTER TABLE new RENAME TO t
-conflicts:
-want: SELECT n FROM t WHERE note = 'dry' => 40
+conflicts: tangle,t,*,-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM t ORDER BY n => 10,- / 20,dry
 
 == a new view that can't follow a renamed column, whose name another has taken
 main: CREATE TABLE a (id INTEGER PRIMARY KEY, mass INTEGER); CREATE TABLE b (id INTEGER PRIMARY KEY, mass INTEGER)
