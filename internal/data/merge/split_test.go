@@ -14,6 +14,7 @@ import (
 	"tabletrail/internal/data/merge"
 	"tabletrail/internal/data/rules"
 	"tabletrail/internal/data/split"
+	"tabletrail/internal/data/table"
 	"tabletrail/internal/repo"
 )
 
@@ -269,17 +270,18 @@ func TestReviewShowsTheLastWordOfALaptopThatHasNotHeard(t *testing.T) {
 func (h *host) meetInLandedRows(own, other *history.Commit) bool {
 	g := h.repo.Graph
 	tables := map[string]int{}
-	moved, err := g.Env.MovedSpaces(own.Fields.Moves())
-	h.ok(err)
 	for _, pair := range [][2]*history.Commit{{h.head("main"), other}, {other, h.shared}, {h.head(own.Parents[0].String()), own}} {
 		change, err := g.Delta(h.Context(), pair[0], pair[1])
 		h.ok(err)
-		changed := map[string]bool{}
+		changed, moved := map[string]bool{}, map[string]bool{}
 		for _, t := range change.Tables {
 			changed[t.Layout().Name] = true
+			moves, err := table.KeyChangesIn(t.Rows)
+			h.ok(err)
+			moved[t.Layout().Name] = len(moves) > 0
 		}
 		for _, link := range change.To.Links() {
-			if pair[1] == own && slices.Contains(moved, link.Target.KeySpace()) {
+			if pair[1] == own && moved[link.Target.Name] {
 				changed[link.Child.Name] = true
 			}
 		}
