@@ -1,6 +1,7 @@
 package tabletrail_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -30,8 +31,8 @@ func taggedChange(random *rand.Rand) string {
 		"UPDATE $table SET note = '$any' WHERE id = $old", "UPDATE $table SET note = 'b' WHERE id = $old",
 		"UPDATE $table SET n = $any WHERE id = $old", "UPDATE $table SET n = n + $any WHERE id = $old",
 		"DELETE FROM $table WHERE id = $old", "DELETE FROM $table WHERE id = $old",
-		"UPDATE sites SET ring = $new WHERE id = $old",
-		"INSERT INTO samples (tag, site, n) SELECT tag || '-$tag', id, 1 FROM sites WHERE id = $old",
+		"UPDATE sites SET ring = $new WHERE id = $old", "UPDATE $table SET id = $new WHERE id = $old",
+		"INSERT INTO samples (tag, site, n) VALUES ((SELECT tag FROM sites WHERE id = $old) || '-$tag', $old, 1)",
 	)
 	return strings.NewReplacer(
 		"$table", one("sites", "sites", "samples"), "$old", one("1", "1", "2"), "$new", one("3", "4"),
@@ -64,21 +65,49 @@ func cardOf(t *testing.T, db *tabletrail.DB, author string) tabletrail.Conflict 
 	return cards[slices.IndexFunc(cards, func(c tabletrail.Conflict) bool { return c.TheirAuthor == author })]
 }
 
-// heldAt returns what the tables hold in the place of a card, spelled as the card spells a side.
-func heldAt(db *tabletrail.DB, c tabletrail.Conflict) string {
-	t := must(must(db.State()).Working().Table(c.Table))
-	row := must(t.RowByKey(c.RowKey))
-	if row == nil {
-		return ""
+// holds reports whether the tables hold what a card showed for an answer. Rows go by their tags, since keys may change.
+func holds(db *tabletrail.DB, c tabletrail.Conflict, tag, shown string) bool {
+	has := func(table, condition string, args ...any) bool {
+		return one(db.SQL(), "SELECT count(*) FROM "+table+" WHERE "+condition, args...) == int64(1)
 	}
 	if c.Column != "" {
-		return row.Values[must(t.Position(c.Column))].Text()
+		return c.Column == "site" || has(c.Table, "tag = ? AND ifnull("+c.Column+", '') || '' = ?", tag, shown) || shown == "" && !has(c.Table, "tag = ?", tag)
 	}
-	var cells []string
-	for i, v := range row.Values {
-		cells = append(cells, fmt.Sprintf("%q:%s", t.Columns[i].Name, must(json.Marshal(v))))
+	kept := map[any]bool{}
+	for table, rows := range rowsOn(c, shown) {
+		for _, row := range rows {
+			kept[row["tag"]] = true
+			if !has(table, "tag = ? AND note IS ? AND n IS ?", row["tag"], row["note"], row["n"]) {
+				return false
+			}
+		}
 	}
-	return "{" + strings.Join(cells, ",") + "}"
+	for table, rows := range rowsOn(c, c.Sides[tabletrail.Ours].Text()) {
+		if slices.ContainsFunc(rows, func(row map[string]any) bool { return !kept[row["tag"]] && has(table, "tag = ?", row["tag"]) }) {
+			return false
+		}
+	}
+	return true
+}
+
+// rowsOn returns the rows that one side of a delete conflict or a tangle shows, by table.
+func rowsOn(c tabletrail.Conflict, side string) (rows map[string][]map[string]any) {
+	if side != "" && c.Kind != "tangle" {
+		side = fmt.Sprintf("{%q: [%s]}", c.Table, side)
+	}
+	check(json.Unmarshal([]byte(cmp.Or(side, "{}")), &rows))
+	return rows
+}
+
+// tagAt returns the tag of the row that a card over one column is about, as the branch in question knows it.
+func tagAt(t *testing.T, db *tabletrail.DB, c tabletrail.Conflict) string {
+	state := must(db.State())
+	for _, version := range []*tabletrail.Snapshot{must(state.At(t.Context(), c.Source)), state.Working()} {
+		if row := must(must(version.Table(c.Table)).RowByKey(c.RowKey)); row != nil {
+			return row.Values[1].Text()
+		}
+	}
+	return ""
 }
 
 // answerCard gives a card an answer by its ID or through SQL, and returns what the card showed for that.
@@ -153,6 +182,7 @@ func answerAtRandom(t *testing.T, db *tabletrail.DB, random *rand.Rand) {
 		c := cards[random.IntN(len(cards))]
 		takes := answersTo(c)
 		take := takes[random.IntN(len(takes))]
+		tag := tagAt(t, db, c)
 		shown, err := answerCard(t, db, c, take, random.IntN(2) == 0)
 		t.Logf("%s for %s: %s %s %s %s %v: %v", take, c.TheirAuthor, c.Kind, c.Table, c.RowKey, c.Column, c.Sides, err)
 		if errors.Is(err, tabletrail.ErrNotAsShown) && take != "ours" || take == "base" && strings.Contains(fmt.Sprint(err), "no one base") {
@@ -162,10 +192,10 @@ func answerAtRandom(t *testing.T, db *tabletrail.DB, random *rand.Rand) {
 		}
 		isPlain := c.Kind == "cell" || c.Kind == "delete"
 		asksAgain := slices.ContainsFunc(cardsOf(t, db), func(now tabletrail.Conflict) bool {
-			return now.Table == c.Table && now.RowKey == c.RowKey && (now.Source == c.Source || !isPlain)
+			return now.Table == c.Table && now.RowKey == c.RowKey && (now.Source == c.Source || !isPlain) || now.Kind == "tangle" && !isPlain
 		})
-		if held := heldAt(db, c); held != shown && !asksAgain && (isPlain || take != "ours") {
-			t.Fatalf("the card showed %q, and the table holds %q", shown, held)
+		if !asksAgain && (isPlain || take != "ours") && !holds(db, c, tag, shown) {
+			t.Fatalf("the tables lack %q, which the card showed", shown)
 		}
 	}
 }

@@ -35,7 +35,8 @@ type DB struct {
 	// which many people have, such as root. It is told whether the database has a remote.
 	NeedsName func(shared bool) bool
 
-	repo *repo.Repo
+	repo        *repo.Repo
+	upgradeNote string
 
 	mu    sync.Mutex
 	pools map[string]*sql.DB // by revision
@@ -52,6 +53,11 @@ func opened(r *repo.Repo, err error) (*DB, error) {
 	}
 	db := &DB{repo: r, pools: map[string]*sql.DB{}}
 	r.Files.MayEvict = db.mayEvict
+	if r.HasOlderMerge() {
+		if err := db.reopenMerge(context.Background()); err != nil {
+			return nil, errors.Join(fmt.Errorf("can't reopen the merge that an earlier release left open, which that release can still finish or abort: %w", err), r.Close())
+		}
+	}
 	return db, nil
 }
 

@@ -23,6 +23,7 @@ const (
 	NewsDecided  NewsKind = "decided"  // clashes were settled
 	NewsAccepted NewsKind = "accepted" // work that a rule held was taken
 	NewsRejected NewsKind = "rejected" // work was turned down
+	NewsReopened NewsKind = "reopened" // an upgrade has put edits in an open merge on a branch
 	NewsUnknown  NewsKind = "unknown"  // the commits could not be read
 )
 
@@ -85,7 +86,7 @@ func NotesOf(news []News) (notes []string) {
 	var last []string
 	decisions := 0
 	for _, item := range news {
-		if item.Kind == NewsRejected || item.Kind == NewsUnknown {
+		if item.Kind != NewsDecided && item.Kind != NewsAccepted {
 			last = append(last, item.Notes...)
 			continue
 		}

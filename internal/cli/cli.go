@@ -70,6 +70,9 @@ func (a *app) inDB(run func(context.Context, *tabletrail.DB, []string) error) fu
 		if err != nil {
 			return err
 		}
+		if note := db.UpgradeNote(); note != "" {
+			a.tell("%s", note)
+		}
 		db.NeedsName = a.needsName
 		err = errors.Join(run(cmd.Context(), db, args), late(db.CloseContext(cmd.Context())))
 		if db.Changed() && cmd.Name() != "sync" { // whose code tells of the host, and which is safe to repeat

@@ -17,9 +17,10 @@
 //   - The open merge: open.go, start.go, listing.go and refresh.go. A conflict gets its authors in authors.go.
 //   - Carrying out an answer: answer.go. It goes on in put_*.go for a cell, a row or a definition, in constraint*.go
 //     for a broken constraint, and in dependencies.go and repair_view.go for a broken view or foreign key. They read
-//     the sides through sides.go, and change schemas through alter.go. edits*.go keep them from undoing an edit by hand.
+//     the sides through sides.go, find rows by their IDs in counterparts.go, and change schemas through alter.go. edits*.go keep them from undoing an edit by hand.
 //   - A review of several sources, which ends as if they were merged one at a time: series*.go, then turn*.go.
-//     format1.go converts one that the first release left open.
+//     standing.go, series_closed.go and promise.go keep an answer from giving anything but what its row shows.
+//   - A merge that an earlier release left open: reopen.go.
 //   - Telling people: consequences.go, decisions.go and affected_rows.go.
 //
 // Its tests are with those of package merge, since each of them merges and then settles, through SQL as a user would.

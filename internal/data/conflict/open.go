@@ -227,25 +227,36 @@ func (o *Open) Save(ctx context.Context) (_ chunk.Hash, err error) {
 	return o.graph.Env.Trees.Chunks().Put(append(chunk.AppendHeader(nil, chunk.KindMerge, refs...), payload...))
 }
 
-// Load reads what Save stored.
-func Load(g *history.Graph, h chunk.Hash) (*Open, error) {
-	trees := g.Env.Trees
-	_, payload, err := chunk.Load(trees.Chunks(), h, chunk.KindMerge)
+// loadHeader reads that of an open merge, which may be of an older format.
+func loadHeader(g *history.Graph, stored chunk.Hash) (h header, err error) {
+	_, payload, err := chunk.Load(g.Env.Trees.Chunks(), stored, chunk.KindMerge)
 	if err != nil {
+		return h, err
+	}
+	err = json.Unmarshal(payload, &h)
+	if h.Format > format {
+		return h, fmt.Errorf("the open merge is in format %d: %w", h.Format, chunk.ErrNewerFormat)
+	}
+	if err != nil || len(h.Sources) == 0 {
+		return h, fmt.Errorf("%w: the open merge %s can't be read", chunk.ErrCorrupt, stored)
+	}
+	return h, nil
+}
+
+// Load reads what Save stored. The error is ErrOlderFormat if an earlier release did.
+func Load(g *history.Graph, h chunk.Hash) (_ *Open, err error) {
+	o := &Open{graph: g, mended: record.NewLedger(g.Env), versions: map[storedVersion]*versionReader{}}
+	if o.header, err = loadHeader(g, h); err != nil {
 		return nil, err
 	}
-	o := &Open{graph: g, mended: record.NewLedger(g.Env), versions: map[storedVersion]*versionReader{}}
-	err = json.Unmarshal(payload, &o.header)
-	if o.Format > format {
-		return nil, fmt.Errorf("the open merge is in format %d: %w", o.Format, chunk.ErrNewerFormat)
+	if o.Format < format {
+		return nil, ErrOlderFormat
 	}
+	trees := g.Env.Trees
 	o.answers = trees.Open(o.Answers).Edit()
 	o.log = trees.Open(o.Log).Edit()
 	o.edits = trees.Open(o.Edits).Edit()
 	o.forgetWhereabouts()
-	if err != nil || len(o.Sources) == 0 {
-		return nil, fmt.Errorf("%w: the open merge %s can't be read", chunk.ErrCorrupt, h)
-	}
 	if o.opened, err = g.Env.Load(o.Opened); err != nil {
 		return nil, err
 	}

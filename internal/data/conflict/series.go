@@ -158,7 +158,10 @@ func (t *turn) merge(ctx context.Context) (err error) {
 	if !b.admits(t.footprint) {
 		return errAgain
 	}
-	return t.doubt(tables, found)
+	if err := t.doubt(tables, found); err != nil {
+		return err
+	}
+	return t.showIncluded(found)
 }
 
 // doubt has the turn merged again, if it has changed without asking what an answer has closed, or has turned down.

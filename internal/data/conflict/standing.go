@@ -3,6 +3,7 @@ package conflict
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
@@ -109,6 +110,27 @@ func (o *Open) asItStands(ctx context.Context, c *record.Conflict) (_ *record.Co
 		now.Adding = record.Replaced // the sum would start from a number that is no longer there
 	}
 	return &now, true, err
+}
+
+// includedIn returns the later sources whose changes a value for a count may include, since it was typed with those in sight.
+func (o *Open) includedIn(ctx context.Context, c *record.Conflict, answer Answer) (sources []int, err error) {
+	if answer.Take != "" || c.Adding == record.NoCount {
+		return nil, nil
+	}
+	if _, overtaken, err := o.standing(ctx, c); !overtaken || err != nil {
+		return nil, err
+	}
+	if sources, err = o.turnsAbout(c); err != nil {
+		return nil, err
+	}
+	waits := map[int]bool{}
+	for other, err := range o.conflicts.All(record.RowPlace(c.Table.Name, c.Key)) {
+		if err != nil {
+			return nil, err
+		}
+		waits[other.Source] = waits[other.Source] || other.Column == c.Column && other.InCell() || other.Kind == record.Delete
+	}
+	return slices.DeleteFunc(sources, func(source int) bool { return source <= c.Source || waits[source] }), nil
 }
 
 // lastAnswerAfter returns the last of the answers for later sources that have changed a conflict's cell or its row, or nil.

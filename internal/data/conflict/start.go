@@ -37,18 +37,7 @@ func Merge(ctx context.Context, g *history.Graph, ours *history.Commit, sources 
 
 // MergeBeside is Merge for another branch than main, whose head is given unless it is nil. A review judges names by that.
 func MergeBeside(ctx context.Context, g *history.Graph, main, ours *history.Commit, sources []Source, mode Mode) (Result, error) {
-	m, err := merge.Start(ctx, g, ours)
-	if err != nil {
-		return Result{}, err
-	}
-	s := newSeries(g, m, ours, mode, len(sources) > 1)
-	s.main = main
-	for _, src := range sources {
-		if err := s.play(ctx, len(s.turns), src, nil); err != nil {
-			return Result{}, err
-		}
-	}
-	merged, err := s.result(ctx)
+	s, merged, err := playAll(ctx, g, main, ours, sources, mode)
 	if err != nil {
 		return Result{}, err
 	}
@@ -60,6 +49,23 @@ func MergeBeside(ctx context.Context, g *history.Graph, main, ours *history.Comm
 		return Result{}, err
 	}
 	return Result{Data: merged.Data, Parents: merged.Parents, Conflicts: o.Count(), Open: o}, nil
+}
+
+// playAll plays the turns of some sources, without any answers.
+func playAll(ctx context.Context, g *history.Graph, main, ours *history.Commit, sources []Source, mode Mode) (*series, merge.Result, error) {
+	m, err := merge.Start(ctx, g, ours)
+	if err != nil {
+		return nil, merge.Result{}, err
+	}
+	s := newSeries(g, m, ours, mode, len(sources) > 1)
+	s.main = main
+	for _, src := range sources {
+		if err := s.play(ctx, len(s.turns), src, nil); err != nil {
+			return nil, merge.Result{}, err
+		}
+	}
+	merged, err := s.result(ctx)
+	return s, merged, err
 }
 
 // A Result is a merge whose conflicts, if it has any, are ready for people to settle.
@@ -94,16 +100,25 @@ func outcomeOf(ctx context.Context, g *history.Graph, merged merge.Result) (Resu
 		}
 		return outcome, nil
 	}
-	o, err := newOpen(g, merged)
+	o, err := openOf(ctx, g, merged)
 	if err != nil {
-		return Result{}, err
-	}
-	if err := o.adopt(ctx, merged.Conflicts); err != nil {
 		return Result{}, err
 	}
 	outcome.Conflicts = o.Count()
 	outcome.Open = o
-	return outcome, o.findAuthors(ctx, merged)
+	return outcome, nil
+}
+
+// openOf returns a merge of one source as an open merge.
+func openOf(ctx context.Context, g *history.Graph, merged merge.Result) (*Open, error) {
+	o, err := newOpen(g, merged)
+	if err == nil {
+		err = o.adopt(ctx, merged.Conflicts)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return o, o.findAuthors(ctx, merged)
 }
 
 // newOpen returns an open merge that has no conflicts yet.

@@ -91,6 +91,8 @@ type storedAnswer struct {
 	cells map[table.ID]uint64
 	// asLogged is the key and the entry of its resolution, in case an earlier turn takes its conflict away.
 	asLogged [2][]byte
+	// includes are the later sources whose changes were in the count that was shown as ours, if a value was typed over that.
+	includes []int
 	// room has the changes of key by hand that come before it.
 	room []table.KeyChange
 	// The rest is from the conflict row as it was shown.
@@ -163,6 +165,14 @@ func (o *Open) writeAsShown(ctx context.Context, w *wire.Writer, c *record.Confl
 		return err
 	}
 	writeRoom(w, room)
+	includes, err := o.includedIn(ctx, c, answer)
+	if err != nil {
+		return err
+	}
+	w.Count(len(includes))
+	for _, source := range includes {
+		w.Count(source)
+	}
 	cells := digestsOfCells(c)
 	for _, id := range slices.Sorted(maps.Keys(cells)) {
 		w.Text(string(id))
@@ -174,6 +184,9 @@ func (o *Open) writeAsShown(ctx context.Context, w *wire.Writer, c *record.Confl
 func (a *storedAnswer) readAsShown(in *wire.Reader) {
 	a.asLogged = [2][]byte{record.ReadOptional(in), record.ReadOptional(in)}
 	a.room = readRoom(in)
+	for n := in.Uint(); n > 0 && in.More(); n-- {
+		a.includes = append(a.includes, int(in.Uint()))
+	}
 	a.cells = map[table.ID]uint64{}
 	for in.More() {
 		id := table.ID(in.Text())
@@ -225,14 +238,7 @@ func (o *Open) answersOf(source int) (answers []storedAnswer, err error) {
 	cursor := o.answers.Cursor()
 	for ok := cursor.Seek(prefix); ok && bytes.HasPrefix(cursor.Key(), prefix); ok = cursor.Next() {
 		in := wire.NewReader(bytes.Clone(cursor.Value()))
-		a := storedAnswer{round: in.Below(o.Rounds + 1), stamp: record.ReadStamp(in), kind: record.Kind(in.Below(int(record.KindCount)))}
-		a.aspects = record.Aspect(in.Uint())
-		a.key = record.ReadOptional(in)
-		a.Take = in.Text()
-		a.table = table.ID(in.Text())
-		a.column = table.ID(in.Text())
-		a.authors = [3]string{Ours: in.Text(), Theirs: in.Text()}
-		a.Value = rowops.DecodeCell(record.ReadOptional(in))
+		a := readAnswerHeading(in, o.Rounds)
 		a.Sweeping = in.Bool()
 		a.asked = questions(in.Uint())
 		a.previewed = in.Uint()
@@ -247,6 +253,19 @@ func (o *Open) answersOf(source int) (answers []storedAnswer, err error) {
 		answers = append(answers, a)
 	}
 	return answers, cursor.Err()
+}
+
+// readAnswerHeading reads the start of a stored answer, which is alike in all formats.
+func readAnswerHeading(in *wire.Reader, rounds int) storedAnswer {
+	a := storedAnswer{round: in.Below(rounds + 1), stamp: record.ReadStamp(in), kind: record.Kind(in.Below(int(record.KindCount)))}
+	a.aspects = record.Aspect(in.Uint())
+	a.key = record.ReadOptional(in)
+	a.Take = in.Text()
+	a.table = table.ID(in.Text())
+	a.column = table.ID(in.Text())
+	a.authors = [3]string{Ours: in.Text(), Theirs: in.Text()}
+	a.Value = rowops.DecodeCell(record.ReadOptional(in))
+	return a
 }
 
 // splitReplaced parts the last answer about each cell or row from the earlier ones. Such a conflict arises once in a turn,

@@ -15,6 +15,7 @@ const (
 	MayBeCopy                 // one side has additions from a copied folder
 	Replaced                  // an answer for a later source has replaced ours
 	AddedUp                   // theirs is what the source's change makes of ours
+	Included                  // ours was typed with their change in sight
 	addingCount
 )
 
@@ -31,5 +32,6 @@ func (a Adding) WhyNot() string {
 		MayBeCopy:   "a folder was copied before its additions were committed, so both sides may hold them",
 		Replaced:    "an answer for a later branch has replaced the count",
 		AddedUp:     "theirs is the count with both changes already",
+		Included:    "ours was typed while the count had their change in it",
 	}[a]
 }

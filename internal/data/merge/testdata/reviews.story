@@ -324,3 +324,18 @@ do: UPDATE trail_conflicts SET value = ours + theirs - base WHERE column_name = 
 do: UPDATE trail_conflicts SET take = 'ours'
 done:
 want: SELECT * FROM t => 1,40,35,27
+
+== a count that is typed with a later branch's addition in sight doesn't get it twice
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 10), (2, 10)
+ours: UPDATE t SET n = n + 1 WHERE id = 1; UPDATE t SET n = 11 WHERE id = 2
+ana: UPDATE t SET n = 30
+ben: UPDATE t SET n = n + 4
+conflicts of ana ben: cell,t,[1],n / cell,t,[2],n / cell,t,[2],n
+do: UPDATE trail_conflicts SET take = 'add' WHERE source = 'ben'
+want: SELECT ours FROM trail_conflicts => 15 / 15
+do: UPDATE trail_conflicts SET value = ours + theirs - base
+do: UPDATE trail_conflicts SET take = 'add'
+want: SELECT source, base, ours, theirs FROM trail_conflicts => ben,14,35,14 / ben,14,35,14
+do: UPDATE trail_conflicts SET value = ours + theirs - base
+done:
+want: SELECT n FROM t => 35 / 35

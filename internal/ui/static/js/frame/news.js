@@ -8,12 +8,13 @@ import { changing, now, onStatus } from "../state.js";
 const mostItems = 3;
 
 /** @param {News} item */
-function line({ kind, commit, count: decisions, why }) {
+function line({ kind, commit, count: decisions, why, notes }) {
   const who = h("b", { title: commit.author }, person(commit.author));
   return h("p", {}, {
     rejected: [who, " turned down work of yours: ", h("q", {}, visible(why ?? ""))],
     accepted: [who, " accepted work of yours that a rule held."],
     decided: [who, ` settled ${clashes(decisions)} over your work.`],
+    reopened: `Note that ${notes[0]}.`,
     unknown: "Something may have been decided about your work, which couldn't be read.",
   }[kind]);
 }

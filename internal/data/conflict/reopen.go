@@ -1,0 +1,230 @@
+package conflict
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge"
+	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/wire"
+)
+
+// An earlier release merged by other rules, so a merge that it left open is not continued. Its sources are merged again,
+// and each conflict row that is as it was gets the answer that it had.
+
+// ErrOlderFormat is for an open merge that must be reopened before it can be used.
+var ErrOlderFormat = errors.New("the open merge is an earlier release's, and is reopened once the database can be written to")
+
+// Reopen merges again what an open merge of an older format had merged. It returns nothing for one of this format.
+// facts are those of the working set before that merge, and author is who began it.
+func Reopen(ctx context.Context, g *history.Graph, h chunk.Hash, facts history.Fields, author string) (*Open, error) {
+	old, err := loadHeader(g, h)
+	if err != nil || old.Format == format {
+		return nil, err
+	}
+	answers, err := old.oldAnswers(g.Env)
+	if err != nil {
+		return nil, err
+	}
+	var o *Open
+	if len(old.Parents) > 0 {
+		o, err = old.mergeAgain(ctx, g)
+	} else {
+		o, err = old.applyAgain(ctx, g, facts, author)
+	}
+	for gave := err == nil; gave; {
+		if o, gave, err = o.afterOldAnswers(ctx, answers); err != nil {
+			return nil, err
+		}
+	}
+	return o, err
+}
+
+// Tables returns the working set as of the last Refresh.
+func (o *Open) Tables() table.Snapshot { return o.checked }
+
+func (h header) mergeAgain(ctx context.Context, g *history.Graph) (*Open, error) {
+	var main *history.Commit
+	ours, err := g.Load(h.Parents[0])
+	if !h.Main.IsZero() && err == nil {
+		main, err = g.Load(h.Main)
+	}
+	sources := make([]Source, len(h.Sources))
+	for i := 0; i < len(sources) && err == nil; i++ {
+		sources[i].Name = h.Sources[i].Name
+		sources[i].Commit, err = g.Load(cmp.Or(h.Sources[i].Head, h.Sources[i].Theirs.Commit))
+	}
+	if err != nil {
+		return nil, err
+	}
+	s, merged, err := playAll(ctx, g, main, ours, sources, h.Mode)
+	if err != nil {
+		return nil, err
+	}
+	if s.inTurn {
+		return s.open(ctx, merged)
+	}
+	return openOf(ctx, g, merged)
+}
+
+// applyAgain is for the merge of a revert or an import.
+func (h header) applyAgain(ctx context.Context, g *history.Graph, facts history.Fields, author string) (*Open, error) {
+	src := h.Sources[0]
+	base, errBase := src.Base.load(g)
+	ours, errOurs := h.Ours.load(g)
+	theirs, err := src.Theirs.load(g)
+	if err := errors.Join(errBase, errOurs, err); err != nil {
+		return nil, err
+	}
+	if ours.Data != nil {
+		ours.Facts = facts
+	}
+	theirs.Author = author
+	merged, err := merge.Apply(ctx, g, base, ours, theirs, src.Name)
+	if err != nil {
+		return nil, err
+	}
+	return openOf(ctx, g, merged)
+}
+
+func (v storedVersion) load(g *history.Graph) (version merge.Version, err error) {
+	if !v.Data.IsZero() {
+		var data table.Snapshot
+		data, err = g.Env.Load(v.Data)
+		version.Data = &data
+	}
+	if !v.Commit.IsZero() && err == nil {
+		version.Commit, err = g.Load(v.Commit)
+	}
+	return version, err
+}
+
+// oldAnswers are those of an older open merge, oldest first, by what they were to.
+type oldAnswers map[string][]Answer
+
+// oldAnswers reads them from the resolutions, and adds those that were only previewed, and so have none yet.
+func (h header) oldAnswers(env *table.Env) (oldAnswers, error) {
+	answers := oldAnswers{}
+	for r, err := range record.NotesIn(env.Trees.Open(h.Log).Cursor()) {
+		if err != nil {
+			return nil, err
+		}
+		a := Answer{Take: rowops.TextOf(r.Get("take"))}
+		if a.Take == record.ByValue {
+			a = Answer{Value: r.Get("result")}
+		}
+		if a.Take != record.ByEdit && !r.Void {
+			answers[questionShown(r.Values)] = append(answers[questionShown(r.Values)], a)
+		}
+	}
+	if !h.Previewed {
+		return answers, nil
+	}
+	stored := env.Trees.Open(h.Answers).Cursor()
+	for stored.Next() {
+		in := wire.NewReader(bytes.Clone(stored.Value()))
+		if a := readAnswerHeading(in, h.Rounds); len(stored.Key()) >= 4 && (a.kind == record.Cell || a.kind == record.Delete) {
+			answers[questionStored(int(binary.BigEndian.Uint32(stored.Key())), a.location(), a.stamp)] = []Answer{a.Answer}
+		}
+	}
+	return answers, stored.Err()
+}
+
+// questionShown names a conflict row by its source, place, kind and sides, given its values.
+func questionShown(values []value.Value) string {
+	var question []byte
+	for _, v := range values[:record.TheirsColumn+1] {
+		question = value.AppendCell(question, v)
+	}
+	return string(question)
+}
+
+// questionStored names a conflict over a cell or a row by its source, its place and our side.
+func questionStored(source int, at location, stamp record.Stamp) string {
+	return fmt.Sprintf("%d %q %x", source, at, stamp.Ours)
+}
+
+// take returns the next answer to a conflict, and takes it off the list.
+func (all oldAnswers) take(c *record.Conflict, row Row) (_ Answer, ok bool) {
+	at := location{table: locationOf(c).table, column: c.ColumnID(), key: string(c.Key)}
+	for _, question := range [...]string{questionStored(c.Source, at, c.Stamp), questionShown(row.Values)} {
+		if answers := all[question]; len(answers) > 0 {
+			all[question] = answers[1:]
+			return answers[0], true
+		}
+	}
+	return Answer{}, false
+}
+
+// afterOldAnswers returns the merge after those of some answers that fit its conflict rows, and reports whether any did.
+// Of several about one place only the first is given, since the next is to what that leaves. One that is refused is left
+// out, so that its row asks again.
+func (o *Open) afterOldAnswers(ctx context.Context, answers oldAnswers) (_ *Open, gave bool, err error) {
+	var fits []fit
+	places := map[string]bool{}
+	for c, err := range o.conflicts.All(nil) {
+		var row Row
+		if err == nil {
+			row, err = o.show(c)
+		}
+		if err != nil {
+			return nil, false, err
+		}
+		if places[string(c.Place())] {
+			continue
+		}
+		if a, ok := answers.take(c, row); ok {
+			places[string(c.Place())] = true
+			fits = append(fits, fit{storedAnswer{Answer: a}, c})
+		}
+	}
+	return o.afterAsManyAs(ctx, fits), len(fits) > 0, ctx.Err()
+}
+
+// afterAsManyAs returns the merge after one statement with some answers or, if that is refused, after each half of them.
+func (o *Open) afterAsManyAs(ctx context.Context, fits []fit) *Open {
+	if len(fits) == 0 || ctx.Err() != nil {
+		return o
+	}
+	next := o.Clone()
+	if next.answerAll(ctx, fits) == nil {
+		return next
+	}
+	if len(fits) == 1 {
+		return o
+	}
+	half := len(fits) / 2
+	return o.afterAsManyAs(ctx, fits[:half]).afterAsManyAs(ctx, fits[half:])
+}
+
+// answerAll gives those of some answers whose conflicts still have the same sides, as one statement.
+func (o *Open) answerAll(ctx context.Context, fits []fit) error {
+	editor := o.checked.Edit()
+	for _, f := range fits {
+		c, err := o.conflicts.Heading(f.conflict.ID)
+		if c != nil && bytes.Equal(publicID(c), publicID(f.conflict)) {
+			editor, err = o.Settle(ctx, editor, publicID(c), f.Answer)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	editor, err := o.Finish(ctx, editor)
+	if err != nil {
+		return err
+	}
+	data, err := editor.Snapshot(ctx)
+	if err != nil {
+		return err
+	}
+	return o.Refresh(ctx, data)
+}

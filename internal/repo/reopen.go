@@ -1,0 +1,105 @@
+package repo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tabletrail/internal/data/conflict"
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/counts"
+	"tabletrail/internal/data/table"
+)
+
+// keptBranch starts the name of the branch on which ReopenMerge keeps an earlier release's working set.
+const keptBranch = "before-upgrade"
+
+// HasOlderMerge reports whether an earlier release has left a merge open, and it can be reopened.
+func (r *Repo) HasOlderMerge() bool {
+	s, err := r.state()
+	if err != nil || s.Merge.IsZero() {
+		return false // whatever reads the state next says what is wrong
+	}
+	_, err = conflict.Load(r.Graph, s.Merge)
+	return errors.Is(err, conflict.ErrOlderFormat) && r.Writable() == nil
+}
+
+// Upgrade is Edit for a change that nobody has asked for, which Changed therefore doesn't report.
+func (r *Repo) Upgrade(ctx context.Context, change func(*Work) error) error {
+	defer r.changed.Store(false)
+	return r.Edit(ctx, change)
+}
+
+// ReopenMerge merges again what an earlier release has left open, with its answers. If the working set had anything
+// else, such as an edit by hand, it is kept on a new branch, whose name is returned.
+func (w *Work) ReopenMerge(ctx context.Context, who Authorship) (kept string, err error) {
+	if w.Merge.IsZero() {
+		return "", nil
+	}
+	open, err := conflict.Reopen(ctx, w.Repo.Graph, w.Merge, w.factsBeforeMerge, who.Author)
+	if open == nil {
+		return "", err
+	}
+	differs, err := differVisibly(ctx, open.Tables(), w.Data)
+	if differs {
+		kept, err = w.keepOnBranch(ctx, open.Tables(), who)
+	}
+	if err != nil {
+		return "", err
+	}
+	w.Data = open.Tables()
+	w.Facts = w.factsOfMergeItself(len(open.Parents) > 0)
+	w.Merge, err = open.Save(ctx)
+	w.ChangeMetadata(func(n *Metadata) error { return n.keepDecisions(nil) })
+	return kept, err
+}
+
+func differVisibly(ctx context.Context, a, b table.Snapshot) (bool, error) {
+	delta, err := table.Diff(ctx, a, b)
+	if err != nil || delta.From.Hash() != delta.To.Hash() {
+		return err == nil, err
+	}
+	for _, t := range delta.Tables {
+		for _, err := range table.Visible(t.Rows) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// keepOnBranch commits the reopened tables on a new branch, and then the working set. So its last commit shows just what
+// they lack. Nothing says which row is which in those commits, so a merge doubts their keys.
+func (w *Work) keepOnBranch(ctx context.Context, reopened table.Snapshot, who Authorship) (name string, err error) {
+	head := w.Head
+	for _, d := range [...]history.Draft{
+		{Data: reopened, Message: "The merge as it was reopened after the upgrade"},
+		{Data: w.Data, Message: "What the merge had besides, before the upgrade"},
+	} {
+		d.Parents = []*history.Commit{head}
+		d.Author = who.Author
+		d.Time = who.Time
+		d.Fields = d.Fields.WithMark(history.TagUnmarked, "")
+		for _, l := range d.Data.Catalog.Tables {
+			d.Fields = d.Fields.WithMark(history.TagRefilled, l.ID)
+		}
+		if head, err = w.Repo.Graph.Write(ctx, d); err != nil {
+			return "", err
+		}
+	}
+	name = keptBranch
+	if w.checkNewName(name) != nil {
+		name = fmt.Sprint(keptBranch, "-", head.Hash.Short())
+	}
+	return name, errors.Join(w.oweFiles(ctx, head), w.AddBranch(name, head))
+}
+
+// factsOfMergeItself returns the facts of an open merge without those of the edits that were made in it.
+func (w *Work) factsOfMergeItself(ofCommits bool) history.Fields {
+	if ofCommits {
+		kinds := []history.Tag{history.TagPulled, history.TagReviewed, history.TagFromCarrier, history.TagHadOnMain}
+		return w.Facts.Without(func(f history.Field) bool { return !slices.Contains(kinds, f.Tag) })
+	}
+	isAddition := func(f history.Field) bool { return counts.Recorded(history.Fields{f}) }
+	return w.Facts.Without(isAddition).With(w.factsBeforeMerge.Without(func(f history.Field) bool { return !isAddition(f) })...)
+}
