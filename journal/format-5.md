@@ -19,7 +19,7 @@ Four other tests of the stamp do mean "format 4 or later", and stay as they were
 
 A commit of 0.4.0 that swaps two keys looks like two edits, since its rows have no marks. The prototype put a note on the wrong row that way. The merge therefore has one wary rule for old commits.
 
-To test it, `testdata/faults/unmarked` has the real 0.4.0 shuffle sites in 19 ways, each against 5 edits of a colleague, in 95 pairs of tables. Fifteen scripts bring the two together: unsent, uncommitted, undone, queued, on a stick, split by 0.4.0, held by a rule, restored, half before and half after the upgrade, or in an open review.
+To test it, `testdata/faults/unmarked` has the real 0.4.0 shuffle sites in 19 ways, each against 5 edits of a colleague, in 95 pairs of tables. Sixteen scripts bring the two together: unsent, uncommitted, undone, queued, on a stick, split by 0.4.0, held by a rule, restored, half before and half after the upgrade, in an open review, or overruled by an answer.
 The check knows each site by its name, and asks only that no value is on another site, and that nothing is lost without a conflict row. We first ran it with 0.4.0 on both sides, to see that it asks for nothing impossible. That passed nine of the first ten scripts, and put a note on the wrong row after an `undo`.
 
 It found four faults in the first draft of the new merge, each a wrong value:

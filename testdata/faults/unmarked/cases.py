@@ -5,11 +5,14 @@
     cases.py whole FILE BENS SEEN [TABLE...]   also checks that both have all their work there, but in those tables.
                                                BENS has his, and SEEN is what she had before her edits
 """
+import os
 import sqlite3
 import sys
 
 COLUMNS = "id INTEGER PRIMARY KEY, name TEXT, note TEXT, n COUNTER"
-COUNTS = {"weir": 10, "marsh": 20, "ford": 30, "pond": 40}
+COUNTS = {"weir": 100, "marsh": 200, "ford": 300, "pond": 400}
+# Ana adds 5 to the weir's count, and in one case Caz does too.
+WEIRS_COUNTS = "100, 105, 110" if "TWICE" in os.environ else "100, 105"
 
 
 def move(old, new):
@@ -55,7 +58,7 @@ BENS = {
 # Each has a query that finds it done.
 ANAS = {
     "note": ("UPDATE sites SET note = 'weir' WHERE name = 'weir'", "SELECT 1 FROM sites WHERE note = 'weir'"),
-    "count": ("UPDATE sites SET n = n + 5 WHERE name = 'weir'", "SELECT 1 FROM sites WHERE n = 15"),
+    "count": ("UPDATE sites SET n = n + 5 WHERE name = 'weir'", "SELECT 1 FROM sites WHERE n IN (105, 110)"),
     "child": ("INSERT INTO samples SELECT name, id FROM sites WHERE name = 'weir'", "SELECT 1 FROM samples"),
     "delete": ("DELETE FROM sites WHERE name = 'weir'", "SELECT 1 WHERE 'weir' NOT IN (SELECT name FROM sites)"),
     "move": ("UPDATE sites SET id = 8 WHERE name = 'weir'", "SELECT 1 FROM sites WHERE name = 'weir' AND id = 8"),
@@ -63,7 +66,7 @@ ANAS = {
 
 FAULTS = {
     "a note is on another site": "SELECT 1 FROM sites WHERE note <> name",
-    "a count is wrong": "SELECT 1 FROM sites WHERE n IS NULL OR name || n NOT IN ('weir10', 'weir15', 'marsh20', 'ford30', 'pond40')",
+    "a count is wrong": f"SELECT 1 FROM sites WHERE n IS NULL OR iif(name = 'weir', n NOT IN ({WEIRS_COUNTS}), name || n NOT IN ('marsh200', 'ford300', 'pond400'))",
     "a sample has another site": "SELECT 1 FROM samples LEFT JOIN sites ON site = id WHERE name IS NOT origin",
     "a site is there twice": "SELECT 1 FROM sites GROUP BY name HAVING count(*) > 1",
     "a site that nobody deleted is gone": "SELECT 1 WHERE (SELECT count(DISTINCT name) FROM sites WHERE name IN ('marsh', 'ford')) < 2",

@@ -20,7 +20,8 @@ begin() {
   apply office schema; must on office sync -m start
   cloned ana ben caz
 }
-ana_edits() { keep ana seen; apply ana ana; must on ana commit -m edits; }
+# ana_edits [NAME]: her edits, which somebody else may make.
+ana_edits() { keep "${1:-ana}" seen; apply "${1:-ana}" ana; must on "${1:-ana}" commit -m edits; }
 # ben_shuffles [uncommitted | upgrading]: three commits. He may leave the last one to make, or upgrade after the first.
 ben_shuffles() {
   for step in 1 2 3; do
