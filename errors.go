@@ -71,6 +71,8 @@ var (
 	ErrOtherDatabase = remote.ErrOtherDatabase
 	// ErrWhichHome means that SetHome must say which remote is the survey's home. Nothing was changed on the host.
 	ErrWhichHome = remote.ErrWhichHome
+	// ErrClosed means that the remote is a copy of the survey's home or a former one, which can only be read.
+	ErrClosed = remote.ErrClosed
 	// ErrHostDamaged means that a file on the host is damaged. RecoverRemote mends what it can.
 	ErrHostDamaged = format.ErrDamaged
 	// ErrFileNotSent means that no host has the bytes of a FILE cell yet.

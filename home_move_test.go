@@ -20,7 +20,7 @@ func (p person) guardSpecies() {
 	p.sync()
 }
 
-func TestWorkThatIsSavedDuringAMoveIsCopiedAndJudged(t *testing.T) {
+func TestWorkThatIsSavedDuringAMoveIsCopiedOrRefused(t *testing.T) {
 	_, bucket := newBucket(t)
 	var beforeSwap atomic.Pointer[func()]
 	anasEndpoint := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -38,11 +38,10 @@ func TestWorkThatIsSavedDuringAMoveIsCopiedAndJudged(t *testing.T) {
 	beforeSwap.Store(new(sync.OnceFunc(func() {
 		ben.exec("UPDATE t SET note = 'ben' WHERE k = 'a'")
 		ben.sync()
-		caz.exec("DELETE FROM species")
-		caz.syncWith("origin")
+		caz.wantClosed("origin")
 	})))
 	check(ana.db.SetHome(t.Context(), "new", tabletrail.HomeOptions{}))
-	cloneAs(t, "dev", next, "").wantAnswer("SELECT note || (SELECT count(*) FROM species) FROM t WHERE k = 'a'", "ben1")
+	cloneAs(t, "dev", next, "").wantAnswer("SELECT note FROM t WHERE k = 'a'", "ben")
 }
 
 func TestAnEmptyHostReplacesALostHomeWhenACarrierCannot(t *testing.T) {
@@ -60,7 +59,7 @@ func TestAnEmptyHostReplacesALostHomeWhenACarrierCannot(t *testing.T) {
 	ana.syncWith("drive")
 	check(errors.Join(os.RemoveAll(host), ana.db.RemoveRemote("origin")))
 	force := tabletrail.HomeOptions{Force: true}
-	if err := ana.db.SetHome(t.Context(), "drive", force); err == nil || !strings.Contains(err.Error(), "a rule would hold") {
+	if err := ana.db.SetHome(t.Context(), "drive", force); err == nil || !strings.Contains(err.Error(), "name an empty host") {
 		t.Fatal(err)
 	}
 	ana.addRemote("new", next)
@@ -89,26 +88,5 @@ func TestALaptopThatWasClonedFromAStickKeepsItWhenGivenTheHome(t *testing.T) {
 	ben.wantRole("carrier", false)
 	if err := ana.db.ChangeRemote(t.Context(), "origin", tabletrail.RemoteChange{URL: &stick}); err == nil || !strings.Contains(err.Error(), "a carrier of this survey") {
 		t.Error(err)
-	}
-}
-
-func TestACopyThatWentByOutdatedRulesIsNotMadeTheHome(t *testing.T) {
-	dir := t.TempDir()
-	host, drive := filepath.Join(dir, "host"), filepath.Join(dir, "drive")
-	ana := founder(t, host, "")
-	check(os.CopyFS(drive, os.DirFS(host)))
-	check(ana.db.SetRules(t.Context(), map[string]string{"curators": "ana@example.org", "locked": "t"}))
-	ana.sync()
-	ben := cloneAs(t, "ben", drive, "")
-	ben.exec("DELETE FROM t")
-	ben.syncWith("origin")
-	ana.addRemote("drive", drive)
-	ana.syncWith("drive")
-	for _, force := range []bool{false, true} {
-		err := ana.db.SetHome(t.Context(), "drive", tabletrail.HomeOptions{Force: force})
-		if err == nil || !strings.Contains(err.Error(), "has not taken") {
-			t.Fatal(force, err)
-		}
-		check(os.RemoveAll(host))
 	}
 }

@@ -55,6 +55,15 @@ func (p person) wantRole(remote string, home bool) {
 	}
 }
 
+// wantClosed commits a new row, which a remote must refuse since it is a copy of the home or a former one.
+func (p person) wantClosed(remote string) {
+	p.Helper()
+	p.exec(fmt.Sprintf("INSERT INTO t (k) VALUES ('row %d')", rowsAdded.Add(1)))
+	if _, err := p.db.Sync(p.Context(), tabletrail.SyncOptions{Remote: remote, Message: "Work"}); !errors.Is(err, tabletrail.ErrClosed) {
+		p.Errorf("%s's sync with %s gave %v", p.db.Author, remote, err)
+	}
+}
+
 func (p person) wantAnswer(query, want string) {
 	p.Helper()
 	wantAnswers(p.T, p.db, map[string]string{query: want})
@@ -72,11 +81,11 @@ func TestACopyOfTheHomeIsNotTheHomeAndAnotherPathToItIs(t *testing.T) {
 	if s := must(ben.db.Status(t.Context())); s.Unsaved != 0 || s.Home != "" {
 		t.Errorf("a clone of the copy has %d unsaved commits, and the home %q", s.Unsaved, s.Home)
 	}
-	ben.wantRole("origin", false)
-	if s := must(ben.db.Status(t.Context())); s.Unsaved != 1 || s.Safety() != tabletrail.SafetyOnCarrier {
+	ben.wantClosed("origin")
+	if s := must(ben.db.Status(t.Context())); s.Unsaved != 1 || s.Safety() != tabletrail.SafetyLaptopOnly {
 		t.Errorf("after a sync with the copy: %d unsaved commits, %s", s.Unsaved, s.Safety())
 	}
-	ana.wantRole("stick", false)
+	ana.wantClosed("stick")
 
 	for _, marker := range must(filepath.Glob(filepath.Join(host, "home", "*"))) {
 		check(os.Chmod(marker, 0o660))
@@ -133,7 +142,11 @@ func TestACopyOfABucketServersFolderIsNotTheHome(t *testing.T) {
 	for range 2 { // each server is started twice
 		for dir, isHome := range map[string]bool{town: true, camp: false} {
 			endpoint, stop := start(dir)
-			cloneAs(t, "ben", "s3://surveys/rivers", endpoint).wantRole("origin", isHome)
+			if ben := cloneAs(t, "ben", "s3://surveys/rivers", endpoint); isHome {
+				ben.wantRole("origin", true)
+			} else {
+				ben.wantClosed("origin")
+			}
 			check(stop())
 		}
 	}
@@ -154,17 +167,17 @@ func TestASyncThatBeganAtHomeSplitsNothingOnceTheHomeHasMoved(t *testing.T) {
 	ben := cloneAs(t, "ben", "s3://surveys/rivers", bensEndpoint)
 	ana.exec("UPDATE t SET note = 'ana' WHERE k = 'a'")
 	ana.sync()
-	ana.addRemote("new", filepath.Join(t.TempDir(), "new"))
+	next := filepath.Join(t.TempDir(), "new")
+	ana.addRemote("new", next)
 	ana.syncWith("new")
 	ben.exec("UPDATE t SET note = 'ben'")
 	beforeSwap.Store(new(sync.OnceFunc(func() { check(ana.db.SetHome(t.Context(), "new", tabletrail.HomeOptions{})) })))
 	if _, err := ben.db.Sync(t.Context(), tabletrail.SyncOptions{Message: "Work"}); err == nil || !strings.Contains(err.Error(), "has just been moved") {
 		t.Fatal(err)
 	}
-	if report := ben.syncWith("origin"); report.Home || !report.WaitsWhole {
-		t.Errorf("%+v", report)
-	}
-	ana.syncWith("origin")
+	ben.wantClosed("origin")
+	check(ben.db.ChangeRemote(t.Context(), "origin", tabletrail.RemoteChange{URL: &next, Endpoint: new("")}))
+	ben.syncWith("origin")
 	ana.syncWith("new")
 	ana.wantAnswer("SELECT group_concat(note) || ' ' || (SELECT count(*) FROM trail_held) FROM t WHERE n > 0", "ana,ben,ben 1")
 }
@@ -247,13 +260,13 @@ func TestMovingTheHome(t *testing.T) {
 	}
 	check(ana.db.SetHome(t.Context(), "new", tabletrail.HomeOptions{}))
 
-	// Caz has not heard of it. Her work goes to the old home, and on from there with whoever has both.
+	// Caz has not heard of it. The old home refuses her work, until she follows it.
 	caz.exec("UPDATE t SET n = n + 100 WHERE k = 'b'")
-	caz.wantRole("origin", false)
-	ben.wantRole("origin", false)
-	ben.wantRole("new", true)
+	caz.wantClosed("origin")
+	ben.wantClosed("origin")
 	check(caz.db.ChangeRemote(t.Context(), "origin", tabletrail.RemoteChange{URL: &next}))
 	caz.wantRole("origin", true)
+	ben.wantRole("new", true)
 	for _, p := range []person{ben, caz, cloneAs(t, "dev", next, "")} {
 		p.wantAnswer("SELECT group_concat(note || n) FROM t WHERE k IN ('a', 'b')", "ana10,second120")
 		p.wantAnswer("SELECT group_concat(author) FROM trail_held", "ben <ben@example.org>")
@@ -266,7 +279,7 @@ func TestAHomeThatIsGoneIsReplacedOnlyByForceAndGivesWayIfItComesBack(t *testing
 	ana := founder(t, host, "")
 	ben := cloneAs(t, "ben", host, "")
 	ana.addRemote("stick", filepath.Join(dir, "stick"))
-	ana.wantRole("stick", false)
+	ana.syncWith("stick")
 	check(os.Rename(host, host+".away"))
 	if err := ana.db.SetHome(t.Context(), "stick", tabletrail.HomeOptions{}); err == nil || !strings.Contains(err.Error(), "can't reach") {
 		t.Errorf("without force: %v", err)
@@ -274,8 +287,8 @@ func TestAHomeThatIsGoneIsReplacedOnlyByForceAndGivesWayIfItComesBack(t *testing
 	check(ana.db.SetHome(t.Context(), "stick", tabletrail.HomeOptions{Force: true}))
 	ana.wantRole("stick", true)
 	check(os.Rename(host+".away", host))
-	ana.wantRole("origin", false)
-	ben.wantRole("origin", false)
+	ana.wantClosed("origin")
+	ben.wantClosed("origin")
 }
 
 func TestANewSurveyWithSeveralRemotesAsksUnlessItStartsAtOrigin(t *testing.T) {
@@ -415,19 +428,23 @@ func TestATripToTownMayBeCutOffAnywhere(t *testing.T) {
 	}
 }
 
-func TestAPushIsHeldToTheRulesOfABranchThatWasNeverFetched(t *testing.T) {
+func TestWorkOnASideBranchIsJudgedWhenItComesToMain(t *testing.T) {
 	home := filepath.Join(t.TempDir(), "home")
 	ana := founder(t, home, "")
-	check(ana.db.SetRule(t.Context(), "curators", "ana@example.org"))
-	check(ana.db.SetRule(t.Context(), "locked", "t"))
+	check(ana.db.SetRules(t.Context(), map[string]string{"curators": "ana@example.org", "locked": "t"}))
 	ana.sync()
 	ben := cloneAs(t, "ben", home, "")
-	for _, p := range []person{ana, ben} {
-		check(p.db.Switch(t.Context(), "lab", true))
+	check(ben.db.Switch(t.Context(), "lab", true))
+	ben.exec("DELETE FROM t")
+	if report := ben.syncWith("origin"); report.Outcome != tabletrail.Landed {
+		t.Errorf("on the side branch: %+v", report)
 	}
-	must(ana.db.Push(t.Context(), "", ""))
-	ben.commit("DELETE FROM t")
+	check(ben.db.Switch(t.Context(), "main", false))
+	must(ben.db.Merge(t.Context(), "", "lab"))
 	if _, err := ben.db.Push(t.Context(), "", ""); !errors.Is(err, tabletrail.ErrNotCurator) {
 		t.Errorf("the push gave %v", err)
+	}
+	if report := ben.syncWith("origin"); !report.ByRule {
+		t.Errorf("on main: %+v", report)
 	}
 }

@@ -135,6 +135,17 @@ func (l laptop) waits(script, why string) string {
 	return report.ReviewBranch
 }
 
+// isRefused syncs a side branch after a script, which the rule of names must refuse.
+func (l laptop) isRefused(script, why string) {
+	l.Helper()
+	if script != "" {
+		l.exec(script)
+	}
+	if _, err := l.db.Sync(l.Context(), tabletrail.SyncOptions{Message: "Work"}); !errors.Is(err, tabletrail.ErrNotCurator) || !strings.Contains(err.Error(), why) {
+		l.Fatalf("the sync gave %v, want a refusal with %q", err, why)
+	}
+}
+
 // warns syncs, and wants a warning with each of some texts.
 func (l laptop) warns(texts ...string) {
 	l.Helper()
@@ -554,7 +565,7 @@ func TestMainsMembersDecideOnOtherBranches(t *testing.T) {
 	g.carla.lands("")
 	must(g.carla.db.Revoke(t.Context(), "ana@example.org", ""))
 	g.carla.share()
-	ana.waits(note("a"), "revoked")
+	ana.isRefused(note("a"), "revoked")
 	g.member("Cy <cy@example.org>")
 	must(ben.db.Pull(t.Context(), "", "main"))
 	ben.lands(note("b"))
@@ -746,6 +757,12 @@ func TestWhatIsPutBackAfterARestoreKeepsItsSignatures(t *testing.T) {
 		ben.send("")
 	})
 	absent.lands(note("before the rest is put back"))
+	if report := ben.send(""); report.ReviewBranch != "review/main.lost" {
+		t.Fatalf("the lost main has a revocation, and its outcome is %s", report.Outcome)
+	}
+	g.carla.send("")
+	must(g.carla.db.Review(t.Context(), tabletrail.ReviewOptions{Branches: []string{"review/main.lost"}, Accept: true}))
+	g.carla.lands("")
 	ben.lands("")
 	cy.lands(note("c"))
 	g.carla.lands("")
@@ -767,35 +784,26 @@ func TestSomebodyWhoWorksOnlyOnAnotherBranchJoinsThere(t *testing.T) {
 	}
 	must(g.carla.db.Revoke(t.Context(), "ana@example.org", ""))
 	g.carla.share()
-	branch := ana.waits(note("third"), "ana@example.org")
-
-	g.carla.lands("")
-	must(g.carla.db.AddBranch(t.Context(), "north", "origin/north"))
-	check(g.carla.db.Switch(t.Context(), "north", false))
-	g.carla.wantAnswer("SELECT count(*) FROM trail_held WHERE reason LIKE '%rule names%'", "1")
-	_, _ = g.carla.db.Review(t.Context(), tabletrail.ReviewOptions{Branches: []string{branch}})
-	g.carla.wantAnswer("SELECT group_concat(kind) FROM trail_conflicts", "rule")
+	ana.isRefused(note("third"), "ana@example.org")
 }
 
-func TestWhatMainHeldOrRejectedPassesNoRuleOnAnotherBranch(t *testing.T) {
-	for _, author := range []string{malloryName, carlaName} {
-		g := newGuild(t, nil)
-		mallory := g.member(malloryName)
-		check(mallory.db.Switch(t.Context(), "north", true))
-		mallory.lands(note("north"))
-		check(mallory.db.Switch(t.Context(), "main", false))
-		mallory.db.Author = author
-		mallory.exec("UPDATE sites SET v = 'Exe'")
-		work := must(mallory.db.Commit(t.Context(), "Work")).Commit
-		branch := mallory.send("").ReviewBranch
-		must(g.carla.db.Reject(t.Context(), tabletrail.ReviewOptions{Branches: []string{branch}}, "No"))
+func TestForgedWorkThatMainRejectedGoesToNoOtherBranch(t *testing.T) {
+	g := newGuild(t, nil)
+	mallory := g.member(malloryName)
+	check(mallory.db.Switch(t.Context(), "north", true))
+	mallory.lands(note("north"))
+	check(mallory.db.Switch(t.Context(), "main", false))
+	mallory.db.Author = carlaName
+	mallory.exec("UPDATE sites SET v = 'Exe'")
+	work := must(mallory.db.Commit(t.Context(), "Work")).Commit
+	branch := mallory.send("").ReviewBranch
+	must(g.carla.db.Reject(t.Context(), tabletrail.ReviewOptions{Branches: []string{branch}}, "No"))
 
-		mallory.db.Author = malloryName
-		must(mallory.db.Fetch(t.Context(), ""))
-		check(mallory.db.Switch(t.Context(), "north", false))
-		must(mallory.db.Merge(t.Context(), "", work))
-		mallory.waits("", "")
-	}
+	mallory.db.Author = malloryName
+	must(mallory.db.Fetch(t.Context(), ""))
+	check(mallory.db.Switch(t.Context(), "north", false))
+	must(mallory.db.Merge(t.Context(), "", work))
+	mallory.isRefused("", "carla@example.org")
 }
 
 func TestRejectingSomebodysFirstSyncDoesNotShutThemOut(t *testing.T) {

@@ -1,6 +1,7 @@
 package tabletrail_test
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"path/filepath"
@@ -193,9 +194,12 @@ func TestUpgradeAsksIfAStickHasBeenTakenForTheHome(t *testing.T) {
 		t.Fatal(err)
 	}
 	check(ida.db.SetHome(t.Context(), "origin", tabletrail.HomeOptions{}))
-	if jo.syncWith("origin").Home || ida.syncWith("stick").Home || !ida.syncWith("origin").Home {
-		t.Error("the stick has not given way")
+	for p, stick := range map[person]string{jo: "origin", ida: "stick"} {
+		if report, err := p.db.Sync(t.Context(), tabletrail.SyncOptions{Remote: stick}); !errors.Is(cmp.Or(err, report.Behind), tabletrail.ErrClosed) {
+			t.Errorf("the stick has not given way: %v, %+v", err, report)
+		}
 	}
+	ida.syncWith("origin")
 	ida.wantAnswer("SELECT checks FROM sites WHERE code = 'ford'", "1")
 }
 

@@ -8,8 +8,9 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"tabletrail/internal/base/userdir"
 	"testing"
+
+	"tabletrail/internal/base/userdir"
 
 	"tabletrail"
 )

@@ -155,6 +155,9 @@ func isSharedHead(branches history.Refs, src repo.Source) bool {
 // wouldBeHeld returns the reasons for which the survey's rules, as last heard of, would hold part of the current branch's
 // next sync. Before the first sync, it judges the last commit by its parent's rules.
 func wouldBeHeld(ctx context.Context, w *repo.Work) ([]string, error) {
+	if w.Branch != repo.MainBranch {
+		return nil, nil
+	}
 	shared, err := w.LastShared()
 	if shared == nil && err == nil {
 		shared, err = w.Repo.Graph.Load(w.Head.Parents[0])

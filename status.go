@@ -55,6 +55,8 @@ type Status struct {
 	Conflicts int      `json:"conflicts"`
 	// Reviews are the host's branches that wait for a curator.
 	Reviews []string `json:"reviews"`
+	// Rescued names those that DB.Rescued lists.
+	Rescued []string `json:"rescued,omitempty"`
 	// Held counts the rows that wait on them, and OwnHeld those that this copy's author wrote.
 	Held    int `json:"held_rows"`
 	OwnHeld int `json:"own_held_rows"`
@@ -113,7 +115,7 @@ func (s *State) Status(ctx context.Context) (*Status, error) {
 		Upstream: found.Upstream, Ahead: found.Ahead, Behind: found.Behind, Unmerged: found.Unmerged,
 		Unsaved: found.Unsaved, Shared: found.Shared, Queued: found.Queued, InQueue: found.InQueue, Rewound: found.Rewound, UnsharedTags: tags,
 		Home: home, OnCarrier: found.OnCarrier, ToCarry: found.ToCarry, Carriers: append([]string{}, found.Carriers...), WaitsOn: found.WaitsOn,
-		Merging: found.Merging, Conflicts: found.Conflicts, Reviews: found.Reviews, Held: held, OwnHeld: own, News: len(news),
+		Merging: found.Merging, Conflicts: found.Conflicts, Reviews: found.Reviews, Rescued: found.Rescued, Held: held, OwnHeld: own, News: len(news),
 		Warnings: warnings,
 	}
 	return status, s.countUnsentFiles(status)

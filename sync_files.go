@@ -4,13 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
+
 	"tabletrail/internal/base/async"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/land"
 	"tabletrail/internal/remote/ship"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
-	"time"
 )
 
 // ErrFilesUnsent means that the rows are safe on the host, but that some of their files are still only on this copy.
@@ -126,7 +127,7 @@ func (f *fileSync) tellLosses(report *SyncReport) {
 
 // carry takes on the files that a carrier has and the survey's home lacks.
 func (f *fileSync) carry(ctx context.Context, report *SyncReport) {
-	if report.Home || report.Behind != nil || ctx.Err() != nil {
+	if report.Home || report.Behind != nil && !errors.Is(report.Behind, ErrClosed) || ctx.Err() != nil {
 		return
 	}
 	taken, err := ship.Carry(ctx, f.host, f.before.Metadata)

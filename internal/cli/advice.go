@@ -39,9 +39,12 @@ var remedyAdvice = map[tabletrail.Remedy]string{
 	tabletrail.RemedyCarryFirst:      ": sync with the survey's home first, or add --force to leave that work on the carrier",
 	tabletrail.RemedyNameHome:        ". Name the one that everybody syncs with, with 'tabletrail remote home NAME'. 'tabletrail remote' lists them",
 	tabletrail.RemedyReachHome:       ": add that as a remote first. If it is gone for good, or SUBJECT is that very host, add --force",
-	tabletrail.RemedyRetry:           ": run the command again",
-	tabletrail.RemedyClean:           ": tabletrail gc gives space back",
-	tabletrail.RemedyImport:          ": tabletrail import loads other data",
+	tabletrail.RemedyFollowHome:      ". Point this laptop at the home with 'tabletrail remote set SUBJECT URL', or ask a curator for a new invitation",
+	tabletrail.RemedyLeaveCopy: ". Sync with the home, or fill an empty stick. If the home has been restored or moved, ask a curator to run " +
+		"'tabletrail remote recover' or 'tabletrail remote home'",
+	tabletrail.RemedyRetry:  ": run the command again",
+	tabletrail.RemedyClean:  ": tabletrail gc gives space back",
+	tabletrail.RemedyImport: ": tabletrail import loads other data",
 }
 
 // explain returns an error's text, with its remedy in terms of commands and flags.

@@ -52,12 +52,7 @@ func (p page) status(s *tabletrail.Status) error {
 	if s.Queued > 0 {
 		p.line("%s", queuedLine(s.Queued))
 	}
-	if len(s.Reviews) > 0 {
-		p.line("%d waiting for review: see 'tabletrail review --list'", len(s.Reviews))
-	}
-	if s.Held > 0 {
-		p.line("held for review: %s, %d of them yours. The table trail_held lists them", plural(s.Held, "row"), s.OwnHeld)
-	}
+	p.waiting(s)
 	for _, line := range warningLines(s.Warnings) {
 		p.line("%s", line)
 	}
@@ -78,6 +73,18 @@ func (p page) status(s *tabletrail.Status) error {
 		p.line("uncommitted changes that a diff doesn't show, such as additions to a count that is back at its old number")
 	}
 	return p.Flush()
+}
+
+func (p page) waiting(s *tabletrail.Status) {
+	if len(s.Reviews) > 0 {
+		p.line("%d waiting for review: see 'tabletrail review --list'", len(s.Reviews))
+	}
+	if len(s.Rescued) > 0 {
+		p.line("saved work with no sure place is on %s: see 'tabletrail review --list'", some(s.Rescued))
+	}
+	if s.Held > 0 {
+		p.line("held for review: %s, %d of them yours. The table trail_held lists them", plural(s.Held, "row"), s.OwnHeld)
+	}
 }
 
 // safetyLine says where the commits are, unless there is no host or its branch has them all.

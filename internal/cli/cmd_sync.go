@@ -64,6 +64,9 @@ the next sync of any laptop then merges the work. Files in FILE cells follow the
 
 A remote that is not the survey's home is a carrier, such as a crew's stick. A sync with it shares work among
 the crew. The next sync of any of them with the home takes all of that work along, each under its author's name.
+A copy of the home, or a former home, takes no work.
+
+On another branch than main nothing waits for review: sync pulls and pushes, and a clash is settled on the laptop.
 
 With --watch it stays until it is interrupted, and syncs whenever there is a commit and the host can be reached.
 It never sends uncommitted changes, and asks nothing of the host while there is nothing to send.

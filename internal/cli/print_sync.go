@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -127,6 +128,10 @@ func (a *app) tellCarried(carried []tabletrail.CarriedWork) {
 	var authors []string
 	syncs, reviews := map[string]int{}, map[string][]string{}
 	for _, c := range carried {
+		if c.Branch != "main" {
+			a.tell("carried: work of %s, which is now on %s", oneLine(c.Author), c.Branch)
+			continue
+		}
 		if syncs[c.Author]++; syncs[c.Author] == 1 {
 			authors = append(authors, c.Author)
 		}
@@ -149,6 +154,8 @@ func lastLine(report tabletrail.SyncReport, remote string) string {
 	switch {
 	case report.RowsOutcome == tabletrail.Queued:
 		return "not merged yet, which the next sync of any laptop will do: " + explain(report.Behind)
+	case errors.Is(report.Behind, tabletrail.ErrClosed):
+		return "only fetched, with nothing to send: " + explain(report.Behind)
 	case report.Behind != nil:
 		return "not up to date yet: " + explain(report.Behind)
 	case report.WentOn:

@@ -9,6 +9,7 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/members/signature"
+	"tabletrail/internal/storage/tree"
 	"tabletrail/internal/storage/wire"
 )
 
@@ -104,6 +105,24 @@ func (p Person) CheckJoin(row Row) error {
 		return ErrRevokedInvitation
 	}
 	return nil
+}
+
+// DiffersOnlyByJoins reports whether each row in which two rosters differ is in only one, and is of a laptop that has used
+// an invitation.
+func (r Roster) DiffersOnlyByJoins(other Roster) (bool, error) {
+	if r.rows == nil || other.rows == nil {
+		return r.Is(other), nil
+	}
+	for change, err := range tree.Diff(*r.rows, *other.rows) {
+		if err != nil || change.Old != nil && change.New != nil {
+			return false, err
+		}
+		row, err := DecodeRow(change.Key, slices.Concat(change.Old, change.New))
+		if err != nil || !row.usesInvitation() || row.Revoked {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // JoinField marks the commit that lists a laptop's key.

@@ -46,7 +46,7 @@ func TestLongLogKeepsTheManifestSmall(t *testing.T) {
 	succeed(client.Push(ctx, repo.MainBranch, head))
 
 	v := client.Current()
-	for n := 1; n < records; n++ {
+	for n := int(v.Generation); n < records; n++ {
 		rec := &format.Record{Verdicts: []format.Verdict{{Request: client.NewID()}}}
 		if n%(records/branches) == 0 {
 			rec.Moves = []format.Move{{Ref: fmt.Sprint("team/", n), Head: head.Hash}}

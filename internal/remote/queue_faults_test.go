@@ -148,20 +148,19 @@ func TestFailedSyncDoesNotHideThatAnEarlierOneWasSetAside(t *testing.T) {
 	})
 }
 
-func TestWorkOfAnotherBranchThatWasSetAsideIsSentAgain(t *testing.T) {
+func TestWorkThatWasSetAsideIsSentAgainByASyncOfAnotherBranch(t *testing.T) {
 	inOffice(t, func(t *testing.T, o *office) {
 		owner := o.stale(1)[0]
 		before := o.files()
-		switchTo(owner, "north")
-		north := sim.Noise(2, -1000, packRows, 100)
-		saveAndClose(owner, north)
+		rows := sim.Noise(2, -1000, packRows, 100)
+		saveAndClose(owner, rows)
 		o.spoilPacksSince(before)
 		o.Save(nil)
-		switchTo(owner, repo.MainBranch)
-		if report := owner.Save(o.change(packRows)); report.SentAgain == "" {
+		switchTo(owner, "north")
+		if report := owner.Save(nil); report.SentAgain == "" {
 			t.Fatalf("the owner is never told: %+v", report)
 		}
-		o.Clone().Expect("origin/north", o.saved[0], north)
+		o.Clone().Expect("origin/main", append(o.saved, rows)...)
 	})
 }
 

@@ -82,17 +82,6 @@ func TestTicketThatItsOwnBatchSettles(t *testing.T) {
 	}
 }
 
-func TestBranchIsNotDeletedWhileWorkWaitsForIt(t *testing.T) {
-	playTeam(t, sim.Config{HoldBacklog: true}, 2, func(w team) {
-		a, b := w.laptops[0], w.laptops[1]
-		w.Check(errors.Join(a.Switch("north"), b.Switch("north"), a.Commit(clash), b.Commit(clash)))
-		w.sync(a, land.Landed)
-		w.sync(b, land.InReview)
-		w.wantRefusal(a.Delete("north"), "work for north waits for review")
-		w.want(len(remote.Reviews(w.Refs(), "north")) == 1, "the host has %v", w.Refs().Names())
-	})
-}
-
 func TestHeldRowsCutNobodyOff(t *testing.T) {
 	playTeam(t, sim.Config{}, 3, func(w team) {
 		a := w.laptops[0]

@@ -21,6 +21,15 @@ func KnownIdentity(r *repo.Repo, stored repo.Remote) (format.ID, error) {
 	return m.Identity, nil
 }
 
+// KnownRefs returns all that a remote had when it was last reached, the hidden refs too.
+func KnownRefs(r *repo.Repo, stored repo.Remote) (history.Refs, error) {
+	m, err := loadMirror(r.Store, stored)
+	if err != nil {
+		return nil, err
+	}
+	return m.Refs, nil
+}
+
 // Peek returns a host's manifest, or ErrEmpty. It changes nothing, there or here.
 func Peek(ctx context.Context, b bucket.Bucket) (*format.Manifest, error) {
 	got, err := (&Client{Bucket: b}).GetManifest(ctx, "")

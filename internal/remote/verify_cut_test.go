@@ -5,14 +5,15 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"testing"
+	"time"
+
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/lab/sim"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/remote/upkeep"
 	"tabletrail/internal/repo"
-	"testing"
-	"time"
 )
 
 // verifyVia checks the host over a link.

@@ -49,36 +49,6 @@ func (w *Work) MergeShared(ctx context.Context, sources []Source, branches histo
 	return w.MergeAll(ctx, sources, who, message)
 }
 
-// MergeByHand is MergeShared for commits that a person has named. Merging a remote's branch of the same name is a pull,
-// unless a curator thereby takes from a carrier what a rule would hold.
-func (w *Work) MergeByHand(ctx context.Context, sources []Source, branches history.Refs, who Authorship, message string) (MergeOutcome, error) {
-	if accepts, err := w.acceptsFromCarrier(ctx, sources, who); err != nil {
-		return MergeOutcome{}, err
-	} else if !accepts {
-		return w.MergeShared(ctx, sources, branches, who, message)
-	}
-	if outcome, err := w.joinOvertaken(ctx, sources, branches, who); err != nil || outcome.Conflicts > 0 {
-		return outcome, err
-	}
-	return w.mergeChosen(ctx, sources, who, message)
-}
-
-func (w *Work) acceptsFromCarrier(ctx context.Context, sources []Source, who Authorship) (bool, error) {
-	if len(sources) != 1 || !w.isUpstream(sources[0].Name) || !w.isOnCarrier(sources[0].Name) {
-		return false, nil
-	}
-	shared, err := w.RemoteHead(Survey, w.Branch)
-	if shared == nil {
-		return false, err
-	}
-	inForce, err := w.RulesAt(ctx, shared)
-	if !inForce.Guarded() || !inForce.Trusts(who.Author) || err != nil {
-		return false, err
-	}
-	breaches, err := w.Breaches(ctx, shared, sources[0].Commit)
-	return len(breaches) > 0, err
-}
-
 // joinOvertaken takes in the held rows that the current branch has gone on with. It stops at the first that clash.
 func (w *Work) joinOvertaken(ctx context.Context, sources []Source, branches history.Refs, who Authorship) (MergeOutcome, error) {
 	s, err := w.splitterFor(branches)

@@ -67,15 +67,6 @@ func (w *Work) Join(ctx context.Context, who Authorship) error {
 	}
 }
 
-// JoinElsewhere is Join on another commit, and returns the head that this gives. The branch stays as it is.
-func (w *Work) JoinElsewhere(ctx context.Context, c *history.Commit, who Authorship) (*history.Commit, error) {
-	side, err := w.elsewhere(ctx, c)
-	if err == nil {
-		err = side.Join(ctx, who)
-	}
-	return side.Head, err
-}
-
 // JoiningRow returns the next row that Join would commit, if it would.
 func (w *Work) JoiningRow(ctx context.Context, author string) (row members.Row, due bool, err error) {
 	taken, err := w.Metadata.invitationsOf(members.Address(author))

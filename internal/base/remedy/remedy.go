@@ -33,6 +33,8 @@ const (
 	CarryFirst      Code = "carry-first"
 	NameHome        Code = "name-home"
 	ReachHome       Code = "reach-home"
+	FollowHome      Code = "follow-home"
+	LeaveCopy       Code = "leave-copy"
 	Retry           Code = "retry"
 	Clean           Code = "clean"
 	Import          Code = "import"

@@ -70,10 +70,10 @@ func (r Rules) checkNames(ctx context.Context, g *history.Graph, commits []*hist
 	return check, err
 }
 
-// DoubtsNames reports whether the rule of names holds a backlog.
-func (r Rules) DoubtsNames(ctx context.Context, g *history.Graph, commits []*history.Commit) (bool, error) {
+// DoubtOfNames says why the rule of names holds a backlog, or returns nothing if it doesn't.
+func (r Rules) DoubtOfNames(ctx context.Context, g *history.Graph, commits []*history.Commit) (string, error) {
 	check, err := r.checkNames(ctx, g, commits)
-	return check.doubt != "", err
+	return check.doubt, err
 }
 
 // takenByMain returns those of some commits that main has. It leaves out what main has only by a rejection that is not
@@ -144,26 +144,6 @@ func doubtOf(ctx context.Context, g *history.Graph, gate *members.Gate, c *histo
 		return "", err
 	}
 	return doubt, nil
-}
-
-// IsProvedClaim reports whether a commit is a curator's, by the word of enough of the members that its parent has.
-func IsProvedClaim(ctx context.Context, g *history.Graph, c *history.Commit) (bool, error) {
-	if len(c.Parents) != 1 || len(c.Fields.Tagged(history.TagMembers)) == 0 {
-		return false, nil
-	}
-	parent, err := g.Load(c.Parents[0])
-	if err != nil {
-		return false, err
-	}
-	inForce, err := Alone(ctx, g, parent)
-	if !inForce.NamesProved || !inForce.Trusts(c.Author) || err != nil {
-		return false, err
-	}
-	gate, err := members.NewProver(g).Gate(ctx, inForce.Members, []*history.Commit{c})
-	if err != nil {
-		return false, err
-	}
-	return gate.IsVouchedFor(c)
 }
 
 // Vouched returns those of some commits that a curator, whose key proves it, has taken in or turned down by a review

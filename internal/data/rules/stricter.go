@@ -33,3 +33,13 @@ func (r Rules) guardsMoreThan(then Rules) bool {
 	locks := slices.ContainsFunc(r.Locked, func(name string) bool { return !has(then.Locked, name) })
 	return demotes || locks || r.MostRows < then.MostRows
 }
+
+// AreThoseOf reports whether a commit has these very rules and members. Laptops that have joined by an invitation don't
+// count, since any sync may bring one.
+func (r Rules) AreThoseOf(ctx context.Context, g *history.Graph, c *history.Commit) (bool, error) {
+	other, err := Alone(ctx, g, c)
+	if err != nil || slices.ContainsFunc(All(), func(name string) bool { return r.Text(name) != other.Text(name) }) {
+		return false, err
+	}
+	return r.Members.DiffersOnlyByJoins(other.Members)
+}

@@ -34,19 +34,12 @@ func (j *judge) leeway() {
 	j.want(all < enoughCells || float64(met[ledger.May]) <= mostLeeway*float64(all), "too many cells may clash or not")
 }
 
-// followBranches shows the ledger each step of the home's shared branches that a read saw.
+// followBranches shows the ledger each step of the survey's main that a read saw.
 func (j *judge) followBranches() {
-	for _, l := range j.lanes() {
-		if l.remote != "" {
-			continue
-		}
-		heads := j.onLane(l).headsInOrder()
-		for i := 1; i < len(heads); i++ {
-			j.ledger.CheckGuarded(l.branch, heads[i-1], heads[i])
-			if l == surveysMain {
-				j.ledger.CheckKept(heads[i-1], heads[i])
-			}
-		}
+	heads := j.headsInOrder()
+	for i := 1; i < len(heads); i++ {
+		j.ledger.CheckGuarded(Main, heads[i-1], heads[i])
+		j.ledger.CheckKept(heads[i-1], heads[i])
 	}
 }
 

@@ -99,7 +99,7 @@ func (l *laptop) share() *judge.Call {
 	switch n := l.rng.IntN(100); {
 	case n < 50:
 		return l.sync()
-	case n < 62:
+	case n < 62 && l.branch == judge.Main: // or else the sync may open a merge
 		return l.syncWhileEditing()
 	case n < 70:
 		return l.push(l.branch)
@@ -154,7 +154,22 @@ func (l *laptop) planSync() *plan {
 	return p
 }
 
-func (l *laptop) sync() *judge.Call { return l.call(l.planSync()) }
+// sync settles on the laptop any clash with a side branch, and then syncs again.
+func (l *laptop) sync() *judge.Call {
+	c := l.call(l.planSync())
+	if l.branch == judge.Main {
+		return c
+	}
+	if c.ForReview {
+		l.must(fmt.Errorf("%v waits for a side branch", c))
+	}
+	c.Tolerated = strings.Contains(c.Stderr, "conflict rows remain")
+	l.finishMerge(c, false)
+	if c.Tolerated {
+		return l.sync()
+	}
+	return c
+}
 
 // syncWhileEditing edits during a sync, and commits either during it or afterwards. Local cleanup may run beside it too.
 func (l *laptop) syncWhileEditing() *judge.Call {

@@ -284,7 +284,8 @@ func (a *auditor) enterVerdicts(by *process, rec record) error {
 // onlyTidies reports whether a verdict is a sync's on a record of its own that has no work, such as one that drops an unread entry.
 func (a *auditor) onlyTidies(owner *process, v verdict, rec record) bool {
 	isEmpty := len(rec.moves)+len(rec.entries)+len(rec.packs)+len(rec.inline)+len(rec.shipments) == 0
-	return owner.verb == "sync" && a.queuedAt[v.request] == 0 && v.outcome == landed && isEmpty
+	isFirst := len(a.log) == 1 // which only gives a new host its manifest
+	return (owner.verb == "sync" || isFirst) && a.queuedAt[v.request] == 0 && v.outcome == landed && isEmpty
 }
 
 // Refs returns the home's branches, its tags (each after a "~") and the heads of deleted branches (after a "^").

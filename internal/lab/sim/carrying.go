@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/remote"
+	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -55,9 +57,19 @@ func (c carrying) checkSaved(tip chunk.Hash) {
 		c.expect(func(a *auditor) bool {
 			c.world.result.Counts["tips that were due at home"]++
 			wasGone := c.refs[work.branch].IsZero() || a.deletedAt[work.branch] > 0
-			return a.holdsSaved(work.branch, work.tip) || c.isQueuedInAnswer(a, work) || wasGone && a.reachable.Has(work.tip)
+			return a.holdsSaved(work.branch, work.tip) || a.hasRescued(work) || c.isQueuedInAnswer(a, work) || wasGone && a.reachable.Has(work.tip)
 		}, "said saved, and the home lacks %s, which it had from the stick", work.tip.Short())
 	}
+}
+
+// hasRescued reports whether work for a side branch has been on a branch of its own, as it is if it clashes there.
+func (a *auditor) hasRescued(work queued) bool {
+	for ref := range a.held {
+		if work.branch != repo.MainBranch && remote.IsRescued(ref) && a.everHeld(ref, work.tip) {
+			return true
+		}
+	}
+	return false
 }
 
 // isQueuedInAnswer reports whether a member has settled a merge of some work, in an entry of the queue. Where curators are

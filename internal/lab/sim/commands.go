@@ -118,14 +118,14 @@ func (l *Laptop) Push(ref string) error {
 			return err
 		}
 		h.Admit = func(ctx context.Context, refs history.Refs, _ []format.Move) error {
-			if refs[ref].IsZero() {
+			if ref != repo.MainBranch {
 				return nil
 			}
 			shared, err := p.repo.Graph.Load(refs[ref])
 			if err != nil {
 				return err
 			}
-			if held, err := isHeld(ctx, w, ref, shared); held || err != nil {
+			if held, err := isHeld(ctx, w, shared); held || err != nil {
 				return cmp.Or(err, errHeld)
 			}
 			return nil
@@ -148,11 +148,9 @@ func (l *Laptop) Push(ref string) error {
 var errHeld = errors.New("a sync would hold it")
 
 // isHeld reports whether the command would refuse to push the laptop's head, as it does before it asks the host.
-func isHeld(ctx context.Context, w *repo.Work, branch string, shared *history.Commit) (bool, error) {
-	if branch == repo.MainBranch {
-		if takesBack, err := w.Repo.TakesBack(ctx, shared, w.Head); takesBack || err != nil {
-			return takesBack, err
-		}
+func isHeld(ctx context.Context, w *repo.Work, shared *history.Commit) (bool, error) {
+	if takesBack, err := w.Repo.TakesBack(ctx, shared, w.Head); takesBack || err != nil {
+		return takesBack, err
 	}
 	breaches, err := w.Breaches(ctx, shared, w.Head)
 	return len(breaches) > 0, err
@@ -190,7 +188,20 @@ func (l *Laptop) Sync() (Synced, error) {
 	return l.sync(l.world.home, func() {})
 }
 
-func (l *Laptop) sync(to *host, saved func()) (s Synced, err error) {
+// sync settles on the laptop any clash with a side branch, and then goes on.
+func (l *Laptop) sync(to *host, saved func()) (Synced, error) {
+	for {
+		s, err := l.syncOnce(to, saved)
+		if !errors.Is(err, land.ErrClashes) {
+			return s, err
+		}
+		if err := l.mergeFrom(to.name, func(branch string) bool { return branch == l.branch }); err != nil {
+			return s, err
+		}
+	}
+}
+
+func (l *Laptop) syncOnce(to *host, saved func()) (s Synced, err error) {
 	start := time.Now()
 	err = l.onlineWith(to, "sync", func(ctx context.Context, p *process, h *remote.Client, began moment) error {
 		if err := p.joinBeforeSending(ctx); err != nil {
@@ -223,6 +234,10 @@ func (l *Laptop) sync(to *host, saved func()) (s Synced, err error) {
 				p.checkEarlierWork(began, r.Head)
 			},
 		})
+		if errors.Is(err, land.ErrClashes) { // others' work may have been carried first
+			p.expect(func(*auditor) bool { return l.branch != repo.MainBranch }, "brought a clash with main to the laptop")
+			return err
+		}
 		if err != nil {
 			return p.answered(err)
 		}

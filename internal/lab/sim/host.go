@@ -146,6 +146,9 @@ func (w *World) postBadTicket(d dice) {
 		generation, epoch = w.home.audit.manifest.generation, w.home.audit.manifest.epoch
 		w.note("bad tickets", d)
 	})
+	if generation == 0 { // no laptop stores a pack before the manifest
+		return
+	}
 	name := fmt.Sprintf("%d-%020x", epoch, uint64(d.with("pack")))
 	kind := d.with("kind") % 9
 	switch kind {

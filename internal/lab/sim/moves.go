@@ -144,13 +144,9 @@ func (a *auditor) checkSurvey(before map[string]chunk.Hash) error {
 		return nil
 	}
 	book := a.world.ledger
-	for _, branch := range []string{repo.MainBranch, north} {
-		if old := before[branch]; !old.IsZero() && !a.refs[branch].IsZero() {
-			book.CheckGuarded(branch, old.String(), a.refs[branch].String())
-		}
-	}
 	head := a.refs[repo.MainBranch].String()
 	if old := before[repo.MainBranch]; !old.IsZero() {
+		book.CheckGuarded(repo.MainBranch, old.String(), head)
 		book.CheckKept(old.String(), head)
 	}
 	for _, split := range book.OpenSplits(head) {
@@ -170,12 +166,12 @@ func (a *auditor) waits(split ledger.Split) bool {
 // checkWaitsWhole checks that an entry, none of which has landed, had cause for that.
 func (a *auditor) checkWaitsWhole(work queued) error {
 	a.world.result.Counts["syncs that wait whole on "+a.host.name+"/"+work.branch]++
-	atHome := a.host == a.world.home
-	branch := ledger.Branch{Guarded: atHome, Splits: atHome && work.branch == repo.MainBranch && !a.world.HoldBacklog}
-	if a.deletedAt[work.branch] > 0 { // it may have begun anew since
-		work.found = chunk.Hash{}
+	if work.branch != repo.MainBranch {
+		return fmt.Errorf("%s waits for the side branch %s", work.tip.Short(), work.branch)
 	}
-	if atHome && a.world.Rules && (a.takesInOthersReview(work) || a.overrulesWaiting(work)) {
+	atHome := a.host == a.world.home
+	branch := ledger.Branch{Guarded: atHome, Splits: atHome && !a.world.HoldBacklog}
+	if atHome && a.world.Rules && (a.takesInOthersReview(work) || a.bringsWaitingWorkFromNorth(work) || a.overrulesWaiting(work)) {
 		return nil
 	}
 	if !a.world.ledger.MayWaitWhole(work.tip.String(), branch, work.found.String(), a.refs[work.branch].String()) {
@@ -189,18 +185,35 @@ func (a *auditor) checkWaitsWhole(work queued) error {
 func (a *auditor) takesInOthersReview(work queued) bool {
 	author := must.Get(a.graph.Load(work.tip)).Author
 	return slices.ContainsFunc(a.waited, func(head *history.Commit) bool {
-		return head.Author != author && a.descends(work.tip, head.Hash) && !a.descends(work.found, head.Hash)
+		takesIn := a.descends(work.tip, head.Hash) && !a.descends(work.found, head.Hash)
+		return takesIn && (head.Author != author || a.isOutOfItsAuthorsHands(work, head))
+	})
+}
+
+// isOutOfItsAuthorsHands reports whether some work has, after a review branch's head, another's commit or an answer for
+// held rows. Those may have come by a side branch.
+func (a *auditor) isOutOfItsAuthorsHands(work queued, head *history.Commit) bool {
+	commits := must.Get(a.graph.Ancestry(head).Missing(must.Get(a.graph.Load(work.tip))))
+	return slices.ContainsFunc(commits, func(c *history.Commit) bool {
+		isOthers := c.Author != head.Author && !c.IsLanders()
+		return (isOthers || head.WaitsForReview() && !c.Resolutions.IsZero()) && a.descends(c.Hash, head.Hash)
+	})
+}
+
+// bringsWaitingWorkFromNorth reports whether some work has merged north, and with it commits that a colleague's sync to
+// main has waiting. Anybody may put those on a side branch, so their being there lets nobody go on from them.
+func (a *auditor) bringsWaitingWorkFromNorth(work queued) bool {
+	tip := must.Get(a.graph.Load(work.tip))
+	cameByNorth := func(c *history.Commit) bool { return a.everHeld(north, c.Hash) && !a.descends(work.found, c.Hash) }
+	return slices.ContainsFunc(a.waited, func(head *history.Commit) bool {
+		return head.Author != tip.Author && slices.ContainsFunc(must.Get(a.graph.Ancestry(head).Bases(tip)), cameByNorth)
 	})
 }
 
 // overrulesWaiting reports whether a member's answer drops part of a colleague's sync that waits whole. She may have had it
 // from the stick, without the head of its review branch.
 func (a *auditor) overrulesWaiting(work queued) bool {
-	other := north
-	if work.branch == north {
-		other = repo.MainBranch
-	}
 	return slices.ContainsFunc(a.waited, func(head *history.Commit) bool {
-		return a.world.ledger.OverrulesWaiting(work.tip.String(), head.Hash.String(), head.Author, work.found.String(), a.refs[other].String())
+		return a.world.ledger.OverrulesWaiting(work.tip.String(), head.Hash.String(), head.Author, work.found.String(), a.refs[north].String())
 	})
 }

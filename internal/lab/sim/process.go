@@ -16,6 +16,7 @@ import (
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/members"
 	"tabletrail/internal/remote"
+	"tabletrail/internal/remote/land"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
 )
@@ -165,7 +166,7 @@ func describe(err error) string {
 
 // The errors with no exit code of their own that the simulated people can earn. Some are known only by their words.
 var (
-	excusableErrors = []error{context.DeadlineExceeded, repo.ErrDirty, remote.ErrEmpty, crashfs.ErrFailed, errHeld}
+	excusableErrors = []error{context.DeadlineExceeded, repo.ErrDirty, remote.ErrEmpty, crashfs.ErrFailed, errHeld, land.ErrClashes}
 	excusableWords  = []string{"can't be deleted", "had no branch", "waits for review"}
 )
 

@@ -147,7 +147,6 @@ var rules = []rule{
 	without("carry-files", shipPackage, "takeOn", "return nil"),
 	without("files-in-new-log", shipPackage, "source.readLog", "return nil, nil"),
 	// Holding and deciding.
-	despite("only-main-splits", splitPackage, "Splitter.divide", "s.Elsewhere = false"),
 	despite("only-home-splits", mergingPackage, "newLane", "atHome = true"),
 	without("only-additions-add", mergePackage+"/counts", "addUp", "return Sum(cell.Values)"),
 	without("carry", landPackage, "syncer.cargo", "return nil, nil"),

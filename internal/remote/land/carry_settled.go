@@ -8,14 +8,13 @@ import (
 	"tabletrail/internal/data/rules"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/repo"
-	"tabletrail/internal/storage/chunk"
 )
 
 // isSettledLater reports whether a load clashes with a host that has these refs, and a member has settled that in a later tip: one of the
 // cargo, or the laptop's own. The load then travels inside that tip. Sent before it, it would be held, and only a curator may
 // answer for what is held, so all that the crew has built on the answer would wait.
 func (s *syncer) isSettledLater(ctx context.Context, refs history.Refs, load remote.Load, cargo []remote.Load) (bool, error) {
-	if !s.client.AppliesRules() || refs[load.Branch].IsZero() || refs[repo.MainBranch].IsZero() {
+	if !s.client.AtHome() || load.Branch != repo.MainBranch || refs[repo.MainBranch].IsZero() {
 		return false, nil
 	}
 	later, err := s.tipsThatAnswer(ctx, refs, load, append(slices.Clone(cargo), remote.Load{Branch: s.branch, Tip: s.tip}))
@@ -42,15 +41,15 @@ func (s *syncer) tipsThatAnswer(ctx context.Context, refs history.Refs, load rem
 			heads = append(heads, l.Tip)
 		}
 	}
-	shared, err := g.LoadAll([]chunk.Hash{refs[load.Branch], refs[repo.MainBranch]})
+	main, err := g.Load(refs[repo.MainBranch])
 	if err != nil {
 		return nil, err
 	}
-	answers, err := g.Ancestry(shared[0], load.Tip).MissingOf(history.Deciding(), heads...)
+	answers, err := g.Ancestry(main, load.Tip).MissingOf(history.Deciding(), heads...)
 	if len(answers) == 0 || err != nil {
 		return nil, err
 	}
-	inForce, err := rules.At(ctx, g, shared[0], shared[1])
+	inForce, err := rules.At(ctx, g, main, main)
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,9 @@ import (
 	"tabletrail/internal/storage/chunk"
 )
 
+// errBranchGone is for a side branch that was deleted after the laptop's work was saved on it.
+var errBranchGone = errors.New("the shared branch was deleted during the sync, and the host keeps its commits. The next sync makes the branch again")
+
 // update brings the laptop's branch to the shared one, unless all its work is in review. If nothing was sent, the
 // shared branch was taken to hold that work.
 func (s *syncer) update(ctx context.Context, refs history.Refs, sent *submission) error {

@@ -3,13 +3,14 @@ package ship_test
 import (
 	"context"
 	"errors"
+	"testing"
+	"time"
+
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/lab/sim"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/ship"
 	"tabletrail/internal/repo"
-	"testing"
-	"time"
 )
 
 func TestVerifyThatWasCutShortReadsEveryFileAgain(t *testing.T) {

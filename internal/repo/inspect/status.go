@@ -41,6 +41,8 @@ type Status struct {
 	Conflicts int
 	// Reviews are the home's branches that wait for a curator.
 	Reviews []string
+	// Rescued are those with work that has no sure place, and that no other has merged.
+	Rescued []string
 	Carrying
 }
 
@@ -78,6 +80,9 @@ func (s *Status) compareWithHost(w *repo.Work) error {
 		return err
 	}
 	s.Reviews = append(s.Reviews, remote.Reviews(branches, w.Branch)...)
+	if s.Rescued, err = remote.Unplaced(w.Repo, branches); err != nil {
+		return err
+	}
 	unsaved, queued, err := Unsaved(w, repo.Survey)
 	if err != nil {
 		return err

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
-# P89, P59; cleanup.md: "The survey's rules don't hold it, since it had landed once already", with an exception only for a forced move.
-# The home is moved without force, and backed up. The office commits a lock offline. Mal's row in that table lands, and Ana fetches it. The backup is restored
-# at the same address, the office syncs its lock, and Ana puts the lost work back. Right: Mal's row is on main. Control: the home has never moved.
+# P89, P59. The home is moved without force, and backed up. The office commits a lock offline. Mal's row in that table lands, and Ana fetches it. The backup is restored
+# at the same address, the office syncs its lock, and Ana puts the lost work back. Right: Mal's row is on main once she takes the fork. Control: the home has never moved.
 # CASE=stick: the lock is made after that row has landed, and the office has the lost work from a stick.
 . "$(dirname "$0")/../hosts/lib.sh"
 start "CREATE TABLE t (id INTEGER PRIMARY KEY); CREATE TABLE species (name TEXT PRIMARY KEY)"; curated; home=host
@@ -19,4 +18,5 @@ if by_stick; then must on ana remote add stick "$W/stick"; must on ana sync stic
 rm -r $home; must cp -r backup $home
 must on office remote recover; must on office sync
 if by_stick; then must on office remote add stick "$W/stick"; works office sync stick; works office sync; else mend ana; fi
+take_forks office
 look "$W/$home"; want "the species on main" "$(ask new "SELECT name FROM species")" newt

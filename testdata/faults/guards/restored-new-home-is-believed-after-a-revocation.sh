@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # P77, P89. The home is moved by force. Later the new home is backed up, Mal lands a row there, and Ana fetches it. That backup is restored, and the office revokes Mal
-# before Ana syncs. Right: the row is put back on main, since Ana saw it on this very home. Control: the home was never moved.
+# before Ana syncs. Right: the row is on main once the office takes the fork. Control: the home was never moved.
 . "$(dirname "$0")/../hosts/lib.sh"
 start "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT)"; curated
 if triggered; then
@@ -13,5 +13,5 @@ joins mal; joins ana; save mal "INSERT INTO t VALUES (1, '')"; save ana "INSERT 
 must cp -r $home backup; save mal "INSERT INTO t VALUES (3, 'honest')"; must on ana sync
 rm -r $home; must cp -r backup $home
 must on office members revoke mal@example.org
-mend ana; works office sync; runs office verify --merges; want "the exit code of verify" $code 0
+mend ana; take_forks office; runs office verify --merges; want "the exit code of verify" $code 0
 want "Mal's row on main" "$(ask office "SELECT v FROM t WHERE id = 3")" honest

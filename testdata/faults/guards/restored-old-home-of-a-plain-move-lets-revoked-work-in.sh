@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# P76; hosts.md: "If the new home has meanwhile revoked somebody or made a rule stricter, it judges again all that laptops bring from the old one".
-# The home is moved without force, and Mal is revoked at the new one. The old server is then restored from a backup of before the move. Mal and Ana
+# P76. The home is moved without force, and Mal is revoked at the new one. The old server is then restored from a backup of before the move. Mal and Ana
 # have missed the move. Mal syncs a row there, and Ana fetches it before she moves on. Right: it is not on main. Control: the old server is not restored.
 # CASE=stick: Mal syncs with the stick too, and the office takes that to the new home.
 . "$(dirname "$0")/../hosts/lib.sh"
@@ -10,7 +9,7 @@ backup
 must on office remote add second "$W/second"; must on office sync second; must on office remote home second
 must on office members revoke mal@example.org
 triggered && restore
-sleep 2; save mal "INSERT INTO t VALUES (4, 'thief')"
+sleep 2; edit mal "INSERT INTO t VALUES (4, 'thief')"; runs mal sync; ! triggered || ((code == 0)) || broke "her row didn't land on the restored host"
 if [ "${CASE:-}" = stick ]; then
   for n in mal office; do must on $n remote add stick "$W/stick"; works $n sync stick; done
 else

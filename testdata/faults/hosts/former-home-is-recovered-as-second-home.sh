@@ -6,9 +6,9 @@ start "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT)" ana; curated; must on an
 must on office remote add second "$W/second"; must on office sync second; must on office remote home second
 triggered && flip host/manifest $(($(wc -c <host/manifest) - 1))
 edit ana "INSERT INTO t VALUES (1, 'a month of work')"
-if refused "$LOST|damaged|checksum" ana sync; then
+if refused "$LOST|damaged|checksum|moved" ana sync; then
   grep -qi 'moved' "$W/said" && exit 0
   refused 'moved|curator' ana remote recover && exit 0
 fi
-works ana sync --json; grep -q '"home":true' "$W/said" && wrong "the survey has two homes, and her work is on the one that nobody reads"
+refused moved ana sync --json; grep -q '"home":true' "$W/said" && wrong "the survey has two homes, and her work is on the one that nobody reads"
 exit 0

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Ana has joined and syncs, but has made no commit yet. Tom's and Ben's rows land after the backup. It is restored, and the office, which has seen none of that, revokes Tom.
-# Ana recovers the host and syncs. Right: the rows that had landed are on main again. Control: Ana had saved a row before the backup.
+# Ana recovers the host and syncs. Right: the rows that had landed are on main again once the office takes the fork. Control: Ana had saved a row before the backup.
 . "$(dirname "$0")/lib.sh"
 start "CREATE TABLE t (id INTEGER PRIMARY KEY)"; curated; joins ana; joins tom; joins ben
 triggered || save ana "INSERT INTO t VALUES (0)"
@@ -9,5 +9,5 @@ backup
 save ben "INSERT INTO t VALUES (3)"; save tom "INSERT INTO t VALUES (4)"; must on ana sync
 restore
 must on office members revoke tom@example.org; must on office sync
-mend ana
+mend ana; take_forks office
 look; want "the rows on main" "$(ask new "SELECT id FROM t WHERE id > 0")" "1 2 3 4"

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # The crew's stick has got the home's drive letter. The office follows the sync's advice and names it the home by force, which is refused,
-# since the stick has a row that a rule would hold. The real home is then put back.
+# since the stick has a row that the home has not taken. The real home is then put back.
 # Right: exit 1 changed nothing, so the office syncs with the home as before. Control: it doesn't try to name the stick.
 . "$(dirname "$0")/lib.sh"
 start "CREATE TABLE t (id INTEGER PRIMARY KEY); CREATE TABLE species (id INTEGER PRIMARY KEY)" ana

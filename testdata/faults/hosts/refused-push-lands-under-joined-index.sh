@@ -1,14 +1,16 @@
 #!/usr/bin/env bash
-# The log is one index file short of 16, which are joined under another. The office reviews 80 branches with long names, and pushes. That record is so large that it is first put in an index file.
+# The log is one index file short of 16, which are joined under another. The office reviews 80 branches with long names, which 0.4.0 ($OLD4) has made, and pushes. That record is so large that it is first put in an index file.
 # Ben's sync wins the swap, and the push is refused. Later the manifest is overwritten, and Ben recovers the host.
 # Expected: what was refused is not on the shared branch. It may wait for review, as cleanup.md allows. CONTROL=1: the log is shorter.
 . "$(dirname "$0")/lib.sh"
+new=$T T=${OLD4:?give a build of 7b87ae2c}
 start_bucket "CREATE TABLE t (id TEXT PRIMARY KEY, v TEXT); INSERT INTO t VALUES ('site', $BIG)"
 lab=$(printf 'lab%0160d' 0); branches=80
 must on office branch $lab; must on office switch $lab; must on office push origin $lab
 must "$T" clone $S3 ben --endpoint "$url"; must on ben switch $lab
 save office "UPDATE t SET v = hex(randomblob(9000))"
 for i in $(seq $branches); do must on ben fetch; cp -r ben ana; clash ana "UPDATE t SET v = 'ana $i'"; rm -rf ana; done
+T=$new; must on office sync
 # Index files come in sixteens, each with a seventeenth that lists them.
 indexes() { grep -rlaF TTIX bucket/objects | wc -l; }
 if triggered; then

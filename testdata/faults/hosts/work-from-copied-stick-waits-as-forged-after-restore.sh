@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Cy and then Dev are invited after the backup, and their work lands. Ana gets it from a stick that is a copy of the home's files. The backup is restored, and she syncs first.
-# Right: nothing is called forged, and her row lands. CASE=push: Ben fills the stick with `push`. CASE=removed: he fills it with `sync`, and she then removes that remote.
+# Right: her row lands, and so do theirs once the office takes any fork. CASE=push: Ben fills the stick with `push`. CASE=removed: he fills it with `sync`, and she then removes that remote.
 # Control: he fills it with `sync`, and she keeps the remote.
 . "$(dirname "$0")/lib.sh"
 start "CREATE TABLE t (id INTEGER PRIMARY KEY)"; curated; joins ana; joins ben
@@ -15,4 +15,5 @@ must on ana sync stick
 [ $how = removed ] && must on ana remote remove stick
 restore
 edit ana "INSERT INTO t VALUES (3)"; works ana sync origin
+[ $how = copy ] && must on office remote recover && take_forks office
 look; want "the rows on main" "$(ask new "SELECT id FROM t")" "1 2 3"

@@ -8,9 +8,9 @@ if triggered; then
   for key in $(http "$url/surveys?list-type=2" | grep -o '<Key>[^<]*' | cut -c6-); do must http -f -X DELETE "$url/surveys/$key"; done
 fi
 edit ana "INSERT INTO t VALUES (1, 'a month of work')"
-if refused "$LOST" ana sync; then
+if refused "$LOST|moved" ana sync; then
   grep -qi 'moved' "$W/said" && exit 0
   refused 'moved|curator' ana remote recover && exit 0
 fi
-works ana sync --json; grep -q '"home":true' "$W/said" && wrong "the survey has two homes, and her work is on the one that nobody reads"
+refused moved ana sync --json; grep -q '"home":true' "$W/said" && wrong "the survey has two homes, and her work is on the one that nobody reads"
 exit 0

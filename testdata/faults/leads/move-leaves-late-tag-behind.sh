@@ -6,7 +6,7 @@ on_bucket "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT)" ana ben
 for n in office ben; do must on $n remote add second "$W/second"; must on $n sync second; done
 rule office hold 'PUT .*manifest'; begin office remote home second; caught office
 save ana "INSERT INTO t VALUES (1, 'ana')"; must on ana tag season; must on ana push origin season
-triggered && save ben "INSERT INTO t VALUES (2, 'ben')" second
+if triggered; then edit ben "INSERT INTO t VALUES (2, 'ben')"; refused move ben sync second; fi
 lift office; wait $pid; code=$?; cat office.said; ((code == 0)) || { works office sync second; works office sync; works office remote home second; }
 works office sync origin; works office sync second
 look "$W/second"

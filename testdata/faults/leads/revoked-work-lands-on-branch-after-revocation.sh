@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Mal's sync of the branch north waits in the queue. Ben's laptop merges it, and his swap is slow on the way. The office revokes her meanwhile, is told
-# that this has landed, and fetches north without her row. Expected: the row doesn't land afterwards. CONTROL=1: she syncs main.
+# Mal syncs the branch north, and her swap is slow on the way. The office revokes her meanwhile, is told
+# that this has landed, and fetches north without her row. Expected: the row doesn't land afterwards. CONTROL=1: she syncs main, and the slow swap is Ben's, who merges that.
 . "$(dirname "$0")/lib.sh"
 on_bucket "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT)"; curated
 for n in mal ben; do
@@ -16,11 +16,14 @@ edit mal "INSERT INTO t VALUES (2, 'revoked')"
 # Her laptop can't get the office's pack, which is the largest file. It must still get the log's index files, or it could not save.
 pack=$(http "$url/surveys?list-type=2&prefix=rivers/packs/" | python3 -c 'import re, sys
 print(max(re.findall(r"<Key>(.*?)</Key>.*?<Size>(.*?)</Size>", sys.stdin.read(), re.S), key=lambda f: int(f[1]))[0])') || broke "no pack"
-rule mal drop "GET .*/($pack|joined/)"; begin mal sync; within 15 grep -q '^saved' mal.said || broke "Mal never saved"; stop $pid
+slow=mal
+if ! triggered; then
+  rule mal drop "GET .*/($pack|joined/)"; begin mal sync; within 15 grep -q '^saved' mal.said || broke "Mal never saved"; stop $pid; slow=ben
+fi
 edit office "INSERT INTO t VALUES (101, 'unsent')" # so the revocation is sent by itself
-rule ben hold 'PUT .*manifest'; begin ben sync; caught ben
+rule $slow hold 'PUT .*manifest'; begin $slow sync; caught $slow
 works office members revoke mal@example.org; works office fetch
 landed() { on office sql --at origin/$branch --format csv "SELECT count(*) FROM t WHERE v = 'revoked'" | tail -n 1 | tr -d '\r'; }
 [ "$(landed)" = 0 ] || broke "her row landed before the revocation"
-lift ben; wait $pid; cat ben.said; works office sync
+lift $slow; wait $pid; cat $slow.said; works office sync
 want "her rows on $branch after the revocation" "$(landed)" 0

@@ -7,7 +7,7 @@
 add() { must on "$1" sql "UPDATE t SET n = n + $2 WHERE id = 1; ${3:-}"; must on "$1" commit -m "add $2"; }
 note() { echo "UPDATE t SET note = '$1'"; }
 review() {
-  quiet office review
+  quiet office review $(waiting | grep main.lost)
   for _ in 1 2 3; do quiet office resolve --theirs --where "column_name = 'note'"; quiet office resolve --add; done
   want "clashes of the count" "$(ask office "SELECT base, ours, theirs FROM trail_conflicts")" ""
   quiet office commit -m review
@@ -24,7 +24,7 @@ story() {
   control || { rm -r host; cp -r backup host; }
   quiet ben sync; review
   quiet caz remote recover; quiet caz sync; quiet office sync
-  for _ in 1 2; do review; quiet office sync; done
+  for _ in 1 2 3; do review; quiet office sync; done
   want "the count" "$(ask office "SELECT n FROM t WHERE id = 1")" 85
 }
 for try in $(seq 12); do

@@ -8,7 +8,7 @@ must on office remote add new "$W/home"; must on office sync new; must on office
 must on ana remote set origin "$W/home"; save ana "INSERT INTO t VALUES (1)"
 edit ana "INSERT INTO t VALUES (2)"
 triggered && mv home unplugged
-refused 'survey|carrier|copy' ana remote set origin "$W/stick" || mend ana
+refused 'survey|carrier|copy' ana remote set origin "$W/stick" || { runs ana sync; runs ana remote recover; runs ana sync; }
 triggered && mv unplugged home
 works ana remote set origin "$W/home"; works ana sync
 look "$W/home"; want "the rows at home" "$(ask new "SELECT id FROM t")" "1 2"

@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
-# Lou merges main into lab, and her sync there clashes and is rejected. The office merges lab into main, and keeps main's work.
+# Lou merges main into lab, and her sync there clashes and is rejected under 0.4.0 ($OLD4). The office merges lab into main, and keeps main's work.
 # Ana has never touched lab or the table c. Meanwhile she settled a clash of her own, in t, by a pull. Her sync must land.
 # CONTROL=1: Lou doesn't merge main first.
 . "$(dirname "$0")/../lib.sh"
+new=$T T=${OLD4:?give a build of 7b87ae2c}
 start "CREATE TABLE t (id INTEGER PRIMARY KEY, m INTEGER); INSERT INTO t VALUES (1, 1), (2, 2);
   CREATE TABLE c (id INTEGER PRIMARY KEY, v TEXT); INSERT INTO c VALUES (1, 'old')" lou max ana bob
 quiet office branch lab; quiet office push origin lab || exit 2
@@ -18,7 +19,7 @@ work bob "UPDATE t SET m = 12 WHERE id = 1"
 quiet ana pull; quiet ana resolve --ours; quiet ana commit -m Settled || exit 2
 
 quiet max sync; quiet max review --reject "$(on max review --list | grep -o '^review/[^ ]*')" -m No || exit 2
-quiet office sync; quiet office merge origin/lab; quiet office resolve --ours; quiet office sync -m Lab || exit 2
+T=$new; quiet office sync; quiet office merge origin/lab; quiet office resolve --ours; quiet office sync -m Lab || exit 2
 on ana sync; code=$?
 quiet office sync
 want "what waits" "$(ask office "SELECT table_name, held, author FROM trail_held")" ""

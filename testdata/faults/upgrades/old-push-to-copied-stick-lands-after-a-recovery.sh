@@ -12,6 +12,7 @@ if control; then must on mal sync stick; else must on mal push stick; fi
 P=
 must on office sync; cp -r host backup; edit office "INSERT INTO t VALUES (0)"
 rm -r host; cp -r backup host; must on office remote recover; must on office sync
-must on ana sql "INSERT INTO t VALUES (1)"; must on ana sync stick -m work
+must on ana sql "INSERT INTO t VALUES (1)"; on ana sync stick -m work
 on ana sync; must on office sync
 want "Mal's rows on main" "$(ask office "SELECT count(*) FROM species")" 0
+want "Mal's rows that wait" "$(ask office "SELECT count(*) FROM trail_held WHERE table_name = 'species'")" 1

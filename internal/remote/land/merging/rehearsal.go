@@ -18,8 +18,8 @@ import (
 
 // A Rehearsal is some merges whose result nobody needs. It refers to commits that the laptop has saved.
 type Rehearsal struct {
-	AtHome, AppliesRules bool
-	Refs                 history.Refs
+	AtHome bool
+	Refs   history.Refs
 	// Work has each entry's tip, and its shared branch.
 	Work []format.Move
 }
@@ -47,7 +47,7 @@ func (r Rehearsal) admit(ctx context.Context, g *history.Graph, lanes map[string
 	l := lanes[work.Ref]
 	tip, err := g.Load(work.Head)
 	if l == nil && err == nil {
-		l, err = newLane(g, r.AtHome, r.AppliesRules, r.Refs, work.Ref)
+		l, err = newLane(g, r.AtHome, r.Refs, work.Ref)
 	}
 	if err != nil {
 		return err
@@ -64,7 +64,7 @@ func (r Rehearsal) admit(ctx context.Context, g *history.Graph, lanes map[string
 // few are known to have lived. There are none if it dies even with only those to do.
 func (r Rehearsal) killers(ctx context.Context, understudy Understudy, known int) (tips []chunk.Hash) {
 	dies := func(work []format.Move) bool {
-		return understudy(ctx, Rehearsal{AtHome: r.AtHome, AppliesRules: r.AppliesRules, Refs: r.Refs, Work: work}) && ctx.Err() == nil
+		return understudy(ctx, Rehearsal{AtHome: r.AtHome, Refs: r.Refs, Work: work}) && ctx.Err() == nil
 	}
 	lived := slices.Clone(r.Work[:known])
 	if !dies(r.Work) || dies(lived) {
@@ -126,7 +126,7 @@ func (m *Merger) rehearsed(ctx context.Context, refs history.Refs, entries []for
 		return nil, err
 	}
 	r.pending = requests
-	next := Rehearsal{AtHome: m.Client.AtHome(), AppliesRules: m.Client.AppliesRules(), Refs: refs, Work: slices.Concat(lived, r.awaited)}
+	next := Rehearsal{AtHome: m.Client.AtHome(), Refs: refs, Work: slices.Concat(lived, r.awaited)}
 	rehearse := func() ([]chunk.Hash, error) { return next.killers(ctx, m.Understudy, len(lived)), nil }
 	r.running = async.StartThen(rehearse, func() { async.Signal(m.Wake) })
 	return ready, nil
@@ -138,6 +138,9 @@ func (m *Merger) doubtedWork(e format.Entry) (_ format.Move, doubted bool) {
 		return format.Move{}, false
 	}
 	work, queued, err := m.Client.OpenEntry(e)
+	if remote.IsFork(work.Branch) {
+		work.Branch = repo.MainBranch
+	}
 	if !queued || err != nil || remote.IsReview(work.Branch) {
 		return format.Move{}, false
 	}

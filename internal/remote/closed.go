@@ -1,0 +1,57 @@
+package remote
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"tabletrail/internal/base/remedy"
+	"tabletrail/internal/remote/format"
+)
+
+// A copy of the home and a former home are closed: they can be read, reclaimed and named the home, and take no work.
+// Their main began as the home's, so nothing could tell afterwards which of its work had been judged.
+
+func (r *role) isClosed() bool {
+	return !r.atHome && (r.hasIdentity || wasHome(r.identity, r.home))
+}
+
+// wasHome reports whether a host with some identity is, was or has been copied from a home of the survey.
+func wasHome(identity format.ID, home format.Home) bool {
+	return home.IsNamed() && (identity.IsAlike(home.Host) || slices.ContainsFunc(home.Earlier, identity.IsAlike))
+}
+
+func (client *Client) mayWriteToClosed() bool {
+	return client.Reclaims || client.isBeingNamed || client.proposed.IsNamed()
+}
+
+// RequireOpen returns an error that wraps ErrClosed if the host has been found to be closed. A former home that has not
+// heard of the move is told first, so that it takes no work from those who have not heard either.
+func (client *Client) RequireOpen(ctx context.Context) error {
+	found, v := client.role.Load(), client.Current()
+	if found == nil || !found.isClosed() {
+		return nil
+	}
+	if v.NamesItself() && found.home.Replaces(v.Home) {
+		if err := client.forward(ctx, v.Manifest, found.home); err != nil {
+			return err
+		}
+		if err := client.announce(ctx, found.home, func(*View) error { return nil }); err != nil {
+			return err
+		}
+	}
+	return client.errClosed(found)
+}
+
+func (client *Client) errClosed(found *role) error {
+	name, address := client.Name, found.home.Address
+	switch {
+	case found.identity.IsAlike(found.home.Host):
+		copied := fmt.Errorf("%s %w, since it is a copy of the survey's home, which is at %s", name, ErrClosed, address)
+		return remedy.LeaveCopy.About(name, copied, ". Use the home or a new carrier. If the home has been restored or moved, ask a curator")
+	case wasHome(found.identity, found.home):
+		moved := fmt.Errorf("%s %w, since the survey's home has moved to %s", name, ErrClosed, address)
+		return remedy.FollowHome.About(name, moved, ". Give this remote that address, or ask a curator for a new invitation")
+	}
+	return fmt.Errorf("%s %w, since a curator has begun to move the survey's home there. Until she has finished, the home is at %s", name, ErrClosed, address)
+}
