@@ -13,7 +13,6 @@ import (
 	"tabletrail/internal/base/userdir"
 
 	"tabletrail"
-	"tabletrail/internal/base/userdir"
 	"tabletrail/internal/data/split"
 )
 

@@ -3,17 +3,20 @@ package moves
 import (
 	"bytes"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
 )
 
 // A row that a query made may stand for any that its side has ended, under another key and with other values. So may a
 // row that has come back, if the ended ones were a query's: that is how a refill is taken back. An answer for just one
-// of them could leave a row there twice, or not at all. So once an ended row is tracked, all of them are one group.
+// of them could leave a row there twice, or not at all. So all of them are one group, once an ended row is tracked
+// or a copy is in a tangle.
 
-// copiesBy returns the keys of the new rows that may stand for those which a side has ended. It returns none if it has ended none.
+// copiesBy returns, in order, the keys of the new rows that may stand for those which a side has ended.
 func (t *tracker) copiesBy(ctx context.Context, side Side, s *shifts) ([][]byte, error) {
 	if len(s.ended) == 0 || s.copies != nil {
 		return s.copies, nil
@@ -41,6 +44,7 @@ func (t *tracker) copiesBy(ctx context.Context, side Side, s *shifts) ([][]byte,
 			s.copies = append(s.copies, bytes.Clone(c.NewKey))
 		}
 	}
+	slices.SortFunc(s.copies, bytes.Compare)
 	return s.copies, nil
 }
 
@@ -65,4 +69,106 @@ func (t *tracker) tieCopies(ctx context.Context, side Side, s *shifts, key []byt
 		keys = append(keys, []byte(ended))
 	}
 	return append(keys, s.copies...), nil
+}
+
+// trackOriginals is for a row of a tangle. If it is a copy, it tracks the rows that it may stand for.
+func (r *row) trackOriginals(ctx context.Context) error {
+	t := r.table
+	side := Ours
+	if r.has(Theirs) {
+		side = Theirs
+	}
+	if r.has(Base) || r.has(side.Other()) || t.tiedCopies[side] {
+		return nil
+	}
+	s, err := t.shiftsOf(side)
+	if err != nil {
+		return err
+	}
+	copies, err := t.copiesBy(ctx, side, s)
+	if _, isCopy := slices.BinarySearchFunc(copies, r.sides[side].Key, bytes.Compare); !isCopy {
+		return err
+	}
+	return t.track(ctx, []byte(slices.Min(slices.Collect(maps.Keys(s.ended)))))
+}
+
+// A side that has kept or brought back a row which the base lacks may have made copies of it. The other side may have
+// brought back the row itself.
+
+// trackComebacks makes one group of such rows of one side, and all that queries made on the other.
+func (t *tracker) trackComebacks(ctx context.Context) error {
+	if !t.Changed {
+		return nil
+	}
+	if revives, err := t.merger.revives[Theirs](); !revives {
+		return err
+	}
+	var back, made [3]map[string]table.RowID
+	for _, side := range [...]Side{Theirs, Ours} {
+		var err error
+		if back[side], made[side], err = t.sortNewRows(ctx, side); len(back[side])+len(made[side]) == 0 || err != nil {
+			return err
+		}
+	}
+	for _, side := range bothSides {
+		other := side.Other()
+		originals := keysOnlyIn(back[side], back[other], made[other])
+		copies := keysOnlyIn(made[other], back[side], made[side])
+		if len(originals) == 0 || len(copies) == 0 {
+			continue
+		}
+		if err := t.track(ctx, append(originals, copies...)...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sortNewRows returns, by key, the rows that a side has brought back and those that its queries made. It returns none
+// unless the side may have had rows that the base lacks.
+func (t *tracker) sortNewRows(ctx context.Context, side Side) (back, made map[string]table.RowID, err error) {
+	if revives, err := t.merger.revives[side](); !revives {
+		return nil, nil, err
+	}
+	back, made = map[string]table.RowID{}, map[string]table.RowID{}
+	for c, err := range table.DiffByID(t.changesOf(side)) {
+		isOlder := false
+		if err == nil && c.Old == nil {
+			isOlder, err = t.isOlderThanBase(ctx, side, c.ID())
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+		if isOlder || c.Old == nil && t.New && c.ID().Birth == 0 {
+			back[string(c.NewKey)] = c.ID()
+		}
+		if c.Old == nil && c.ID().ByQuery() {
+			made[string(c.NewKey)] = c.ID()
+		}
+	}
+	return back, made, nil
+}
+
+// keysOnlyIn returns, in order, the keys of those of some rows that are not among others.
+func keysOnlyIn(rows map[string]table.RowID, others ...map[string]table.RowID) (keys [][]byte) {
+	for _, key := range slices.Sorted(maps.Keys(rows)) {
+		if !slices.ContainsFunc(others, func(other map[string]table.RowID) bool { return other[key].Is(rows[key]) }) {
+			keys = append(keys, []byte(key))
+		}
+	}
+	return keys
+}
+
+// findRevivals reports whether a side may have kept or brought back a row that the base lacks.
+func (m *merger) findRevivals(side Side) (bool, error) {
+	if side == Theirs && m.Undoes {
+		return true, nil
+	}
+	commits, errCommits := m.Commits(side, history.Reviving())
+	putsBack := func(c *history.Commit) bool { return c.Holding() != nil && !c.WaitsForReview() }
+	if slices.ContainsFunc(commits, putsBack) {
+		return true, errCommits
+	}
+	work, err := m.Graph.WorkIn(commits)
+	return slices.ContainsFunc(work, (*history.Commit).MayRevive), errors.Join(errCommits, err)
 }

@@ -45,9 +45,6 @@ func (t *tracker) areOne(ctx context.Context, added Added) (bool, error) {
 
 // isOlderThanBase reports whether a row that only a side has was inserted by no work of that side.
 func (t *tracker) isOlderThanBase(ctx context.Context, side Side, id table.RowID) (bool, error) {
-	if t.New {
-		return false, nil
-	}
 	for _, birth := range id.Births() {
 		inserted, err := t.inserted(ctx, side, birth, id.First)
 		if inserted || err != nil {
@@ -60,6 +57,9 @@ func (t *tracker) isOlderThanBase(ctx context.Context, side Side, id table.RowID
 func (t *tracker) inserted(ctx context.Context, side Side, birth table.Birth, key string) (_ bool, err error) {
 	if birth != 0 {
 		return t.merger.Bore(side, birth)
+	}
+	if t.New { // the row is of the table's first load
+		return true, nil
 	}
 	if t.oldInserts[side] == nil {
 		t.oldInserts[side], err = t.findOldInserts(ctx, side)

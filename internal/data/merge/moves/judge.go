@@ -87,7 +87,11 @@ func (m *merger) judge(ctx context.Context) error {
 			r.pairedAt.parted = true
 			m.grew = true
 		}
-		if err := r.trackNeeds(ctx); err != nil {
+		err := r.trackNeeds(ctx)
+		if err == nil && r.isTangled() {
+			err = r.trackOriginals(ctx)
+		}
+		if err != nil {
 			return err
 		}
 	}
