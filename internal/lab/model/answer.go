@@ -168,10 +168,12 @@ func (m *Model) wasAbsent(a Answer, row string) bool {
 	broughtBack := func(other Answer) bool {
 		return lacked(other) && m.tookRow(other, row) && other.Source <= a.Source
 	}
+	removes := func(other Answer) bool { return m.isOneOf(other.Removes, row) }
 	if lacked(a) || slices.ContainsFunc(a.later, lacked) {
 		return true
 	}
-	return slices.ContainsFunc(a.earlier, lacked) && !slices.ContainsFunc(a.earlier, broughtBack)
+	wasGone := slices.ContainsFunc(a.earlier, lacked) || slices.ContainsFunc(a.earlier, removes)
+	return wasGone && !slices.ContainsFunc(a.earlier, broughtBack)
 }
 
 func (m *Model) rowAsks(seen Events, a Answer, f Fault, truth bool) bool {

@@ -11,6 +11,8 @@ type Traces struct {
 	Cleared []Fact
 	// Cascaded has the parents of children that a foreign key's action deleted, or left without one.
 	Cascaded []Fact
+	// Unlinked says that the commit has dropped that foreign key again. A kept parent then needn't bring them back.
+	Unlinked bool
 	// Withdrawn has the values that a revert took out of work that waits. Their cells held something else all the while.
 	Withdrawn []Fact
 }
@@ -78,7 +80,7 @@ func (m *Model) bereaved(at Viewpoint, got Version, answers []Answer, says map[F
 		for _, child := range e.Cascaded {
 			latest := records[m.plain(child)].latest
 			_, isDecided := says[m.plain(child)]
-			isKept := says[m.plain(exists(child.Value))] && m.wasTakenWith(answers, child)
+			isKept := !e.Unlinked && says[m.plain(exists(child.Value))] && m.wasTakenWith(answers, child)
 			if isKept && !isDecided && latest == (words{no: e.bit}) && !m.Has(got, child) && !m.isAskedAbout(answers, child.Row) {
 				faults = append(faults, Fault{Harm: Halved, Fact: child, by: e.bit})
 			}

@@ -56,6 +56,11 @@ func (w *world) checkIDs(got tables, where string) {
 	}
 }
 
+// wasCopied reports whether a row has been born more than once.
+func (w *world) wasCopied(name string) bool {
+	return slices.ContainsFunc(w.born[name], func(id tabletrail.Identity) bool { return !id.Is(w.born[name][0]) })
+}
+
 func (w *world) wasBornAs(name string, id tabletrail.Identity) bool {
 	for other, ids := range w.born {
 		if w.model.Same(name, other) && slices.ContainsFunc(ids, id.Is) {

@@ -72,6 +72,7 @@ func (w *world) trace(verb string, before, after tables) {
 			w.traces.Cleared = append(w.traces.Cleared, f)
 		case hasAction && parentIsGone && slices.Contains([]string{"delete", "replace", "reenter", "purge"}, verb):
 			w.traces.Cascaded = append(w.traces.Cascaded, f)
+			w.traces.Unlinked = w.traces.Unlinked || verb == "purge"
 		}
 	}
 }
