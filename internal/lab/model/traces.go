@@ -81,7 +81,7 @@ func (m *Model) bereaved(at Viewpoint, got Version, answers []Answer, says map[F
 			latest := records[m.plain(child)].latest
 			_, isDecided := says[m.plain(child)]
 			isKept := !e.Unlinked && says[m.plain(exists(child.Value))] && m.wasTakenWith(answers, child)
-			if isKept && !isDecided && latest == (words{no: e.bit}) && !m.Has(got, child) && !m.isAskedAbout(answers, child.Row) {
+			if isKept && !isDecided && latest == (words{no: e.bit}) && !m.Has(got, child) && !m.isAskedAbout(answers, child) {
 				faults = append(faults, Fault{Harm: Halved, Fact: child, by: e.bit})
 			}
 		}
@@ -105,7 +105,11 @@ func (m *Model) tookRow(a Answer, row string) bool {
 	return slices.ContainsFunc(a.Took, func(side Version) bool { return m.hasRow(side, row) })
 }
 
-// isAskedAbout reports whether an answer to a conflict row that showed a row has taken a side without it.
-func (m *Model) isAskedAbout(answers []Answer, row string) bool {
-	return slices.ContainsFunc(answers, func(a Answer) bool { return m.isOneOf(a.Rows, row) && !m.tookRow(a, row) })
+// isAskedAbout reports whether a child has had a conflict row without its parent, and the answer took a side that lacks it.
+func (m *Model) isAskedAbout(answers []Answer, child Fact) bool {
+	lacks := func(side Version) bool { return !m.Has(side, child) }
+	return slices.ContainsFunc(answers, func(a Answer) bool {
+		isItsOwn := m.isOneOf(a.Rows, child.Row) && !m.isOneOf(a.Rows, child.Value)
+		return isItsOwn && (len(a.Took) == 0 || slices.ContainsFunc(a.Took, lacks))
+	})
 }

@@ -25,12 +25,12 @@ func (d desk) meaning(c tabletrail.Conflict, take string) model.Answer {
 	switch take {
 	case "ours":
 		answer.Took = []model.Version{d.ours.Version, d.now.Version}
-		answer.Removes = d.removed(c, tabletrail.Ours)
+		answer.Removes = removed(c, tabletrail.Ours)
 		answer.Chosen = valuesShown(c.Sides[tabletrail.Ours].Text())
 	case "theirs":
 		d.joinInDroppedTable(c)
 		answer.Took = theirs
-		answer.Removes = d.removed(c, tabletrail.Theirs)
+		answer.Removes = removed(c, tabletrail.Theirs)
 		answer.Chosen = valuesShown(c.Sides[tabletrail.Theirs].Text())
 	case "base":
 		answer.Chosen = valuesShown(c.Sides[tabletrail.Base].Text())
@@ -100,19 +100,12 @@ func (w *world) everyRow(table string) []string {
 	return names
 }
 
-// removed returns the rows that go if a side is taken which a conflict row shows without them. In a tangle that is asked
-// only of copies, since the side may have the row under an ID that is not in the tangle.
-func (d desk) removed(c tabletrail.Conflict, taken tabletrail.Side) []string {
-	shown := namesIn(c.Sides[tabletrail.Ours].Text() + c.Sides[tabletrail.Theirs].Text())
-	switch {
-	case c.Kind == "tangle":
-		kept := namesIn(c.Sides[taken].Text())
-		return slices.DeleteFunc(shown, func(name string) bool { return slices.Contains(kept, name) || !d.wasCopied(name) })
-	case c.Kind == "delete" && c.Absent[taken]:
-		return shown
-	default:
+// removed returns the row that goes if a side is taken which a conflict row shows as absent.
+func removed(c tabletrail.Conflict, taken tabletrail.Side) []string {
+	if c.Kind != "delete" || !c.Absent[taken] {
 		return nil
 	}
+	return namesIn(c.Sides[tabletrail.Ours].Text() + c.Sides[tabletrail.Theirs].Text())
 }
 
 // theirs returns the tables that a conflict row may mean by that side. A merge may also bring in the branch's own held rows.
@@ -262,12 +255,12 @@ func (d desk) joinInDroppedTable(c tabletrail.Conflict) {
 }
 
 // joinInserts follows the rule that two plain inserts of one key are one row, whose cells clash. It doesn't hold for rows
-// that any side has ever had together.
+// that any side has ever had together, unless a query has since made a new row of one.
 func (l *laptop) joinInserts(table, a, b string, sides []side) {
 	for commit, version := range l.versions {
 		t := version.table(table)
 		known := slices.ContainsFunc(sides, func(s side) bool { return l.ancestry(s.head)[commit] })
-		if known && t.where(model.Name, a) != nil && t.where(model.Name, b) != nil {
+		if known && t.where(model.Name, a) != nil && t.where(model.Name, b) != nil && !l.wasCopied(a) && !l.wasCopied(b) {
 			return
 		}
 	}

@@ -153,7 +153,7 @@ func (l *laptop) undo(edits string) bool {
 		return false
 	}
 	l.requireRestored(l.tablesAt(old), l.working(), nil)
-	l.noteMade(l.tablesAt(l.head()), l.working())
+	l.noteMade(tables{}, l.working()) // a row that the commit made gets its first key from the next
 	l.forgetTallies(l.events[old])
 	undone := l.events[old]
 	delete(l.events, old)
