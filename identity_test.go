@@ -93,6 +93,7 @@ func TestWhichRowIsWhich(t *testing.T) {
 		"ALTER TABLE t DROP PRIMARY KEY | commit | CREATE TABLE c AS SELECT * FROM t; DELETE FROM t; INSERT INTO t SELECT * FROM c":           both,
 		"ALTER TABLE t RENAME TO x | CREATE TABLE c AS SELECT * FROM x; DROP TABLE x | ALTER TABLE c RENAME TO x; ALTER TABLE x RENAME TO t":  both,
 		"ALTER TABLE t DROP PRIMARY KEY | commit | CREATE TABLE c AS SELECT * FROM t; DELETE FROM t; INSERT INTO t SELECT id, name, 7 FROM c": "marsh=new weir=new",
+		"ALTER TABLE t RENAME n TO m | CREATE TABLE c AS SELECT * FROM t; DROP TABLE t; ALTER TABLE c RENAME TO t":                            both,
 
 		"UPDATE t SET id = 3 WHERE id = 1 | commit | undo":                    both,
 		"DELETE FROM t | commit | revert HEAD":                                both,

@@ -1,7 +1,9 @@
 package repo
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"slices"
 
@@ -26,32 +28,50 @@ func (w *Work) isCopy(copied, original table.ID) bool {
 	})
 }
 
-// noteNames records the names that committed tables have in a catalog, if those are new.
-func (w *Work) noteNames(committed, now *table.Catalog) {
+// noteAltered records each committed table that a catalog declares otherwise, in place of its last version under that name.
+func (w *Work) noteAltered(committed, now *table.Catalog) error {
 	for _, l := range now.Tables {
-		if at := committed.PositionOf(l.ID); at >= 0 && !sameName(committed.Tables[at], l) {
-			w.Facts = w.Facts.WithOnce(history.Field{Tag: history.TagWasCalled, Table: l.ID, Bytes: []byte(table.Fold(l.Name))})
+		at := committed.PositionOf(l.ID)
+		if at < 0 {
+			continue
 		}
+		name := []byte(table.Fold(l.Name) + "\x00")
+		w.Facts = w.Facts.Without(func(f history.Field) bool { return f.Tag == history.TagAltered && bytes.HasPrefix(f.Bytes, name) })
+		if table.SameSchema(committed.Tables[at], l) {
+			continue
+		}
+		schema, err := json.Marshal(l.Schema)
+		if err != nil {
+			return err
+		}
+		w.Facts = w.Facts.With(history.Field{Tag: history.TagAltered, Table: l.ID, Bytes: append(name, schema...)})
 	}
+	return nil
 }
 
-// lastCalled returns the committed table that had a table's name last, since the commit or in it. It may be nil.
-func (w *Work) lastCalled(committed *table.Catalog, l *table.Layout) *table.Layout {
-	for _, f := range slices.Backward(w.Facts.Tagged(history.TagWasCalled)) {
-		if at := committed.PositionOf(f.Table); at >= 0 && string(f.Bytes) == table.Fold(l.Name) {
-			return committed.Tables[at]
+// lastCalled returns the committed table that had a name last, as it then was, or nil.
+func (w *Work) lastCalled(committed *table.Catalog, name string) (*table.Layout, error) {
+	for _, f := range w.Facts.Tagged(history.TagAltered) {
+		if text, found := bytes.CutPrefix(f.Bytes, []byte(table.Fold(name)+"\x00")); found {
+			var schema table.Schema
+			if err := json.Unmarshal(text, &schema); err != nil {
+				return nil, fmt.Errorf("%w: the record of how %s was declared: %w", chunk.ErrCorrupt, name, err)
+			}
+			return table.Compile(schema)
 		}
 	}
-	return committed.Table(l.Name)
+	return committed.Table(name), nil
 }
 
 // AdoptNamesakes returns the tables after a change, with those IDs passed on, and the names of the tables that got other IDs.
 func (w *Work) AdoptNamesakes(ctx context.Context, before *table.Catalog, data table.Snapshot) (_ table.Snapshot, renewed []string, err error) {
 	committed, err := w.Repo.Graph.Catalog(w.Head)
+	if err == nil {
+		err = w.noteAltered(committed, before)
+	}
 	if err != nil {
 		return data, nil, err
 	}
-	w.noteNames(committed, before)
 	for _, t := range data.Tables() {
 		former, err := w.formerOwner(committed, before, data.Catalog, t.Layout)
 		if err != nil {
@@ -77,13 +97,12 @@ func (w *Work) AdoptNamesakes(ctx context.Context, before *table.Catalog, data t
 
 // formerOwner returns the table whose ID one is to take, or nil. Only a table that has just got its name is looked for in history.
 func (w *Work) formerOwner(committed, before, now *table.Catalog, l *table.Layout) (former *table.Layout, err error) {
-	former = w.lastCalled(committed, l)
 	holder := before.Table(l.Name)
 	hadName := holder != nil && holder.ID == l.ID
 	if hadName && committed.Has(l.ID) {
 		return nil, nil
 	}
-	if former == nil && !hadName {
+	if former, err = w.lastCalled(committed, l.Name); former == nil && !hadName && err == nil {
 		former, err = w.lastTable(func(old *table.Layout) bool { return sameName(old, l) })
 	}
 	switch {
