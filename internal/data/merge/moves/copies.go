@@ -27,18 +27,12 @@ func (t *tracker) copiesBy(ctx context.Context, side Side, s *shifts) ([][]byte,
 		return nil, err
 	}
 	for c, err := range table.DiffByID(t.changesOf(side)) {
+		isCopy := false
+		if err == nil && c.Old == nil {
+			isCopy, err = t.isCopy(ctx, side, c.ID(), old)
+		}
 		if err != nil {
 			return nil, err
-		}
-		if c.Old != nil {
-			continue
-		}
-		id := c.ID()
-		isCopy := id.ByQuery() || old && id.Birth == 0
-		if !isCopy && s.endedByQuery {
-			if isCopy, err = t.isOlderThanBase(ctx, side, id); err != nil {
-				return nil, err
-			}
 		}
 		if isCopy {
 			s.copies = append(s.copies, bytes.Clone(c.NewKey))
@@ -46,6 +40,14 @@ func (t *tracker) copiesBy(ctx context.Context, side Side, s *shifts) ([][]byte,
 	}
 	slices.SortFunc(s.copies, bytes.Compare)
 	return s.copies, nil
+}
+
+// isCopy reports whether a side's new row may stand for an ended one. old says that a query of its old work made rows.
+func (t *tracker) isCopy(ctx context.Context, side Side, id table.RowID, old bool) (bool, error) {
+	if made := id.ByQuery() || old && id.Birth == 0; made || !t.shifts[side].endedByQuery {
+		return made, nil
+	}
+	return t.isOlderThanBase(ctx, side, id)
 }
 
 // mayBeCopied reports whether a side has ended the base's row under a key, and has new rows that may stand for it.

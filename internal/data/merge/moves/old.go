@@ -162,17 +162,21 @@ func copiesOwnRows(c *history.Commit, id table.ID) bool {
 	return c.Fields.Marks(history.TagDerived, id) || c.Fields.Refilled(id)
 }
 
+// replacesRows reports whether an old commit refilled a table from elsewhere, or took it whole from one side.
+func replacesRows(c *history.Commit, id table.ID) bool {
+	return slices.ContainsFunc(c.Fields, func(f history.Field) bool {
+		return f.Table == id && (f.Tag == history.TagRefilled && !f.IsOwnCopy() || f.Tag == history.TagTookWhole)
+	})
+}
+
 // untraces reports whether an old commit has changed the table in a way that its record of moves doesn't tell.
 func (v *versions) untraces(c *history.Commit) (bool, error) {
 	was, now, err := v.around(c)
 	if now == nil || err != nil {
 		return was != nil && len(c.Parents) == 1, err
 	}
-	isRefill := func(f history.Field) bool {
-		return f.Table == now.From.ID && (f.Tag == history.TagRefilled && !f.IsOwnCopy() || f.Tag == history.TagTookWhole)
-	}
 	switch {
-	case slices.ContainsFunc(c.Fields, isRefill) || v.putsRowsBackAnew(c, now.From):
+	case replacesRows(c, now.From.ID) || v.putsRowsBackAnew(c, now.From):
 		return true, nil
 	case len(c.Parents) > 1 && !judges(c): // it only repeats what others did
 		return false, nil
