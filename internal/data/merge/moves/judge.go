@@ -326,7 +326,7 @@ func (r *row) keySide() Side {
 	switch {
 	case !r.has(Ours):
 		return Theirs
-	case !r.has(Base) || !r.has(Theirs) || !r.moved(Theirs):
+	case !r.has(Theirs) || !r.moved(Theirs):
 		return Ours
 	case r.moved(Ours) && bytes.Compare(r.sides[Ours].Key, r.sides[Theirs].Key) < 0:
 		return Ours
