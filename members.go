@@ -40,6 +40,8 @@ type Member struct {
 	// HeldRows counts their rows that wait for review.
 	HeldRows int      `json:"held_rows"`
 	Laptops  []Laptop `json:"laptops"`
+	// Invitations counts those of theirs that no laptop has used yet.
+	Invitations int `json:"invitations,omitempty"`
 }
 
 // A Laptop is one key that is listed under a person, or that has signed work under their name.
@@ -48,6 +50,8 @@ type Laptop struct {
 	Key string `json:"key"`
 	// State is "admitted", "revoked", or "asks" for one that is not listed.
 	State string `json:"state"`
+	// Since is the time of the first work that it signed, if that is known.
+	Since time.Time `json:"since,omitzero"`
 }
 
 // Members returns everybody who was invited, is a curator or has sent work, in order of address. What it says of their
@@ -63,17 +67,26 @@ func memberOf(m census.Member) Member {
 		member.LastSync = &m.LastSync
 	}
 	keys := m.AllKeys()
+	member.Invitations = census.OpenInvitations(keys)
 	for _, row := range keys.Laptops() {
-		laptop := Laptop{Key: row.Key.Short(), State: "revoked"}
+		laptop := laptopOf(m, row.Key, "revoked")
 		if keys.MaySign(row.Key) {
 			laptop.State = "admitted"
 		}
 		member.Laptops = append(member.Laptops, laptop)
 	}
 	for _, key := range m.Asking {
-		member.Laptops = append(member.Laptops, Laptop{Key: key.Short(), State: "asks"})
+		member.Laptops = append(member.Laptops, laptopOf(m, key, "asks"))
 	}
 	return member
+}
+
+func laptopOf(m census.Member, key signature.Key, state string) Laptop {
+	laptop := Laptop{Key: key.Short(), State: state}
+	if since, ok := m.Since[key]; ok {
+		laptop.Since = time.Unix(since, 0).UTC()
+	}
+	return laptop
 }
 
 // LaptopKey returns the public half of the key that signs this user's commits on this laptop.
@@ -190,22 +203,27 @@ func oneKey(m census.Member, keys []signature.Key, start string) (signature.Key,
 	return keys[0], nil
 }
 
+// A memberChoice returns the rows that change the members, and the message of their commit.
+type memberChoice func([]census.Member) (rows []members.Row, message string, err error)
+
 // changeMembers commits, as a curator, the rows that choose returns.
-func (db *DB) changeMembers(ctx context.Context, deed string, choose func([]census.Member) (rows []members.Row, message string, err error)) error {
-	return db.edit(ctx, func(w *repo.Work, who repo.Authorship) error {
-		if err := db.requireKeeper(ctx, deed, w, who); err != nil {
-			return err
-		}
-		all, err := census.Take(ctx, w)
-		if err != nil {
-			return err
-		}
-		rows, message, err := choose(all)
-		if err != nil {
-			return err
-		}
-		return db.commitMembers(ctx, w, who, message, rows)
-	})
+func (db *DB) changeMembers(ctx context.Context, deed string, choose memberChoice) error {
+	return db.edit(ctx, func(w *repo.Work, who repo.Authorship) error { return db.changeMembersIn(ctx, w, who, deed, choose) })
+}
+
+func (db *DB) changeMembersIn(ctx context.Context, w *repo.Work, who repo.Authorship, deed string, choose memberChoice) error {
+	if err := db.requireKeeper(ctx, deed, w, who); err != nil {
+		return err
+	}
+	all, err := census.Take(ctx, w)
+	if err != nil {
+		return err
+	}
+	rows, message, err := choose(all)
+	if err != nil {
+		return err
+	}
+	return db.commitMembers(ctx, w, who, message, rows)
 }
 
 // requireKeeper returns an error unless this copy's author may change the members now. It lists the laptop's key

@@ -11,6 +11,7 @@ import (
 	"tabletrail/internal/members"
 	"tabletrail/internal/members/census"
 	"tabletrail/internal/members/signature"
+	"tabletrail/internal/remote"
 	"tabletrail/internal/repo"
 )
 
@@ -26,6 +27,7 @@ const (
 
 // Revoke shuts out all of a person's laptops and invitations or, if the start of a key is given, that one laptop under
 // every name that it has. It commits that by itself: see ShareMembers. It returns how many keys it revoked.
+// While a merge is open, it makes that commit on the survey's home, which must then be reached.
 // It refuses unless names are proved, and if the survey's home lists keys that this copy must first sync to revoke.
 func (db *DB) Revoke(ctx context.Context, person, key string) (revoked int, err error) {
 	if err := db.requireNamesProved(); err != nil {
@@ -34,7 +36,7 @@ func (db *DB) Revoke(ctx context.Context, person, key string) (revoked int, err 
 	asking, cancel := context.WithTimeout(ctx, askHomeFor)
 	defer cancel()
 	onMain, _ := db.fetchMembers(asking) // a later sync looks again
-	err = db.changeMembers(ctx, "revoke", func(all []census.Member) (rows []members.Row, message string, err error) {
+	err = db.revokeRows(ctx, func(all []census.Member) (rows []members.Row, message string, err error) {
 		m, err := findMember(all, person)
 		if err != nil {
 			return nil, "", err
@@ -59,6 +61,62 @@ func (db *DB) Revoke(ctx context.Context, person, key string) (revoked int, err 
 		return rows, message, nil
 	})
 	return revoked, err
+}
+
+// revokeRows commits a revocation on the branch or, since an open merge leaves no room for it there, on the home's.
+func (db *DB) revokeRows(ctx context.Context, choose memberChoice) error {
+	w, err := db.repo.View()
+	if err != nil {
+		return err
+	}
+	home := w.Metadata.HomeRemote()
+	if known, shared := w.Metadata.Remotes[home]; w.Merge.IsZero() || w.Branch != repo.MainBranch || !shared || known.Role == repo.Carrier {
+		return db.changeMembers(ctx, "revoke", choose)
+	}
+	for range rejectTries {
+		if err = db.revokeOn(ctx, home, choose); !errors.Is(err, ErrNotFastForward) {
+			break
+		}
+	}
+	return err
+}
+
+// revokeOn pushes a revocation that is made on the home's main. This copy's branch gets it with its next sync.
+func (db *DB) revokeOn(ctx context.Context, home string, choose memberChoice) error {
+	branches, err := db.fetch(ctx, home)
+	if err != nil {
+		return fmt.Errorf("nothing was revoked, since that needs the survey's home while a merge is open: %w", err)
+	}
+	w, err := db.repo.View()
+	if err != nil {
+		return err
+	}
+	who, err := db.sign(w)
+	if err != nil {
+		return err
+	}
+	shared, err := db.repo.Graph.Load(branches[repo.MainBranch])
+	if err != nil {
+		return err
+	}
+	side, err := w.Elsewhere(ctx, shared)
+	if err != nil {
+		return err
+	}
+	if err := db.changeMembersIn(ctx, side, who, "revoke", choose); err != nil {
+		return err
+	}
+	breaches, err := w.Breaches(ctx, shared, side.Head)
+	if err != nil {
+		return err
+	}
+	if len(breaches) > 0 {
+		return w.RequireClean() // it can only wait with the branch
+	}
+	return db.onRemote(ctx, home, func(client *remote.Client) error {
+		_, err := client.Push(ctx, repo.MainBranch, side.Head)
+		return err
+	})
 }
 
 // revoking returns those of some rows that are not revoked, as they are once they are.

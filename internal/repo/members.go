@@ -23,7 +23,7 @@ const mergeBesideMessage = "Merge a change to the members"
 
 // CommitBeside is CommitApart, but makes the commit on an ancestor of the head, and then merges it into the branch.
 func (w *Work) CommitBeside(ctx context.Context, base *history.Commit, who Authorship, message string, change func(table.Snapshot) (table.Snapshot, error), facts ...history.Field) error {
-	side, err := w.elsewhere(ctx, base)
+	side, err := w.Elsewhere(ctx, base)
 	if err == nil {
 		err = side.CommitApart(ctx, who, message, change, facts...)
 	}
@@ -37,7 +37,7 @@ func (w *Work) CommitBeside(ctx context.Context, base *history.Commit, who Autho
 // MergeElsewhere returns a commit that has both a shared one and one of CommitBeside's, or nil if they clash. The
 // branch stays as it is.
 func (w *Work) MergeElsewhere(ctx context.Context, shared, beside *history.Commit, who Authorship) (*history.Commit, error) {
-	side, err := w.elsewhere(ctx, shared)
+	side, err := w.Elsewhere(ctx, shared)
 	if err != nil {
 		return nil, err
 	}
@@ -48,8 +48,8 @@ func (w *Work) MergeElsewhere(ctx context.Context, shared, beside *history.Commi
 	return side.Head, nil
 }
 
-// elsewhere returns a clean Work at another commit, which is not to be saved.
-func (w *Work) elsewhere(ctx context.Context, c *history.Commit) (*Work, error) {
+// Elsewhere returns a clean Work at another commit, which is not to be saved.
+func (w *Work) Elsewhere(ctx context.Context, c *history.Commit) (*Work, error) {
 	side := &Work{Repo: w.Repo, Metadata: w.Metadata, Branch: w.Branch}
 	return side, side.MoveTo(ctx, c)
 }

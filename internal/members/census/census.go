@@ -49,6 +49,8 @@ type Member struct {
 	Asking []signature.Key
 	// Elsewhere are the rows of their laptops that have joined on another shared branch, and that Keys lack.
 	Elsewhere members.Person
+	// Since has the Unix time of the first work that each of their laptops signed, if that is known.
+	Since map[signature.Key]int64
 }
 
 // AllKeys returns their rows on any shared branch.
@@ -106,7 +108,7 @@ func Take(ctx context.Context, w *repo.Work) ([]Member, error) {
 }
 
 func memberOf(address string, keys members.Person, last sighting) Member {
-	m := Member{Name: last.Name, Address: address, State: stateOf(keys), Version: last.Version}
+	m := Member{Name: last.Name, Address: address, State: stateOf(keys), Version: last.Version, Since: last.Since}
 	if len(keys) > 0 {
 		m.Name = keys[0].Name
 	}
@@ -121,16 +123,24 @@ func memberOf(address string, keys members.Person, last sighting) Member {
 	return m
 }
 
-func stateOf(keys members.Person) State {
-	isOpen := func(row members.Row) bool {
-		return row.Kind == members.Invitation && !row.Revoked && !slices.ContainsFunc(keys, func(laptop members.Row) bool { return laptop.Invitation == row.Key })
+// OpenInvitations counts a person's invitations that are neither used nor revoked.
+func OpenInvitations(keys members.Person) (open int) {
+	for _, row := range keys {
+		isUsed := slices.ContainsFunc(keys, func(laptop members.Row) bool { return laptop.Invitation == row.Key })
+		if row.Kind == members.Invitation && !row.Revoked && !isUsed {
+			open++
+		}
 	}
+	return open
+}
+
+func stateOf(keys members.Person) State {
 	switch {
 	case len(keys) == 0:
 		return Unlisted
 	case keys.HasLaptop():
 		return Active
-	case slices.ContainsFunc(keys, isOpen):
+	case OpenInvitations(keys) > 0:
 		return Invited
 	default:
 		return Revoked

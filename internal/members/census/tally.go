@@ -3,6 +3,7 @@ package census
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"tabletrail/internal/data/history"
@@ -26,6 +27,8 @@ type sighting struct {
 	Version string `json:"version,omitempty"`
 	// Keys have signed under that name, the latest last.
 	Keys []signature.Key `json:"keys,omitempty"`
+	// Since has when each of those first signed, if that is known.
+	Since map[signature.Key]int64 `json:"since,omitempty"`
 }
 
 // A tally is whose work main had at one head.
@@ -88,7 +91,7 @@ func (t *tally) add(arrival repo.Arrival, latest map[string]*history.Commit) err
 		last := t.People[address]
 		last.Name = members.Name(c.Author)
 		last.Time = cmp.Or(arrival.Time, c.Time.Unix())
-		if last.Keys, err = t.withKeysOf(last.Keys, c); err != nil {
+		if err := t.addKeysOf(&last, c); err != nil {
 			return err
 		}
 		t.People[address] = last
@@ -97,21 +100,27 @@ func (t *tally) add(arrival repo.Arrival, latest map[string]*history.Commit) err
 	return nil
 }
 
-// withKeysOf adds to a list the keys that a commit's signatures name, and that did make it.
-func (t *tally) withKeysOf(keys []signature.Key, c *history.Commit) ([]signature.Key, error) {
+// addKeysOf adds to a sighting the keys that a commit's signatures name, and that did make it.
+func (t *tally) addKeysOf(s *sighting, c *history.Commit) error {
 	for _, key := range t.prover.KeysNamed(c) {
-		if slices.Contains(keys, key) {
+		if slices.Contains(s.Keys, key) {
 			continue
 		}
 		proof, err := t.prover.By(c, key)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		if proof.Key != "" {
-			keys = append(keys[max(0, len(keys)+1-mostKeys):], key)
+		if proof.Key == "" {
+			continue
 		}
+		s.Keys = append(s.Keys[max(0, len(s.Keys)+1-mostKeys):], key)
+		if s.Since == nil {
+			s.Since = map[signature.Key]int64{}
+		}
+		s.Since[key] = c.Time.Unix()
+		maps.DeleteFunc(s.Since, func(key signature.Key, _ int64) bool { return !slices.Contains(s.Keys, key) })
 	}
-	return keys, nil
+	return nil
 }
 
 func (t *tally) noteVersion(address string, c *history.Commit) error {
@@ -149,13 +158,13 @@ func (t *tally) addUnlanded(commits []*history.Commit) error {
 		proof, err := t.prover.ByAnyone(c, person)
 		last := t.People[address]
 		if err == nil {
-			last.Keys, err = t.withKeysOf(last.Keys, c)
+			err = t.addKeysOf(&last, c)
 		}
 		if err != nil {
 			return err
 		}
 		if _, listed := person.Row(proof.Key); (listed || len(person.Laptops()) == 0) && c.Time.Unix() > last.Time {
-			last = sighting{Name: members.Name(c.Author), Time: c.Time.Unix(), Version: proof.Version, Keys: last.Keys}
+			last = sighting{Name: members.Name(c.Author), Time: c.Time.Unix(), Version: proof.Version, Keys: last.Keys, Since: last.Since}
 		}
 		t.People[address] = last
 	}
