@@ -76,7 +76,7 @@ func Decisions(g *history.Graph, was, now *history.Commit, isOwn func(author str
 			return
 		}
 		told := map[string]bool{}
-		for _, v := range d.decisions {
+		for _, v := range withoutEchoes(d.decisions) {
 			row := string(v.RowPlace())
 			d.addFate(v)
 			if v.Fate != "" && told[row] {
@@ -88,6 +88,34 @@ func Decisions(g *history.Graph, was, now *history.Commit, isOwn func(author str
 			}
 		}
 	}
+}
+
+// withoutEchoes leaves one decision for each row that a person gave a value which had to be unique. It leaves out that
+// about the other side's row, and the consequence which says the same as their own.
+func withoutEchoes(all []*Decision) []*Decision {
+	type topic struct {
+		commit             *history.Commit
+		table, column, row string
+	}
+	topicOf := func(v *Decision, row string) topic {
+		return topic{v.Commit, rowops.TextOf(v.Get("table_name")), rowops.TextOf(v.Get("column_name")), row}
+	}
+	isUnique := func(v *Decision) bool { return rowops.TextOf(v.Get("kind")) == record.Unique.String() }
+	isWritten := func(v *Decision) bool { return !v.Get(v.Side.String()).Equal(v.Get(Base.String())) }
+	written := map[topic]*Decision{}
+	for _, v := range all {
+		if isUnique(v) && isWritten(v) {
+			written[topicOf(v, "")] = v
+			written[topicOf(v, string(v.RowPlace()))] = v
+		}
+	}
+	return slices.DeleteFunc(all, func(v *Decision) bool {
+		if isUnique(v) {
+			return !isWritten(v) && written[topicOf(v, "")] != nil
+		}
+		own := written[topicOf(v, string(v.RowPlace()))]
+		return own != nil && v.Get("source").IsNull() && own.Get("result").Equal(v.Get("result"))
+	})
 }
 
 // A decisionList gathers one person's decisions.
