@@ -2,15 +2,19 @@ package tabletrail
 
 import (
 	"context"
+	"fmt"
+	"strings"
 	"time"
 
+	"tabletrail/internal/data/sqltext"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/query/browse"
+	"tabletrail/internal/query/scan"
 )
 
 // A Search picks rows of a table, puts them in order, and says which page of them is wanted.
 type Search struct {
-	// Text holds words that must each be somewhere in the row, in any letter case.
+	// Text holds words that must each be somewhere in the row, in any letter case, with or without accents.
 	Text    string   `json:"text"`
 	Filters []Filter `json:"filters"`
 	// Beside gives, by a column's position, words that are shown beside its values and are searched too.
@@ -73,6 +77,15 @@ func (t *Table) Find(ctx context.Context, search Search, timeLimit time.Duration
 		_ = t.snapshot.work.KeepIndexes() // they are only a cache
 	}
 	return page, nil
+}
+
+// Fold returns a text as a Search compares it.
+func Fold(text string) string { return string(browse.AppendFolded(nil, []byte(text))) }
+
+// QueryFor returns the SQL that selects some of the table's rows.
+func (t *Table) QueryFor(ids []RowID) string {
+	literals := convertAll(ids, func(id RowID) string { return fmt.Sprintf("x'%x'", []byte(id)) })
+	return fmt.Sprintf("SELECT * FROM %s WHERE %s IN (%s)", sqltext.Quote(t.Name), scan.KeyColumn, strings.Join(literals, ", "))
 }
 
 func (s Search) query() browse.Query {

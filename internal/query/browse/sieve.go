@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
 
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
@@ -81,7 +84,7 @@ func compile(l *table.Layout, filters []Filter) (tests []test, err error) {
 				t.value = value.TextBytes(appendLower(nil, t.value.Bytes()))
 			}
 		case Contains:
-			t.value = value.TextBytes(appendLower(nil, []byte(f.Value)))
+			t.value = value.TextBytes(AppendFolded(nil, []byte(f.Value)))
 		case Empty, NotEmpty:
 		default:
 			return nil, fmt.Errorf("%q is no way to compare", f.Op)
@@ -106,7 +109,7 @@ type sieve struct {
 type recentCaption struct{ key, text []byte }
 
 func newSieve(l *table.Layout, tests []test, q Query) sieve {
-	s := sieve{tests: tests, words: bytes.Fields(appendLower(nil, []byte(q.Text))), captions: q.Captions}
+	s := sieve{tests: tests, words: bytes.Fields(AppendFolded(nil, []byte(q.Text))), captions: q.Captions}
 	numeric := false
 	for _, word := range s.words {
 		numeric = numeric || strings.Trim(string(word), "0123456789.+-e") == ""
@@ -156,7 +159,7 @@ func (s *sieve) appendCaptions(row *table.Row) error {
 				return err
 			}
 			recent.key = append(recent.key[:0], s.scratch...)
-			recent.text = appendLower(recent.text[:0], value.Text(text).Bytes())
+			recent.text = AppendFolded(recent.text[:0], value.Text(text).Bytes())
 		}
 		s.text = append(append(s.text, recent.text...), ' ')
 	}
@@ -182,7 +185,7 @@ func (s *sieve) holds(t *test, v value.Value) bool {
 		s.text = s.appendText(s.text[:0], v)
 		return bytes.Contains(s.text, t.value.Bytes())
 	case t.anyCase:
-		s.text = s.appendText(s.text[:0], v)
+		s.text = appendLower(s.text[:0], v.AppendText(s.scratch[:0]))
 		return bytes.Equal(s.text, t.value.Bytes()) == (t.op == Is)
 	}
 	var order int
@@ -208,13 +211,30 @@ func (s *sieve) holds(t *test, v value.Value) bool {
 	}
 }
 
-// appendText appends a value as it is shown, in lower case.
+// appendText appends a value as it is shown, folded.
 func (s *sieve) appendText(dst []byte, v value.Value) []byte {
 	if v.Class() == value.ClassText {
-		return appendLower(dst, v.Bytes())
+		return AppendFolded(dst, v.Bytes())
 	}
 	s.scratch = v.AppendText(s.scratch[:0])
 	return appendLower(dst, s.scratch)
+}
+
+// AppendFolded appends a text as a search compares it: in lower case, and without accents.
+func AppendFolded(dst, text []byte) []byte {
+	start := len(dst)
+	dst = appendLower(dst, text)
+	if !slices.ContainsFunc(text, func(c byte) bool { return c >= utf8.RuneSelf }) {
+		return dst
+	}
+	decomposed := norm.NFD.String(string(dst[start:]))
+	dst = dst[:start]
+	for _, r := range decomposed {
+		if isAccent := 0x300 <= r && r <= 0x36f; !isAccent {
+			dst = utf8.AppendRune(dst, r)
+		}
+	}
+	return dst
 }
 
 func appendLower(dst, text []byte) []byte {
