@@ -1,9 +1,11 @@
 package ui
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"strings"
 
 	"tabletrail"
@@ -28,10 +30,55 @@ func signed[In, Out any](do func(context.Context, *tabletrail.DB, In) (Out, erro
 	}
 }
 
-func sign(_ context.Context, db *tabletrail.DB, in struct{ Name, Email string }) (nothing, error) {
-	name := strings.TrimSpace(in.Name)
+func sign(ctx context.Context, db *tabletrail.DB, in struct{ Name, Email string }) (nothing, error) {
+	name, email := strings.TrimSpace(in.Name), strings.TrimSpace(in.Email)
 	if name == "" {
 		return nothing{}, errors.New("your name can't be blank")
 	}
-	return nothing{}, db.Configure(map[string]string{"user.name": name, "user.email": strings.TrimSpace(in.Email)})
+	if strings.ContainsAny(name+email, "<>") {
+		return nothing{}, errors.New("a name or an email can't hold < or >")
+	}
+	if err := admitOwnLaptop(ctx, db, name, email); err != nil {
+		return nothing{}, err
+	}
+	return nothing{}, db.Configure(map[string]string{"user.name": name, "user.email": email})
+}
+
+// admitOwnLaptop lists this laptop under an address that nobody has, while its present one may still do that. Where
+// names are proved, its work would otherwise wait, and a survey's only founder could never let herself in again.
+func admitOwnLaptop(ctx context.Context, db *tabletrail.DB, name, email string) error {
+	state, err := db.State()
+	if err != nil {
+		return err
+	}
+	proved, err := state.NamesProved()
+	if err != nil || !proved {
+		return err
+	}
+	if mayAdmit, err := state.MayReview(ctx); err != nil || !mayAdmit {
+		return err
+	}
+	all, err := state.Members(ctx)
+	isTaken := func(m tabletrail.Member) bool {
+		return m.State != tabletrail.MemberUnlisted && strings.EqualFold(m.Email, cmp.Or(email, name))
+	}
+	if err != nil || slices.ContainsFunc(all, isTaken) {
+		return err
+	}
+	key, err := db.LaptopKey()
+	if err != nil {
+		return err
+	}
+	if email != "" {
+		name += " <" + email + ">"
+	}
+	if _, err := db.Admit(ctx, name, key); err != nil {
+		return err
+	}
+	share(ctx, db)
+	return nil
+}
+
+func laptopKey(_ context.Context, db *tabletrail.DB, _ nothing) (string, error) {
+	return db.LaptopKey()
 }

@@ -115,6 +115,8 @@ func errorKind(err error) string {
 		return "stale"
 	case errors.Is(err, tabletrail.ErrUnknownOutcome):
 		return "unknown"
+	case errors.Is(err, errEmptyFolder):
+		return "empty"
 	case errors.Is(err, tabletrail.ErrUnreachable):
 		return "unreachable"
 	case errors.Is(err, tabletrail.ErrWhichHome):

@@ -67,7 +67,7 @@ interface PageStatus {
   drafts: string; step: number; held_rows: number; unmerged: boolean; host_version: string;
   tables: { name: string; rows: number; files: boolean }[]; views: string[]; rules: Rules; news: News[];
   named: boolean; author: string; user_name: string; user_email: string; places: Place[]; main_place: string; sync_place: string; watching: boolean;
-  by_itself: boolean; watch_problem: string; reasons: string;
+  by_itself: boolean; watch_problem: string; emptied: boolean; reasons: string;
   start?: { surveys: Survey[]; copying: string; problem: string };
 }
 interface Place { name: string; url: string; endpoint: string; home: boolean; carrier: boolean; reached: boolean; has_key: boolean }
@@ -96,14 +96,15 @@ interface Review extends Losing {
 interface Rejection { branch: string; head: string; why: string; what?: string[]; commit: Entry }
 interface Member {
   name: string; email: string; role: "curator" | "member"; state: "invited" | "active" | "revoked" | "unlisted";
-  last_sync: string | null; version: string; held_rows: number; laptops: { key: string; state: "admitted" | "revoked" | "asks" }[];
+  last_sync: string | null; version: string; held_rows: number; invitations?: number;
+  laptops: { key: string; state: "admitted" | "revoked" | "asks"; since?: string }[];
 }
 interface MemberChange { shared: boolean }
 interface Rules { values: Record<string, string>; may_review: boolean }
 interface ClashFilter { parts?: { id: string; seen: string }[]; facets?: Record<string, string>; text?: string }
 interface Clash {
   id: string; seen: string; row: string; source: string; table: string; column: string; kind: string; about: string; revised: boolean; overtaken: boolean; row_clashes: number;
-  key: { column: string; value: string }[]; title: string; lines: { column: string; type: string; sides: Cell[] }[];
+  key: { column: string; value: string }[]; title: string; lines: { column: string; type: string; sides: Cell[]; absent?: boolean[] }[];
   absent: boolean[]; our_author: string; their_author: string; settable: boolean; parent: Link | null; sum: Cell; why_no_sum: string;
   tangle: TangledTable[][] | null;
 }
@@ -135,6 +136,7 @@ interface Calls {
   stop: [{}, {}];
   quit: [{}, {}];
   "await-end": [{}, {}];
+  "laptop-key": [{}, string];
   sign: [{ name: string; email: string }, {}];
   connect: [HostAddress, {}];
   "add-place": [HostAddress & { name: string }, {}];
@@ -142,6 +144,8 @@ interface Calls {
   "name-home": [{ name: string }, {}];
   pull: [{ name: string }, MergeResult];
   rows: [{ table: string; limit: number } & Partial<Search> & Spot, RowsPage];
+  "count-found": [{ table: string; patient: boolean } & Search, number];
+  "found-query": [{ table: string } & Search, string];
   beneath: [{ table: string }, Section[]];
   "whole-rows": [{ table: string; left: number; right: number } & Search & Spot, { key: string; cells: Cell[] }[]];
   "parent-key": [{ table: string; column: string; text: string }, string];
@@ -168,6 +172,7 @@ interface Calls {
   held: [{ table: string }, HeldRows];
   "sql-count": [{ sql: string }, number];
   "sql-whole": [{ sql: string }, SQLResult];
+  standing: [{ commit: string }, CellEvent["standing"]];
   "ways-back": [{ commit: string }, { on_branch: boolean; private: Entry[] }];
   "take-back": [{ commits: number; seen: string }, { reopened: boolean }];
   unsettle: [{ seen: string }, {}];
@@ -192,6 +197,7 @@ interface Calls {
   watch: [{ on: boolean }, {}];
   "set-rules": [{ values: Record<string, string>; seen: Record<string, string> }, object];
   clashes: [{ filter: ClashFilter; skip: number }, ClashesPage];
+  "added-twice": [{ filter: ClashFilter }, number];
   settle: [Choice & { filter: ClashFilter; seen?: string }, Settlement];
   "keep-both": [{ filter: ClashFilter; key: Cell[]; seen?: string }, Effects];
   abort: [{ seen: string }, {}];

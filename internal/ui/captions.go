@@ -60,7 +60,7 @@ func (c *captionCache) matching(ctx context.Context, data *tabletrail.Snapshot, 
 	if ok {
 		return titles, nil
 	}
-	titles, err := titlesWith(ctx, parent, strings.Fields(strings.ToLower(text)))
+	titles, err := titlesWith(ctx, parent, strings.Fields(tabletrail.Fold(text)))
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +87,7 @@ func titlesWith(ctx context.Context, t *labeler, words []string) (map[string]str
 			if err != nil {
 				return nil, err
 			}
-			if strings.Contains(strings.ToLower(title), word) {
+			if strings.Contains(tabletrail.Fold(title), word) {
 				titles[row.Values[t.Key[0]].Text()] = title
 			}
 		}

@@ -33,6 +33,17 @@ func plainDate(c tabletrail.Column, text string) (string, error) {
 	return date, refuseSpan(c, date)
 }
 
+// plainMoment respells a day that has one reading, and any time after a comma, as in "8 Jan 2027, 14:30". Other text stays as it is.
+func plainMoment(text string) string {
+	day, clock, _ := strings.Cut(text, ", ")
+	dayFirst, monthFirst := tabletrail.DateReadings(day)
+	date := cmp.Or(dayFirst, monthFirst)
+	if len(date) != len(time.DateOnly) || monthFirst != "" && monthFirst != date {
+		return text
+	}
+	return strings.TrimSpace(date + " " + clock)
+}
+
 // refuseSpan refuses a timestamp such as 2026-05-01 14:30-15:30, whose offset is more likely the time at which something ended.
 func refuseSpan(c tabletrail.Column, text string) error {
 	end := tabletrail.EndOfSpan(text)

@@ -113,10 +113,10 @@ func findCommits(ctx context.Context, state *tabletrail.State, in struct {
 }) (found foundCommits, err error) {
 	o := tabletrail.HistoryOptions{Revision: in.From, Author: in.Author, Table: in.Table, WithoutSyncs: in.People != ""}
 	if in.Since != "" {
-		o.Since, _, err = tabletrail.ParsePeriod(in.Since)
+		o.Since, _, err = tabletrail.ParsePeriod(plainMoment(in.Since))
 	}
 	if in.Until != "" && err == nil {
-		_, o.Until, err = tabletrail.ParsePeriod(in.Until)
+		_, o.Until, err = tabletrail.ParsePeriod(plainMoment(in.Until))
 	}
 	if err != nil {
 		return found, err
@@ -178,6 +178,16 @@ func waysToUndo(_ context.Context, state *tabletrail.State, in struct{ Commit ta
 	private, err := state.Undoable(mostTakenBack)
 	ways.Private = append([]tabletrail.Commit{}, private[:1+slices.IndexFunc(private, func(c tabletrail.Commit) bool { return c.Hash == in.Commit })]...)
 	return ways, err
+}
+
+// commitStanding says whether some of what a commit of the branch wrote waits for review, or was turned down.
+func commitStanding(ctx context.Context, state *tabletrail.State, in struct{ Commit tabletrail.Hash }) (tabletrail.Standing, error) {
+	for entry, err := range state.History(ctx, tabletrail.HistoryOptions{}) {
+		if err != nil || entry.Hash == in.Commit {
+			return entry.Standing, err
+		}
+	}
+	return "", nil
 }
 
 func takeBackCommits(ctx context.Context, db *tabletrail.DB, in struct {

@@ -21,7 +21,7 @@ type labeler struct {
 	// owner labels the row that the first foreign key refers to, whose column is at ownerAt. It may be nil.
 	owner   *labeler
 	ownerAt int
-	// marks are the positions of the cells that follow the title.
+	// marks are the positions of the numbers that go with the title.
 	marks []int
 }
 
@@ -55,7 +55,7 @@ func marksOf(schema *tabletrail.Schema) (marks []int) {
 }
 
 func (l *labeler) label(row *tabletrail.Row) (string, error) {
-	parts := []string{"", titleOf(l.Schema, row)}
+	parts := []string{""}
 	if l.owner != nil {
 		key := row.Values[l.ownerAt]
 		above, err := l.owner.byKey(key)
@@ -72,6 +72,12 @@ func (l *labeler) label(row *tabletrail.Row) (string, error) {
 			parts = append(parts, spellCell(l.Schema, row.Values, i))
 		}
 	}
+	// A day tells more than a number, and a number more than a note, which may be cut off.
+	at := len(parts)
+	if slices.ContainsFunc(l.Columns, isDate) {
+		at = 1
+	}
+	parts = slices.Insert(parts, at, titleOf(l.Schema, row))
 	return strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), " · "), nil
 }
 

@@ -3,6 +3,9 @@ package ui
 import (
 	"context"
 	"errors"
+	"fmt"
+	"os"
+	"slices"
 	"strings"
 
 	"tabletrail"
@@ -35,6 +38,19 @@ func mainPlace(remotes []tabletrail.Remote) string {
 		}
 	}
 	return tabletrail.Origin
+}
+
+// errEmptyFolder wraps ErrUnreachable, since a drive that isn't plugged in may leave an empty folder in its place.
+var errEmptyFolder = fmt.Errorf("%w: its folder is empty", tabletrail.ErrUnreachable)
+
+// isEmptyFolder reports whether a remote that has been reached before is now a folder with nothing in it.
+func isEmptyFolder(remotes []tabletrail.Remote, name string) bool {
+	i := slices.IndexFunc(remotes, func(r tabletrail.Remote) bool { return r.Name == name && r.Reached })
+	if i < 0 {
+		return false
+	}
+	entries, err := os.ReadDir(remotes[i].URL)
+	return err == nil && len(entries) == 0
 }
 
 // addPlace adds a remote beside the first. What it is to the survey shows with the first sync.

@@ -92,13 +92,13 @@ func withTitle(ctx context.Context, t *labeler, text string) (found []shortcut, 
 	if err != nil {
 		return nil, err
 	}
-	words := strings.Fields(strings.ToLower(text))
+	words := strings.Fields(tabletrail.Fold(text))
 	for _, row := range page.Rows {
 		title, err := t.label(row)
 		if err != nil {
 			return nil, err
 		}
-		lacks := func(word string) bool { return !strings.Contains(strings.ToLower(title), word) }
+		lacks := func(word string) bool { return !strings.Contains(tabletrail.Fold(title), word) }
 		if !slices.ContainsFunc(words, lacks) {
 			found = append(found, shortcut{Value: row.Values[t.Key[0]].Text(), Title: title})
 		}

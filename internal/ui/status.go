@@ -52,6 +52,8 @@ type pageStatus struct {
 	// ByItself says that the last sync was such a one, and WatchProblem why that failed although the place was reached.
 	ByItself     bool   `json:"by_itself"`
 	WatchProblem string `json:"watch_problem"`
+	// Emptied says that the last sync found the main place's folder empty.
+	Emptied bool `json:"emptied"`
 	// Reasons says why work was turned down in the open merge.
 	Reasons string `json:"reasons"`
 
@@ -90,6 +92,7 @@ func (s *Server) status(ctx context.Context, _ nothing) (status pageStatus, err 
 	status.SyncPlace = memory.place
 	status.ByItself = memory.byItself
 	status.WatchProblem = memory.problem
+	status.Emptied = memory.emptied
 	status.Step = memory.step
 	status.HeldRows = memory.heldRows(status.Status) - status.heldKeys
 	status.Unmerged = memory.isUnmerged(status.Status)

@@ -158,3 +158,43 @@ test("a survey with two places and no home asks which it is", async (t) => {
   await press("Sync");
   await safety("Saved");
 });
+
+test("somebody whose own work is at home, and waits there, is told just that after a sync with a stick", async (t) => {
+  const { database, share, folder, open } = await rig(t);
+  const office = database("Ines", numbered(2));
+  const [ana, ben] = share(office, "Ana", "Ben");
+  commit(office, "UPDATE t SET a = 1 WHERE id = 1");
+  run(office, "sync");
+  commit(ana, "UPDATE t SET a = 2 WHERE id = 1");
+  run(ana, "sync");
+  run(ben, "sync");
+  for (const dir of [ana, ben]) run(dir, "remote", "add", "stick", folder("stick"));
+  commit(ben, "UPDATE t SET b = 3 WHERE id = 2");
+  run(ben, "sync", "stick");
+  const { page, press, see, safety } = await open(ana);
+  await safety("Saved for review");
+  await press("Sync with stick");
+  await see("Your work is on stick.", page.locator(".toast"));
+  await see(/1 row of yours waits/, page.locator(".safety"));
+  assert.deepEqual(query(ana, "SELECT b FROM t WHERE id = 2"), ["3"]);
+});
+
+test("a home whose folder was emptied is not said to have the work, and can be recovered", async (t) => {
+  const { database, share, folder, open } = await rig(t);
+  const dir = database("Ana", numbered(2));
+  const [ben] = share(dir, "Ben");
+  commit(dir, "UPDATE t SET a = 1");
+  run(dir, "sync");
+  rmSync(folder("host"), { recursive: true });
+  folder("host");
+  const { page, press, see, safety, confirm, shot } = await open(dir);
+  await press("Sync");
+  await safety("Unknown");
+  await see("The host's folder is empty", page.locator(".safety"));
+  await shot("emptied");
+  await press("Recover");
+  await confirm("Recover and sync");
+  await safety("Saved");
+  run(ben, "sync");
+  assert.deepEqual(query(ben, "SELECT a FROM t"), ["1", "1"]);
+});

@@ -114,3 +114,14 @@ test("an address that would be a folder on this laptop is refused", async (t) =>
   await ben.type("host{Enter}");
   await ben.see("full path of a shared folder", ben.page.getByRole("alert"));
 });
+
+test("Ctrl+S and Enter commit without a message, and the next row is not taken for one", async (t) => {
+  const { database, open } = await rig(t);
+  const dir = database("ana", "CREATE TABLE t (species TEXT, n INTEGER)");
+  const { type, inGrid, kept } = await open(dir);
+  await inGrid();
+  await type("BA{Tab}1{Enter}{Control+s}{Enter}DM{Tab}2{Enter}");
+  await kept();
+  assert.deepEqual(query(dir, "SELECT * FROM t ORDER BY n"), ["BA,1", "DM,2"]);
+  assert.deepEqual(query(dir, "SELECT message FROM trail_log LIMIT 2"), ["Edit t", "Start"]);
+});

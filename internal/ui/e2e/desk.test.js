@@ -27,7 +27,7 @@ async function desk(t, shared, inReview) {
   await laptop.see("to settle", laptop.page.locator("h1"));
   /** @param {string} name */
   const side = (name, card = 0) => laptop.page.locator(".clash").nth(card).getByRole("region", { name });
-  return { ...laptop, dir, side };
+  return { ...laptop, dir, ben, open, side };
 }
 
 test("a foreign key's card says which rows go, and asks before they do", async (t) => {
@@ -102,8 +102,8 @@ test("another value that is taken is refused", async (t) => {
     ["UPDATE sites SET code = 'X' WHERE id = 1", "UPDATE sites SET code = 'Y' WHERE id = 1"],
   ]) {
     await t.test(inReview, async (t) => {
-      const { dir, see, press, type, page } = await desk(t, shared, inReview);
-      await press("Use another value…", page.locator(".clash").first());
+      const { dir, see, type, page } = await desk(t, shared, inReview);
+      await page.getByRole("button", { name: /another value…$/ }).first().click();
       await type("M{Enter}");
       await see("has that value already", page.getByRole("alert"));
       await type("{Backspace}Z{Enter}");
@@ -209,4 +209,57 @@ test("a tangle whose sides changed different rows can keep what both did", async
   await press("Keep what both did");
   await see("Everything is settled");
   assert.deepEqual(query(dir, "SELECT site, species FROM visits JOIN counts ON visit = id"), ["7,mayfly"]);
+});
+
+test("keeping a side of keys that both sides added says how many rows that drops", async (t) => {
+  const sites = (/** @type {string} */ name) => `INSERT INTO sites VALUES (4, '${name}4', '${name}'), (5, '${name}5', '${name}'), (6, '${name}6', '${name}')`;
+  const { dir, page, see, press, confirm } = await desk(t, sites("Bridge"), sites("Dam"));
+  await press("Settle all 6…");
+  await page.getByLabel("For each of them").selectOption("ours");
+  await see("This drops 3 rows", page.locator("dialog"));
+  await confirm("Settle them");
+  assert.deepEqual(query(dir, "SELECT DISTINCT name FROM sites WHERE id > 3"), ["Bridge"]);
+});
+
+test("Abort lists what the curator has typed meanwhile", async (t) => {
+  const { dir, page, see, go, press, confirm, edit, shot } = await desk(t, "UPDATE visits SET high = 20", "UPDATE visits SET high = 15");
+  await go("sites");
+  await page.getByRole("grid", { name: "sites" }).waitFor();
+  await edit(2, 2, "Old mill");
+  await go("Review");
+  await press("Abort");
+  await see("Old mill", page.locator("dialog ins"));
+  await shot("abort");
+  await confirm("Abort");
+  assert.deepEqual(query(dir, "SELECT name FROM sites WHERE id = 3"), ["Mill"]);
+});
+
+test("a card names the parent that was deleted", async (t) => {
+  const { dir, side, see, press, page } = await desk(t, "DELETE FROM sites WHERE id = 2", "INSERT INTO visits VALUES (3, 2, 1, 2)");
+  await see("Brings in 1 row of sites: id 2 (Ford)", side("In review"));
+  await press("Keep this", side("In review"));
+  await see("Everything is settled", page.locator(".placeholder"));
+  assert.deepEqual(query(dir, "SELECT name FROM visits JOIN sites ON sites.id = site WHERE visits.id = 3"), ["Ford"]);
+});
+
+test("two rows that were given one unique value make one card, and one piece of news", async (t) => {
+  const { dir, ben, open, side, see, press, type, page, shot } = await desk(t, "UPDATE sites SET code = 'X' WHERE id = 1", "UPDATE sites SET code = 'X' WHERE id = 2");
+  await see("Ford (id 2)", side("In review"));
+  assert.equal(await page.locator(".clash").count(), 1);
+  await shot("desk-unique");
+  await press("Give Ford (id 2) another value…");
+  await type("Y{Enter}");
+  await see("Everything is settled", page.locator(".placeholder"));
+  assert.deepEqual(query(dir, "SELECT code FROM sites"), ["X", "Y", "M"]);
+  await press("Take back the last decision");
+  await press("Keep this", side("Shared"));
+  await see("Everything is settled", page.locator(".placeholder"));
+  assert.deepEqual(query(dir, "SELECT code FROM sites"), ["X", "F", "M"]);
+  run(dir, "sync", "-m", "The weir is X");
+  const his = await open(ben, "#/decisions?mine=yes");
+  await his.press("Sync");
+  await his.see("Ford", his.page.locator(".clash"));
+  await his.shot("desk-unique-news");
+  await his.see("settled 1 clash", his.page.getByRole("status", { name: "News of your work" }));
+  assert.equal(await his.page.locator(".clash").count(), 1);
 });

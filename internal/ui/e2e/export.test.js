@@ -141,3 +141,23 @@ test("a table with a photo and no key goes out and comes back under the choices 
   assert.doesNotMatch(await page.locator("main").innerText(), /--\w/);
   await see("It would change nothing");
 });
+
+test("a search that ignores accents gives its total, and its rows are exported by themselves", async (t) => {
+  const { database, open } = await rig(t);
+  const laptop = await open(database("Ana", `${survey}; ALTER TABLE counts ADD COLUMN who TEXT; UPDATE counts SET who = iif(n % 10, 'Ana', 'José')`), "#/table?name=counts");
+  const { page, type, see, press, confirm, inGrid } = laptop;
+  await inGrid();
+  await type("{Control+f}jose");
+  await see("123 in all", page.locator(".paging"));
+  await press("Export");
+  const lines = readFileSync(await (await download(laptop, "csv")).path(), "utf8").trim().split("\n").slice(1);
+  assert.equal(lines.length, 123);
+  assert.ok(lines.every((line) => line.includes("José")));
+
+  await page.getByLabel("Search", { exact: true }).fill("");
+  await press("Filter");
+  await page.locator("dialog").getByLabel("Column").selectOption("who");
+  await page.locator("dialog input").fill("Ana ");
+  await confirm("Filter");
+  await see("1,111 in all", page.locator(".paging"));
+});

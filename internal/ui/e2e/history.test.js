@@ -108,3 +108,15 @@ test("another branch's commit can't be undone, and Discard opens on Cancel", asy
   await page.locator("dialog").waitFor({ state: "detached" });
   assert.deepEqual(query(dir, "SELECT DISTINCT note FROM t"), ["kept"]);
 });
+
+test("a date is taken as the list shows it", async (t) => {
+  const { database, open } = await rig(t);
+  const { page } = await open(database("Ana", "CREATE TABLE t (n INTEGER)"), "#/history");
+  const start = page.getByRole("button", { name: /^Start/ });
+  const shown = /\d+ \w+ \d{4}, \d\d:\d\d/.exec(await start.innerText())?.[0] ?? assert.fail("no date is shown");
+  await page.getByLabel("Until").fill("8 Jan 2001");
+  await start.waitFor({ state: "detached" });
+  assert.equal(await page.locator("main .problem:visible").count(), 0);
+  await page.getByLabel("Until").fill(shown);
+  await start.waitFor();
+});

@@ -142,3 +142,19 @@ test("the columns of a key are ticked one after another, and stay under the hand
   await ana.see("Imported: 60 added");
   assert.match(run(dir, "schema", "plants"), /PRIMARY KEY \(site, species\)/);
 });
+
+test("a column that has both 2.5 and 2.50 is given a type by a button, and notes stand above Import", async (t) => {
+  const { database, open } = await rig(t);
+  const dir = database("Ana", "CREATE TABLE other (id INTEGER PRIMARY KEY)");
+  const laptop = await open(dir);
+  const { page, press, see, shot } = laptop;
+  await choose(laptop, "depth (m),n\n2.5,1\n2.50,NA\n2.5,2\n");
+  await press("depth (m) is number");
+  const importer = page.getByRole("button", { name: "Import", exact: true });
+  const [button, note] = [await importer.boundingBox(), await page.locator("main p").filter({ hasText: "NA" }).boundingBox()];
+  assert.ok(button && note && note.y < button.y);
+  await shot("import-notes");
+  await importer.click();
+  await see("Imported: 3 added", page.locator(".toast"));
+  assert.deepEqual(query(dir, "SELECT * FROM plants ORDER BY 1, 2"), ["2.5,1", "2.5,2", "2.5,NA"]);
+});

@@ -114,6 +114,12 @@ test("a curator invites someone, sees her work arrive, revokes her and lets her 
   await ana.edit(0, 1, "99");
   await commitTyped(ana, "Commit and sync");
   await ana.safety("Saved for review");
+  await ana.go("Review");
+  await ana.see("from a laptop that is revoked", ana.page.locator("main"));
+  assert.doesNotMatch(await ana.page.locator("main").innerText(), /clash/);
+  await ana.go("Rows that wait");
+  await ana.see("revoked", ana.page.locator("main"));
+  assert.doesNotMatch(await ana.page.locator("main").innerText(), /clash/);
   await carla.press("Sync");
   await carla.see("1 row", lineOf(carla, "Ana Silva"));
   assert.deepEqual(query(office, "SELECT individuals FROM counts"), ["12"]);
@@ -144,6 +150,8 @@ test("a staff list is invited in one step, and the curator can't revoke herself"
   assert.equal(new Set(archive.match(/p\d+@example\.org\.invitation/g)).size, 250);
   await carla.see(/the first 200 of 25\d/);
   await carla.page.getByLabel("Show").selectOption("Nothing for two weeks");
+  await carla.see("Nobody", carla.page.locator(".placeholder"));
+  await carla.page.getByLabel("Show").selectOption("Nothing yet");
   await carla.see("the first 200 of 250");
   await carla.page.getByLabel("Show").selectOption("Everybody");
   await carla.page.getByLabel("Find a person").fill("carla@");
@@ -228,4 +236,111 @@ test("a member vouches in the page for a curator's new laptop", async (t) => {
   await shot("vouch");
   const codes = [await page.getByRole("textbox", { name: "Code" }).inputValue(), runAs(ben, "members", "vouch", "carla@example.org", key).trim()];
   assert.match(runAs(found, "members", "reclaim", ...codes), /is now a curator's/);
+});
+
+test("a founder who adds her email after inviting somebody goes on working and inviting", async (t) => {
+  const tools = await rig(t);
+  const dir = tools.database("Carla", schema);
+  const [reader] = tools.share(dir, "reader");
+  const carla = await tools.open(dir, "#/members");
+  /** @param {string} name */
+  async function inviteOne(name) {
+    await carla.press("Invite…");
+    await carla.type(`${name}{Tab}${name}@example.org`);
+    await invite(carla, tools.root);
+    await carla.see("Invited", lineOf(carla, `${name}@example.org`));
+  }
+  await inviteOne("ana");
+  await carla.press("Carla", carla.page.locator(".sidebar"));
+  await carla.page.getByLabel("Your email").fill("carla@example.org");
+  await carla.confirm("Save");
+  await inviteOne("ben");
+  await carla.go("counts");
+  await carla.inGrid();
+  await carla.type("mayfly{Tab}12{Enter}");
+  await commitTyped(carla, "Commit and sync");
+  await carla.safety("Saved");
+  run(reader, "pull");
+  assert.deepEqual(query(reader, "SELECT * FROM counts"), ["mayfly,12"]);
+});
+
+test("on a bucket, a lost laptop is revoked while a review is open, and its replacement's invitation stays good", async (t) => {
+  const tools = await rig(t);
+  const { office, carla } = await survey(tools, "s3://surveys/rivers", "--endpoint", await serveBucket(tools));
+  const [lost, replacement] = [tools.folder("lost"), tools.folder("replacement")];
+  /** @param {string} home */
+  async function inviteAna(home) {
+    await carla.press("Invite…");
+    await carla.type("Ana{Tab}ana@example.org{Tab}ANAKEY{Tab}her-secret");
+    return invite(carla, home);
+  }
+  /**
+   * @param {string} home
+   * @param {string} sql
+   */
+  function work(home, sql) {
+    runAs(home, "-C", "survey", "sql", sql);
+    runAs(home, "-C", "survey", "sync", "-m", "Counts");
+  }
+  runAs(lost, "join", await inviteAna(lost), "survey");
+  work(lost, "INSERT INTO counts VALUES ('mayfly', 12)");
+  run(office, "sync");
+  commit(office, "UPDATE counts SET individuals = 13");
+  run(office, "sync");
+  work(lost, "UPDATE counts SET individuals = 14");
+  const invitation = await inviteAna(replacement);
+  run(office, "sync");
+  await carla.go("Review");
+  await carla.press("Review");
+  await carla.see("1 clash to settle", carla.page.locator("h1"));
+
+  await carla.go("Members");
+  await carla.press("Revoke…", lineOf(carla, "ana@example.org"));
+  const which = carla.page.locator("dialog select");
+  const key = runAs(lost, "-C", "survey", "members", "key").slice(0, 16);
+  assert.match((await which.locator("option").allInnerTexts()).join("\n"), new RegExp(`1 laptop, and 1 invitation that nobody has used yet\nOnly ${key}, in use since \\d`));
+  await which.selectOption({ index: 1 });
+  await carla.shot("revoke");
+  await carla.confirm("Revoke");
+  work(lost, "INSERT INTO counts VALUES ('stolen', 1)");
+  runAs(replacement, "join", invitation, "survey");
+  work(replacement, "INSERT INTO counts VALUES ('midge', 2)");
+  assert.deepEqual(query(join(replacement, "survey"), "SELECT * FROM counts"), ["mayfly,13", "midge,2"]);
+
+  await carla.go("Review");
+  await carla.press("Keep this", carla.page.getByRole("region", { name: "In review" }));
+  await carla.see("Everything is settled", carla.page.locator("main"));
+  await carla.press("Finish and sync");
+  await carla.confirm("Commit and sync");
+  await carla.safety("Saved");
+  runAs(replacement, "-C", "survey", "sync");
+  assert.deepEqual(query(join(replacement, "survey"), "SELECT * FROM counts"), ["mayfly,14", "midge,2"]);
+  await carla.press("Carla", carla.page.locator(".sidebar"));
+  await carla.see(run(office, "members", "key").slice(0, 64), carla.page.locator("dialog"));
+});
+
+test("a laptop that joined from a stick reaches the home with its invitation", async (t) => {
+  const tools = await rig(t);
+  const { office, carla } = await survey(tools, tools.folder("host"));
+  await carla.press("Invite…");
+  await carla.type("Ana{Tab}ana@example.org");
+  const invitation = await invite(carla, tools.root);
+  run(office, "remote", "add", "stick", tools.folder("stick"));
+  run(office, "sync", "stick");
+  const ana = await tools.doubleClick(tools.folder("home"));
+  await ana.page.getByLabel("Invitation", { exact: true }).setInputFiles(invitation);
+  await ana.page.getByLabel("Your crew's stick").fill(tools.folder("stick"));
+  await ana.press("Join");
+  await ana.inGrid();
+  await ana.type("mayfly{Tab}12{Enter}");
+  await commitTyped(ana, "Commit and sync");
+  await ana.safety("Not yet in the survey");
+  await ana.press("Reach the home…");
+  await ana.page.getByLabel("Invitation", { exact: true }).setInputFiles(invitation);
+  await ana.page.getByText("Or type its address").waitFor({ state: "hidden" });
+  await ana.shot("reach-home");
+  await ana.confirm("Connect and sync");
+  await ana.safety("Saved");
+  run(office, "sync");
+  assert.deepEqual(query(office, "SELECT * FROM counts"), ["mayfly,12"]);
 });

@@ -186,3 +186,22 @@ test("one sync's mass deletion, good rows and edit of a locked table each go the
   for (const laptop of [dir, ana]) assert.deepEqual(query(laptop, "SELECT count(*), (SELECT name FROM species) FROM t"), ["301,Wood ant"]);
   assert.deepEqual(query(ana, "SELECT message FROM trail_resolutions WHERE take = 'ours'"), ["Those counts are real"]);
 });
+
+test("the undoing of a change that waits says that it is withdrawn, and it is", async (t) => {
+  const tools = await rig(t);
+  const dir = guarded(tools, "rows");
+  const [ana] = tools.share(dir, "Ana");
+  commit(ana, "UPDATE species SET name = 'Wood ant'", "Rename the ant");
+  run(ana, "sync");
+  const { page, see, press, confirm, safety } = await tools.open(ana, "#/history");
+  await page.getByRole("button", { name: /^Rename the ant/ }).first().click();
+  await see("Rename the ant", page.locator("h2"));
+  await press("Undo…");
+  await see("is withdrawn", page.locator("dialog"));
+  assert.doesNotMatch(await page.locator("dialog").innerText(), /will wait/);
+  await confirm("Undo it");
+  await press("Sync");
+  await safety("Saved");
+  run(dir, "sync");
+  assert.deepEqual(query(dir, "SELECT count(*), (SELECT name FROM species) FROM trail_held"), ["0,Ant"]);
+});

@@ -81,7 +81,7 @@ test("the counts of a refused sample go to no other, and follow it once it is co
 test("samples that are there already get their counts one after another, and none goes past the last", async (t) => {
   const { dir, type, kept, see, list } = await visits(t, `${survey}; ${twoSamples}; INSERT INTO counts VALUES (1, 'PP', 2, 9)`);
   await type("{ArrowDown}{Alt+ArrowDown}{ArrowUp}{ArrowUp}{Alt+ArrowDown}BA{Tab}1{Alt+PageDown}DM{Tab}2{Enter}{ArrowUp}{ArrowUp}{Tab}3{Alt+PageDown}DO{Tab}4{Enter}");
-  await see("No row of samples was selected", list);
+  await see("There was no row of samples above it", list);
   await kept();
   assert.deepEqual(query(dir, counted), ["11,BA,1", "12,DM,2", "12,PP,3"]);
 });
@@ -99,6 +99,33 @@ test("a count that is typed while a sync makes two samples trade keys goes to ne
   await kept();
   assert.deepEqual(query(dir, counted), []);
   assert.equal(await list.locator("form").count(), 2);
+});
+
+test("Ctrl+Z takes back no count that is out of sight, beneath another sample", async (t) => {
+  const { dir, type, kept, see, section } = await visits(t, `${survey}; ${twoSamples}`);
+  await type("{ArrowDown}{Alt+ArrowDown}{ArrowUp}{ArrowUp}{Alt+ArrowDown}BA{Tab}1{Enter}DM{Tab}2{Alt+PageDown}DO{Tab}3{Enter}{Control+z}{Control+z}");
+  await see("was beneath another row", section("counts"));
+  await kept();
+  assert.deepEqual(query(dir, counted), ["11,BA,1", "11,DM,2"]);
+  await type("{Control+y}{Alt+PageUp}{Control+z}{Alt+PageDown}{Control+z}{Alt+PageUp}{Control+z}");
+  await kept();
+  assert.deepEqual(query(dir, counted), ["11,BA,1"]);
+});
+
+test("the count of a sample that was deleted meanwhile doesn't go to the next that has its key", async (t) => {
+  const { dir, type, kept, see, list, section } = await visits(t, `${survey}; ${twoSamples}`);
+  await type("{ArrowDown}{Alt+ArrowDown}{ArrowUp}{Alt+ArrowDown}");
+  await see("stake 12", section("counts").locator("header"));
+  commit(dir, "DELETE FROM samples WHERE id = 2");
+  await see("Deleted meanwhile", section("samples"));
+  await type("BA{Tab}1{Enter}");
+  await see("There was no row of samples above it", list);
+  commit(dir, "INSERT INTO samples VALUES (2, 1, 99, NULL)");
+  await section("samples").getByRole("gridcell", { name: "99", exact: true }).click();
+  await type("{Alt+ArrowDown}DM{Tab}2{Enter}");
+  await kept();
+  assert.deepEqual(query(dir, counted), ["99,DM,2"]);
+  assert.equal(await list.locator("form").count(), 1);
 });
 
 test("a longer foreign key is filled in whole, and the rows beneath are there again after a reload", async (t) => {

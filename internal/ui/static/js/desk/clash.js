@@ -2,6 +2,7 @@
 import { showOpened } from "../attached/open.js";
 import { h, rowsAddress } from "../dom.js";
 import { count, person, showCell, visible } from "../format.js";
+import { now } from "../state.js";
 
 /** @type {Side[]} */
 export const sides = ["base", "ours", "theirs"];
@@ -23,7 +24,9 @@ export const sourceName = (source) => (isUndoing(source) ? "Undoing a commit, wh
  */
 export function sideNames(source, settled = false) {
   if (isUndoing(source)) return { base: "That commit gave", ours: settled ? "Changed later to" : "Now", theirs: "Before that commit" };
-  if (/(^|\/)review\//.test(source)) return { base: "Before", ours: "Shared", theirs: "In review" };
+  // Later work is compared with the shared tables and all the work before it.
+  const isFirst = !settled && now.status.merging[0] === source;
+  if (/(^|\/)review\//.test(source)) return { base: "Before", ours: settled ? "Already there" : isFirst ? "Shared" : "As merged so far", theirs: "In review" };
   return { base: "Before", ours: settled ? "Already there" : "This laptop", theirs: "Incoming" };
 }
 
@@ -33,13 +36,16 @@ export function sideNames(source, settled = false) {
  */
 export const nullIsUnclear = (clash) => "by" in clash && clash.settable && ["unique", "foreign_key", "check", "not_null"].includes(clash.kind);
 
+/** @param {Clash["key"]} key */
+export const spellKey = (key) => key.map((part) => `${part.column} ${part.value}`).join(", ");
+
 /**
  * Lists one side's rows of a tangle. Those that it didn't begin with are marked.
  * @param {TangledTable[][]} tangle
  * @param {number} n the side's position
  */
 function tangledRows(tangle, n) {
-  const spell = (/** @type {Clash["key"]} */ row) => visible(row.map((part) => `${part.column} ${part.value}`).join(", "));
+  const spell = (/** @type {Clash["key"]} */ row) => visible(spellKey(row));
   const isAsBefore = (/** @type {string} */ table, /** @type {string} */ text) => tangle[0].some((t) => t.table === table && t.rows.some((row) => spell(row) === text));
   if (tangle[n].length === 0) return h("i", "muted", "None of these rows");
   return h("dl", "tangle", tangle[n].map(({ table, rows, more }) => [
@@ -62,8 +68,11 @@ function version(clash, n) {
   if (nullIsUnclear(clash) && lines[0].sides[n] === null) return h("i", "muted", "No such row, or no value");
   if (settable || lines.length === 1 && kind !== "cell") return h("div", settable ? "one" : "", show(lines[0].sides[n], lines[0].type));
   const compared = absent[0] ? 3 - n : 0;
-  return h("dl", {}, lines.map(({ column, type, sides }) =>
-    h("div", n > 0 && !absent[compared] && sides[n] !== sides[compared] ? "changed" : "", h("dt", {}, visible(column)), h("dd", {}, (sides[n] === sides[compared] ? showCell : show)(sides[n], type)))));
+  return h("dl", {}, lines.map(({ column, type, sides, absent: lacking }) => {
+    const isSame = sides[n] === sides[compared];
+    const value = lacking?.[n] ? h("i", "muted", "No such row") : (isSame ? showCell : show)(sides[n], type);
+    return h("div", n > 0 && !absent[compared] && !isSame ? "changed" : "", h("dt", {}, visible(column)), h("dd", {}, value));
+  }));
 }
 
 /**
@@ -75,7 +84,7 @@ export function clashCard(clash, under, foot) {
   const names = sideNames(clash.source, "by" in clash);
   if (clash.revised || clash.overtaken) names.ours = "As decided so far";
   const authors = ["", clash.our_author, isUndoing(clash.source) ? "" : clash.their_author];
-  const key = clash.key.map((part) => `${part.column} ${part.value}`).join(", ");
+  const key = spellKey(clash.key);
   const row = clash.key.length > 0 && rowsAddress(clash.table, clash.key.map((part) => part.column), clash.key.map((part) => part.value));
   return h("article", "clash",
     h("header", {},

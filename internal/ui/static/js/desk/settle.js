@@ -3,8 +3,8 @@ import { call, latest, wasAborted } from "../api.js";
 import { ask } from "../dialog.js";
 import { button, fill, h, labelled, select } from "../dom.js";
 import { askEffects, losses, sayLosses, showEffects } from "../effects.js";
-import { clashes, count, sentence, visible } from "../format.js";
-import { changing } from "../state.js";
+import { clashes, count, isText, sentence, visible } from "../format.js";
+import { changing, now } from "../state.js";
 import { field, hintFor } from "../table/field.js";
 import { formPicker } from "../table/picker.js";
 import { stopUndoAt } from "../table/undo.js";
@@ -55,8 +55,8 @@ export async function decide(clashes, choice) {
   deciding = turn.catch(() => {});
   const effects = await changing(turn);
   if (!mustAsk(effects)) return true;
-  /** @param {Effects} now */
-  const label = (now) => (losses(now) ? `Delete ${losses(now)}` : "Settle it");
+  /** @param {Effects} trial */
+  const label = (trial) => (losses(trial) ? `Delete ${losses(trial)}` : "Settle it");
   return askEffects({ title: "Settle it this way?", about: "This is all that would change:", effects, label, make });
 }
 
@@ -68,8 +68,13 @@ function showFates({ tables, preview }) {
   return tables.map(({ table, added, deleted }, n) => {
     const { columns, rows } = preview?.[n] ?? { columns: [], rows: [] };
     const keyed = columns.some((c) => c.key);
+    const named = columns.findIndex((c) => !c.key && c.name.toLowerCase() === "name");
+    const titleAt = named >= 0 ? named : columns.findIndex((c) => !c.key && (isText(c.type) || c.type === "DATE"));
     /** @param {Cell[]} cells */
-    const name = (cells) => columns.flatMap((c, i) => ((keyed ? c.key : i < 3) ? `${c.name} ${cells[i]}` : [])).join(", ");
+    function name(cells) {
+      const key = columns.flatMap((c, i) => ((keyed ? c.key : i < 3) ? `${c.name} ${cells[i]}` : [])).join(", ");
+      return keyed && cells[titleAt] ? `${key} (${cells[titleAt]})` : key;
+    }
     /**
      * @param {string} verb
      * @param {number} total
@@ -88,7 +93,7 @@ function showFates({ tables, preview }) {
 }
 
 /** @param {Clash} clash */
-function askValue(clash) {
+export function askValue(clash) {
   const { type } = clash.lines[0];
   const { column } = clash;
   // Picking a parent by several columns would set only this one of them.
@@ -125,7 +130,7 @@ export const onSight = (element, trial) => trials.set(element, trial);
  * @param {Clash[]} clashes
  * @param {Side} take
  */
-function keepButton(clashes, take) {
+export function keepButton(clashes, take) {
   const element = button("Keep this", () => decide(clashes, { take }), "small");
   const fates = h("ul", "fates");
   const isPlainCell = clashes[0].kind === "cell" && !clashes[0].absent[sides.indexOf(take)];
@@ -195,7 +200,7 @@ export function openClash(clash, signal) {
  * @param {ClashesPage} page some of them
  */
 export async function askBulk(filter, page) {
-  const names = sideNames(page.clashes[0].source);
+  const names = sideNames(filter.facets?.source ?? now.status.merging.at(-1) ?? "");
   /** @type {[string, string][]} */
   const choices = sides.map((side) => [side, `Keep “${names[side]}”`]);
   choices.push(["value", "Use one value for all"]);
@@ -220,13 +225,16 @@ export async function askBulk(filter, page) {
     const choice = { take: /** @type {Choice["take"]} */ (take.value), value: value.value || null };
     try {
       const trial = await call("settle", { filter, ...choice }, signal);
+      const twice = ["ours", "theirs"].includes(choice.take) ? await call("added-twice", { filter }, signal) : 0;
       previewed = { ...choice, seen: trial.seen };
       sayLosses(confirm, trial, "Settle them");
-      const then = trial.tables.length + trial.views.length > 0 ? "The tables would change like this:" : "The tables hold these values already, so they stay as they are.";
+      const then = trial.tables.length + trial.views.length > 0 ? "The tables would change like this:" : "The tables stay as they are, and what the other side wrote there is dropped.";
+      const dropsRows = twice > 0 &&
+        h("p", "callout", `Two people each added a row under ${count(twice, "key")}. This drops ${count(twice, "row")}: one of each pair. To keep both of a pair, use its card.`);
       const settled = Math.min(trial.settled, trial.clashes_before); // it may have raised some on its way, and settled those too
       const left = Math.min(trial.clashes_after, trial.clashes_before - settled);
       const raised = trial.clashes_after > left && `It also raises ${clashes(trial.clashes_after - left)}. `;
-      fill(outcome, h("p", {}, h("b", {}, `This settles ${clashes(settled)}, and leaves ${left}. `, raised), then),
+      fill(outcome, h("p", {}, h("b", {}, `This settles ${clashes(settled)}, and leaves ${left}. `, raised), then), dropsRows,
         trial.not_added?.map(({ conflicts, reason }) => h("p", "muted", `It leaves ${clashes(conflicts)}, since ${reason}.`)), showEffects(trial));
     } catch (error) {
       if (!wasAborted(error)) fill(outcome, h("p", "problem", sentence(error)));

@@ -1,6 +1,7 @@
 // The curator's desk: the work that waits or, once a merge is open, its clashes.
 import { call, latest } from "../api.js";
 import { ask } from "../dialog.js";
+import { showDiff } from "../diff.js";
 import { address, button, fill, h, placeholder, select } from "../dom.js";
 import { clashes, number, visible } from "../format.js";
 import { askCommit, sync } from "../frame/sync.js";
@@ -11,6 +12,7 @@ import { sourceName } from "./clash.js";
 import { ruledCard } from "./ruled.js";
 import { askBulk, openClash } from "./settle.js";
 import { addedTwiceCard, isAddedTwice } from "./twice.js";
+import { sharedValue, sharedValueCard } from "./unique.js";
 import { showWaiting } from "./waiting.js";
 
 const facetNames = { table: "All tables", column: "All columns", kind: "All kinds", author: "Everyone", source: "All branches" };
@@ -18,11 +20,16 @@ const facetNames = { table: "All tables", column: "All columns", kind: "All kind
 const example = `-- Settle clashes by a rule. You are shown what it changes before anything is saved.
 UPDATE trail_conflicts SET value = max(ours, theirs) WHERE column_name = 'individuals' AND ours NOT NULL AND theirs NOT NULL;`;
 
-/** @param {string} seen the version of the merge that is shown */
-function askAbort(seen) {
+/**
+ * @param {string} seen the version of the merge that is shown
+ * @param {AbortSignal} signal
+ */
+function askAbort(seen, signal) {
+  const about = "The tables go back to how they were before it. Your decisions are dropped, and so is all that you have typed since it began. The work that was being merged in is not lost.";
+  const lost = Boolean(now.status.tables?.length || now.status.views?.length) && [h("p", {}, "These changes leave the tables:"), showDiff({}, now.status, signal)];
   return ask({
-    title: "Abort this merge?", confirm: "Abort", look: "danger", action: () => changing(call("abort", { seen })).then(() => stopUndoAt("the aborting of the merge")),
-    body: h("p", {}, "The tables go back to how they were before it. Your decisions, and any edits made since it began, are dropped. The work that was being merged in is not lost."),
+    title: "Abort this merge?", confirm: h("button", "danger", "Abort"), look: "wide", action: () => changing(call("abort", { seen })).then(() => stopUndoAt("the aborting of the merge")),
+    body: [h("p", {}, about), lost],
   });
 }
 
@@ -34,9 +41,10 @@ function cardsOf(clashes, signal) {
   const rows = Map.groupBy(clashes.filter(isAddedTwice), (clash) => clash.row);
   // A filter may pick just some of a row's cells. A card for the whole row would then settle only those.
   const isWholeRow = (/** @type {Clash} */ clash) => isAddedTwice(clash) && rows.get(clash.row)?.length === clash.row_clashes;
-  const groups = Map.groupBy(clashes, (clash) => (isWholeRow(clash) ? clash.row : clash));
+  const groups = Map.groupBy(clashes, (clash) => (isWholeRow(clash) ? clash.row : sharedValue(clash) ?? clash));
   return [...groups.values()].map((some) => {
     if (some[0].kind === "rule") return ruledCard(some[0], signal);
+    if (some[0].kind === "unique" && some.length > 1) return sharedValueCard(some, signal);
     return isWholeRow(some[0]) ? addedTwiceCard(some, signal) : openClash(some[0], signal);
   });
 }
@@ -126,7 +134,7 @@ export function deskView(_, signal) {
     fill(head, h("h1", {}, page.total > 0 ? `${clashes(page.total)} to settle` : "Review"),
       h("small", { title: merging.join("\n") }, merging.length === 1 ? sourceName(merging[0]) : `Merging ${merging.length} branches`),
       h("span", "spacer"), page.take_back > 0 && button("Take back the last decision", () => changing(call("unsettle", { seen: page.version })), "quiet"),
-      button("Abort", () => askAbort(page.version), "danger quiet"), bulk, finish);
+      button("Abort", () => askAbort(page.version, signal), "danger quiet"), bulk, finish);
     filters.hidden = box.hidden = page.total === 0;
     fill(selects, Object.entries(facetNames).map(([facet, all]) => facetSelect(facet, all, page)));
     fill(bulk, page.in_bulk > 1 && button(`Settle ${page.in_bulk === page.total ? "all" : "these"} ${number(page.in_bulk)}…`, () => askBulk(filter, page)));

@@ -1,12 +1,14 @@
 // The key and the column types of a table that an import is to make.
-import { fill, h, select } from "../dom.js";
-import { visible } from "../format.js";
+import { button, fill, h, select } from "../dom.js";
+import { sentence, visible } from "../format.js";
 
 /** @type {[string, string][]} */
 const types = [
   ["TEXT", "Text"], ["INTEGER", "Whole number"], ["REAL", "Number"], ["DATE", "Date"], ["TIMESTAMP", "Date and time"], ["BOOLEAN", "Yes or no"],
   ["COUNTER", "Tally that adds up"], ["UUID", "UUID"], ["FILE", "Photo or other file"],
 ];
+
+const proposal = /--type ((?:"[^"\\]+"|\p{L}+)=[A-Z]+)/u;
 
 /** @param {() => void} changed */
 export function tableDesign(changed) {
@@ -38,9 +40,22 @@ export function tableDesign(changed) {
       h("div", "settings", columns.map(control)));
   }
 
+  /** @param {string} said a column, as a shell would take it, and its type */
+  function answer(said) {
+    const [word, type] = said.split(/=(?=[A-Z]+$)/);
+    const name = word.replace(/^"|"$/g, "");
+    return button(`${visible(name)} is ${new Map(types).get(type)?.toLowerCase() ?? type}`, () => (chosen.set(name, type), changed()), "small answer");
+  }
+
   return {
     element,
     value: () => ({ key: [...key], types: Object.fromEntries(chosen) }),
+    /**
+     * Words a message with a button for each type that it proposes. No column is shown until a preview has succeeded.
+     * @param {unknown} message
+     * @param {(part: string) => Child} rest words its other parts
+     */
+    offer: (message, rest) => sentence(message).split(proposal).map((part, i) => (i % 2 ? answer(part) : rest(part))),
     reset() {
       key.clear();
       chosen.clear();

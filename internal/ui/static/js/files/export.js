@@ -20,9 +20,11 @@ const comesBack = "You can edit the file and import it later: only what you edit
  * @param {{table?: string, query?: string, all?: boolean}} o.what
  * @param {[string, string][]} o.formats
  * @param {string} o.hint
+ * @param {Search} [o.search] one of that table, whose rows may be saved by themselves
  */
-async function askFormat({ title, stem, what, formats, hint }) {
+async function askFormat({ title, stem, what, formats, hint, search }) {
   const format = select(formats);
+  const extent = select([["found", "Only the rows that were found"], ["all", "The whole table"]], search ? "found" : "all");
   const files = h("input", { type: "checkbox" });
   const hasFiles = now.tables.some((t) => t.files && (what.table ?? t.name) === t.name);
   let exporting = new AbortController();
@@ -31,19 +33,25 @@ async function askFormat({ title, stem, what, formats, hint }) {
   async function action() {
     exporting = new AbortController();
     await allSent();
-    const done = await call("export", { ...what, name: `${stem}.${format.value}`, files: files.checked }, exporting.signal);
+    const query = search && extent.value === "found" && await call("found-query", { table: stem, ...search }, exporting.signal);
+    const done = await call("export", { ...(query ? { query } : what), name: `${stem}.${format.value}`, files: files.checked }, exporting.signal);
     const { rows, tables, notes, address, name } = done;
     h("a", { href: address, download: name }).click();
-    const extent = `${tables ? ` of ${count(tables, "table")}` : ""}${done.files ? ` and ${count(done.files, "file")}` : ""}`;
-    toast(notes ? "note" : "good", `Exported ${count(rows, "row")}${extent} to ${name}.`, notes?.map((note) => h("p", {}, reword(note.replace("--files", `“${withFiles}”`)))));
+    const beside = `${tables ? ` of ${count(tables, "table")}` : ""}${done.files ? ` and ${count(done.files, "file")}` : ""}`;
+    toast(notes ? "note" : "good", `Exported ${count(rows, "row")}${beside} to ${name}.`, notes?.map((note) => h("p", {}, reword(note.replace("--files", `“${withFiles}”`)))));
   }
-  const body = h("div", "stack", labelled("Format", format, hint), hasFiles && h("label", "inline", files, withFiles));
+  const body = h("div", "stack", search && labelled("Which rows", extent), labelled("Format", format, hint), hasFiles && h("label", "inline", files, withFiles));
   await ask({ title, body, confirm: "Export", action, stop });
 }
 
-/** @param {string} table */
-export function askExport(table) {
-  return askFormat({ title: `Export ${table}`, stem: table, what: { table }, formats: ofRows, hint: `The whole table is saved. ${comesBack}` });
+/**
+ * @param {string} table
+ * @param {Search} search
+ */
+export function askExport(table, search) {
+  const isNarrowed = search.text.trim() !== "" || search.filters.length > 0;
+  const hint = isNarrowed ? comesBack : `The whole table is saved. ${comesBack}`;
+  return askFormat({ title: `Export ${table}`, stem: table, what: { table }, formats: ofRows, hint, search: isNarrowed ? search : undefined });
 }
 
 /**

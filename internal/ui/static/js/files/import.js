@@ -109,11 +109,11 @@ export function importView(params, signal) {
     const label = trial.deleted > 0 ? `Import, and delete ${count(trial.deleted, "row")}` : "Import";
     const importer = button(label, () => load({ ...options, seen: trial.seen }), trial.deleted > 0 ? "danger" : "primary");
     fill(verdict,
+      trial.notes?.map((note) => h("p", "callout question", reading.offer(note))),
       h("div", "callout row", trial.table && h("b", {}, `The file has ${count(trial.rows, "row")}.`), showCounts(trial),
         trial.conflicts > 0 && h("span", "chip deleted", `${clashes(trial.conflicts)} with newer work`),
         h("span", {}, idle ? "It would change nothing." : "Nothing is saved yet."), h("span", "spacer"), !idle && importer),
-      answers.showKept(trial),
-      trial.notes?.map((note) => h("p", "muted", reading.offer(note))));
+      answers.showKept(trial));
   }
 
   /** @returns {Promise<void>} */
@@ -140,7 +140,7 @@ export function importView(params, signal) {
       if (signal.aborted) return;
       const question = error instanceof Failure && error.question;
       reading.point(String(error));
-      fill(verdict, question ? answers.showQuestion(question) : h("p", { className: "problem", role: "alert" }, reading.offer(error)));
+      fill(verdict, question ? answers.showQuestion(question) : h("p", { className: "problem", role: "alert" }, design.offer(error, reading.offer)));
     }
   }
 

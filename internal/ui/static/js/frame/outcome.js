@@ -23,7 +23,7 @@ function showSent(rows) {
  * @param {string} place
  */
 function atCarrier({ outcome, behind }, work, place) {
-  const isInSurvey = ["saved", "in-review"].includes(now.safety);
+  const isInSurvey = now.only_carries || ["saved", "in-review"].includes(now.safety);
   return [
     h("b", {}, outcome === "rows-saved" ? `Your rows are on ${carrierName(place)}, but not all of their files.` : `${work} is on ${carrierName(place)}${isInSurvey ? "." : ", and not yet in the survey."}`),
     outcome === "in-review" && h("p", {}, "It clashes with your crew's, so they don't see it yet. ", button("Settle the clashes", () => settleWithCrew(place), "small")),
@@ -78,10 +78,12 @@ export function tellFailure(error, place) {
   const host = isCarrier(place) ? carrierName(place) : "the host";
   const said = {
     unreachable: `${sentence(`${host} can't be reached`)}${isSafe ? "" : ", so this sync saved nothing there"}. Try again when you are online, or the drive is plugged in.`,
+    empty: `${sentence(`the folder of ${host}`)} is empty. Its drive may not be connected, or it may have been emptied.`,
     unknown: `No answer came from ${host}. Sync again to learn whether your work was saved.`,
     stopped: "The sync was stopped.",
   }[kind];
-  const isRecoverShown = now.status.rewound && place === now.main_place;
+  const isRecoverShown = (now.status.rewound || now.emptied) && place === now.main_place;
   news(kind === "stopped" ? "note" : "bad", h("b", {}, said ?? "The sync failed."), h("p", {}, isSafe ? "You had nothing new to save." : "Your work is still on this laptop."),
-    kind !== "stopped" && h("small", {}, sentence(error)), kind === "lost" && !isRecoverShown && h("p", {}, button("Recover", () => askRecover(place), "small")));
+    kind !== "stopped" && kind !== "empty" && h("small", {}, sentence(error)),
+    (kind === "lost" || kind === "empty") && !isRecoverShown && h("p", {}, button("Recover", () => askRecover(place), "small")));
 }

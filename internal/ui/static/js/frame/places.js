@@ -3,6 +3,7 @@ import { call, stopWaiting } from "../api.js";
 import { ask, tell } from "../dialog.js";
 import { address, button, h, labelled, select } from "../dom.js";
 import { visible } from "../format.js";
+import { invitationPicker } from "../start/invitation.js";
 import { changing, now } from "../state.js";
 import { haveName, keyFields, remoteFields } from "./settings.js";
 import { sync } from "./sync.js";
@@ -25,6 +26,27 @@ async function askPlace() {
   if (await ask({ title: "Add a stick or a crew's server", body, confirm: "Add and sync", action, stop: stopWaiting })) await sync(name.value.trim());
 }
 
+/** Gives a laptop that joined from a carrier the address of the survey's home, and syncs with that. */
+export async function askToReachHome() {
+  const [fields, key] = [remoteFields("", ""), keyFields(false)];
+  const byHand = h("details", {}, h("summary", {}, "Or type its address"), h("div", "fields", fields.element, key.element));
+  let invitation = "";
+  const picker = invitationPicker("Choose your invitation, or drop it here", (found) => {
+    invitation = found?.text ?? "";
+    byHand.hidden = Boolean(found);
+  });
+  byHand.querySelector("input")?.removeAttribute("required");
+
+  function action() {
+    if (invitation) return changing(call("accept", { invitation }));
+    if (!fields.value().remote) throw new Error("Choose your invitation, or type the home's address.");
+    return changing(call("add-place", { name: "home", ...fields.value(), ...key.value() }));
+  }
+  const about = h("p", "muted", "This laptop knows only your crew's carrier. Your invitation has the address of the survey's home. You need the network for this, and the carrier stays as it is.");
+  if (!(await ask({ title: "Reach the survey's home", body: [about, picker.element, byHand], confirm: "Connect and sync", action, stop: stopWaiting }))) return;
+  await sync(invitation ? undefined : "home");
+}
+
 /** @param {Place} place */
 function askForget({ name }) {
   const body = h("p", {}, "What is on it stays there, and so does all that is on this laptop.");
@@ -43,7 +65,7 @@ export function showPlaces() {
     button(`Sync with ${visible(place.name)}`, thenDo(() => sync(place.name)), "small")));
   const close = tell("Sticks and crew", [
     h("p", "muted", "Without a network, a crew can see each other's work through a stick. Whoever next syncs with the survey's home takes all of that work along."),
-    h("ul", "summaries", lines), h("div", "row", button("Add a stick or a crew's server…", thenDo(askPlace))),
+    h("ul", "summaries", lines), h("div", "row", button("Add a stick or a crew's server…", thenDo(askPlace)), !now.status.home && button("Reach the home…", thenDo(askToReachHome))),
   ]);
 }
 

@@ -6,13 +6,18 @@ import { clashes, count, sentence, visible } from "../format.js";
 import { icon, named } from "../icons.js";
 import { carrierName, isCarrier, now, onStatus, trouble } from "../state.js";
 import { isHalfTyped, onEdit, onTyping, refused, waiting } from "../table/edits.js";
-import { otherPlaces, settleWithCrew } from "./places.js";
+import { askToReachHome, otherPlaces, settleWithCrew } from "./places.js";
 import { stalledFor } from "./progress.js";
 import { askCommit, askRecover, sync } from "./sync.js";
 
 /** @typedef {[tone: string, picture: import("../icons.js").IconName, answer: string, detail: Child]} Answer */
 
 const heldLink = () => h("a", { href: address("held") }, now.held_rows > 0 ? count(now.held_rows, "row") : "Some rows");
+
+function rowsWait() {
+  const whose = now.held_rows > 0 ? "of yours" : "of yours or your crew's";
+  return [heldLink(), ` ${whose} ${now.held_rows === 1 ? "waits" : "wait"} for a decision, safe on the host.`];
+}
 
 /** Says how far a sync has come since it saved the work. */
 function steps() {
@@ -34,14 +39,14 @@ function steps() {
 /** @returns {Answer} */
 function answerSaved() {
   const { status, elsewhere, unmerged } = now;
-  if (status.to_carry > 0 && !now.sync) {
-    return ["warn", "stick", "Saved", `All your own work is on the host. Your crew has ${count(status.to_carry, "sync")} that the survey lacks, which your next sync with its home takes along.`];
+  const toCarry = `Your crew has ${count(status.to_carry, "sync")} that the survey lacks, which your next sync with its home takes along.`;
+  if (status.to_carry > 0 && !now.sync && now.safety !== "in-review") {
+    return ["warn", "stick", "Saved", `All your own work is on the host. ${toCarry}`];
   }
   if (now.sync === "saving") return ["good", "sync", "Saved", "All your work is on the host. Looking for your colleagues' work…"];
   const later = status.behind > 0 ? ` Sync to take in ${count(status.behind, "newer commit")}.` : status.queued > 0 && " Sync to take in your colleagues' work.";
   if (now.safety === "in-review") {
-    const whose = now.held_rows > 0 ? "of yours" : "of yours or your crew's";
-    const waits = [heldLink(), ` ${whose} ${now.held_rows === 1 ? "waits" : "wait"} for a decision, safe on the host. You can go on working.`];
+    const waits = [rowsWait(), " You can go on working.", status.to_carry > 0 && ` ${toCarry}`];
     return ["note", "check", "Saved for review", now.sync ? steps() : waits];
   }
   if (now.sync) return ["good", "check", "Saved", steps()];
@@ -58,9 +63,12 @@ function answerOnCarrier() {
     return ["warn", "stick", "Not yet in the survey", `Your rows are, but this laptop hasn't heard that its home has ${count(now.status.files_on_carrier, "file")} from a carrier. Sync when you are online.`];
   }
   const where = (carriers.length > 0 ? carriers : [now.sync_place]).map(carrierName).join(" and ");
-  const next = home ? "Sync when you are online, or anyone of your crew can." : "It gets there once anyone of your crew syncs with the survey's home.";
+  const next = home ? "Sync when you are online, or anyone of your crew can."
+    : ["It gets there once anyone of your crew syncs with the survey's home. ", button("Reach the home…", askToReachHome, "small")];
+  const crews = now.held_rows > 0 ? "Some of your crew's work" : "Your own work is, but some of your crew's";
+  const whose = now.only_carries ? `${crews} is only on ${where}. ` : `Your work is on ${where}. `;
   const clash = waitsOn && ["It clashes with your crew's. ", button("Settle the clashes", () => settleWithCrew(waitsOn), "small")];
-  return ["warn", "stick", "Not yet in the survey", [now.only_carries ? `Your own work is, but some of your crew's is only on ${where}. ` : `Your work is on ${where}. `, clash || next]];
+  return ["warn", "stick", "Not yet in the survey", [now.held_rows > 0 && [rowsWait(), " "], whose, clash || next]];
 }
 
 /** @returns {Answer} */
@@ -105,6 +113,7 @@ function answer() {
     case "on-carrier":
       return answerOnCarrier();
     case "unknown":
+      if (now.emptied) return ["bad", "question", "Unknown", "The host's folder is empty. Your work is still on this laptop. If its drive isn't connected, connect it and sync. If it was emptied, press Recover."];
       return ["bad", "question", "Unknown", status.rewound
         ? "The host has lost work that it had, as after a restore from a backup. Yours is still on this laptop. Someone must press Recover, and then everyone syncs."
         : "The last sync couldn't confirm that the host has your work. It is still on this laptop: sync again."];
@@ -137,7 +146,7 @@ export function safetyBar() {
     element.className = `topbar ${tone}`;
     if (!words.isEqualNode(said.lastChild)) fill(said, h("span", "seal", icon(picture)), words);
     commit.hidden = now.safety !== "uncommitted";
-    recover.hidden = !now.status.rewound || Boolean(now.sync);
+    recover.hidden = !(now.status.rewound || now.emptied) || Boolean(now.sync);
     stop.hidden = !now.sync;
     const names = now.sync && !now.by_itself ? [] : otherPlaces().slice(0, 2).map((place) => place.name);
     if (names.join() !== others.dataset.names) fill(others, names.map((name) => button([icon("stick"), `Sync with ${visible(name)}`], () => sync(name), "tip")));

@@ -2,7 +2,7 @@
 import { call, stopWaiting } from "../api.js";
 import { agreesToStepDown, isCurator } from "../desk/rules.js";
 import { ask } from "../dialog.js";
-import { button, h, labelled } from "../dom.js";
+import { button, fill, h, labelled } from "../dom.js";
 import { visible } from "../format.js";
 import { icon } from "../icons.js";
 import { invitationPicker } from "../start/invitation.js";
@@ -34,14 +34,17 @@ export function authorFields() {
 
 export function askAuthor() {
   const fields = authorFields();
-  const body = [fields.element, now.named && h("p", "muted", `Commits are now signed ${now.author}.`)];
-  const { curators } = now.rules.values;
+  const { curators, names } = now.rules.values;
+  const key = h("p", "muted");
+  const body = [fields.element, now.named && h("p", "muted", `Commits are now signed ${now.author}.`), key,
+    names === "proved" && !now.rules.may_review && h("p", "callout", "Names are proved. Under another address, your work waits until a curator admits this laptop again.")];
+  call("laptop-key", {}).then((whole) => fill(key, "This laptop's key is ", h("code", {}, h("b", {}, whole.slice(0, 16)), whole.slice(16)), ". It is no secret."));
 
   async function action() {
     if (isCurator(curators) && !(await agreesToStepDown(fields.address(), curators))) return false;
     return changing(fields.save());
   }
-  return ask({ title: "Who is working on this laptop?", body, confirm: "Save", action });
+  return ask({ title: "Who is working on this laptop?", body, confirm: "Save", action, stop: stopWaiting });
 }
 
 /** Reports whether commits would be signed with a name, after asking for one if they wouldn't. */

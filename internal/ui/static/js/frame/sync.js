@@ -12,6 +12,12 @@ import { tellFailure, tellOutcome } from "./outcome.js";
 import { askHome } from "./places.js";
 import { askRemote, authorFields, haveName } from "./settings.js";
 
+/** Words a commit for somebody who gave no message. To insist on one would make it of the next row that they type. */
+function plainMessage() {
+  const names = [...(now.status.tables ?? []).map((t) => t.table), ...(now.status.views ?? []).map((v) => v.view)];
+  return names.length > 0 && names.length <= 4 ? `Edit ${names.join(", ")}` : "Edit the tables";
+}
+
 /**
  * Asks for a message, commits what the dialog lists, and reports whether it did. The dialog opens before the last edits
  * are on disk, or the start of a message that is typed at once would go into a cell.
@@ -23,7 +29,7 @@ export async function askCommit(syncing) {
   const merging = now.status.merging.length > 0;
   const { reasons } = now;
   const settled = now.status.merging.some(isUndoing) ? "Undo a commit, and settle its clashes" : "Settle the clashes";
-  const message = h("input", { required: true, placeholder: "Three days at the weir", value: merging ? reasons || settled : "" });
+  const message = h("input", { placeholder: "Three days at the weir", value: merging ? reasons || settled : "" });
   const author = now.named ? null : authorFields();
   const summary = h("div", "stack");
   let seen = "";
@@ -41,7 +47,7 @@ export async function askCommit(syncing) {
     await author?.save();
     if (now.status.clean && seen === now.version) return; // all that was typed was refused, or undone
     try {
-      held = (await changing(call("commit", { message: message.value, seen }))).would_be_held;
+      held = (await changing(call("commit", { message: message.value.trim() || plainMessage(), seen }))).would_be_held;
     } catch (error) {
       if (kindOf(error) !== "stale") throw error;
       list();
@@ -103,6 +109,7 @@ export async function askRecover(place) {
   const body = [
     h("p", {}, `Do this if ${host} was restored from a backup, or emptied. It is needed once, on any one laptop. Each laptop's next sync then puts back the work that it has.`),
     h("p", "muted", `If nobody knows why ${host} lost work, ask whoever looks after it first. This reads all that it holds, so use a good link.`),
+    h("p", "muted", "If it is on a drive, make sure that the drive is connected. Otherwise this puts the survey in a folder that nobody else sees."),
   ];
   const action = async () => void ({ damage } = await changing(call("recover", { place })));
   if (!(await ask({ title: `Recover ${host}?`, body, confirm: "Recover and sync", action, stop: stopWaiting }))) return;

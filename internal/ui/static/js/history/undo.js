@@ -29,7 +29,10 @@ async function askRevert({ commit, message }) {
   if (!(await haveName())) return;
   const changes = await call("diff", { commit });
   const locked = now.rules.may_review ? [] : (changes.tables ?? []).map((t) => t.table).filter(isLocked);
-  const summary = [showSummary(reversed(changes)), locked.length > 0 && h("p", "callout", `The undoing will wait for a curator, since it changes what is locked: ${visible(locked.join(", "))}.`)];
+  const waits = now.status.held_rows > 0 && (await call("standing", { commit })) === "waits";
+  const fate = waits ? "What of it waits for review is withdrawn, with no curator."
+    : locked.length > 0 && `The undoing will wait for a curator, since it changes what is locked: ${visible(locked.join(", "))}.`;
+  const summary = [showSummary(reversed(changes)), fate && h("p", "callout", fate)];
   await ask({
     title: "Undo this commit?", confirm: "Undo it",
     body: [h("p", {}, `A new commit will reverse what “${subject(message)}” changed, and delete what it added. Later work is kept, and so is the history: colleagues can still read what it said.`), summary],

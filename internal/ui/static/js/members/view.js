@@ -1,7 +1,7 @@
 // The manager's view: who was invited, whose work has arrived and when, and what waits.
 import { call, latest, stopWaiting } from "../api.js";
 import { ask } from "../dialog.js";
-import { address, button, fill, h, placeholder, select } from "../dom.js";
+import { address, button, fill, h, labelled, placeholder, select } from "../dom.js";
 import { count, number, visible, when } from "../format.js";
 import { changing, now } from "../state.js";
 import { askInvite, askInviteList, tellChange } from "./invite.js";
@@ -16,8 +16,8 @@ const daysQuiet = ({ last_sync: last }) => (last ? Math.floor((Date.now() - Date
 /** @type {Record<string, [label: string, picks: (member: Member) => boolean]>} */
 const groups = {
   all: ["Everybody", () => true],
-  quiet: ["Nothing for two weeks", (m) => m.state !== "revoked" && daysQuiet(m) >= 14],
-  invited: ["Nothing yet", (m) => m.state === "invited"],
+  quiet: ["Nothing for two weeks", (m) => m.state !== "revoked" && Boolean(m.last_sync) && daysQuiet(m) >= 14],
+  invited: ["Nothing yet", (m) => m.state !== "revoked" && !m.last_sync],
   waiting: ["With rows that wait", (m) => m.held_rows > 0],
   revoked: ["Revoked", (m) => m.state === "revoked"],
 };
@@ -28,21 +28,30 @@ const states = { active: ["Active", "added"], invited: ["Invited", "changed"], r
 /** @param {Member} member */
 const nameOf = ({ name, email }) => visible(name || email);
 
+/** @param {Member["laptops"][0]} laptop */
+const spellLaptop = ({ key, since }) => (since ? `${key}, in use since ${when(since)}` : key);
+
+const whereTheKeyIs = "Each laptop shows its key when its user presses their name, at the foot of the sidebar.";
+
 /** @param {Member} member */
 function askRevoke(member) {
   const admitted = member.laptops.filter((laptop) => laptop.state === "admitted");
   /** @type {[string, string][]} */
-  const laptops = admitted.map(({ key }) => [key, `Only the laptop ${key}`]);
-  const which = select([["", "All their laptops and invitations"], ...laptops], "");
+  const laptops = admitted.map((laptop) => [laptop.key, `Only ${spellLaptop(laptop)}`]);
+  const { invitations = 0 } = member;
+  const all = [admitted.length > 0 && count(admitted.length, "laptop"), invitations > 0 && `${count(invitations, "invitation")} that nobody has used yet`].filter(Boolean).join(", and ");
+  const which = select([["", `All: ${all}`], ...laptops], "");
+  const isMerging = now.status.merging.length > 0;
   const body = [
     h("p", {}, "Whatever arrives from there from now on waits for a curator. Work that has landed stays."),
-    admitted.length > 1 && h("label", "row", "Revoke", which),
+    admitted.length > 0 && admitted.length + invitations > 1 && labelled("Revoke", which, whereTheKeyIs),
     h("p", "muted", "They can still read the survey, until their key to the bucket is withdrawn."),
     now.rules.values.names !== "proved" && h("p", "callout", "Have names proved first, in the rules under Review. Until then anybody may use any name, so nobody can be revoked."),
   ];
   async function action() {
     const key = which.value;
-    tellChange(await changing(call("revoke", { email: member.email, key })), key ? `The laptop ${key} of ${nameOf(member)} is revoked.` : `${nameOf(member)} is revoked.`);
+    const done = key ? `The laptop ${key} of ${nameOf(member)} is revoked.` : `${nameOf(member)} is revoked.`;
+    tellChange(await changing(call("revoke", { email: member.email, key })), [done, isMerging && " This list shows that once you have finished the review, and synced."]);
   }
   return ask({ title: `Revoke ${nameOf(member)}?`, body, confirm: "Revoke", look: "danger", action, stop: stopWaiting });
 }
@@ -54,9 +63,10 @@ function askRevoke(member) {
  */
 function askAdmit(member, laptops, all) {
   /** @param {Member["laptops"][0]} laptop */
-  function describe({ key, state }) {
-    const others = all.filter((other) => other !== member && other.laptops.some((laptop) => laptop.key === key));
-    return `${key}${state === "revoked" ? ", which was revoked" : ""}${others.map((other) => `, which also signs as ${visible(other.email)}`).join("")}`;
+  function describe(laptop) {
+    const { key, state } = laptop;
+    const others = all.filter((other) => other !== member && other.laptops.some((theirs) => theirs.key === key));
+    return `${spellLaptop(laptop)}${state === "revoked" ? ", which was revoked" : ""}${others.map((other) => `, which also signs as ${visible(other.email)}`).join("")}`;
   }
   const which = select(laptops.map((laptop) => [laptop.key, describe(laptop)]));
   // One of several, or one that was revoked, may be a stolen one.
@@ -64,7 +74,7 @@ function askAdmit(member, laptops, all) {
   which.required = true;
   const body = [
     h("label", "row", "Laptop", which),
-    h("p", "callout", `Anybody can send work under this name. Ask ${nameOf(member)} whether that laptop is theirs: “tabletrail members key” shows its key.`),
+    h("p", "callout", `Anybody can send work under this name. Ask ${nameOf(member)} whether that laptop is theirs. ${whereTheKeyIs}`),
   ];
   const action = async () => tellChange(await changing(call("admit", { email: member.email, key: which.value })), "That laptop is admitted.");
   return ask({ title: `Admit a laptop of ${nameOf(member)}?`, body, confirm: "Admit", look: "danger", action, stop: stopWaiting });

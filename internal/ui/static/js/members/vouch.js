@@ -11,7 +11,7 @@ export async function askVouch({ name, email }) {
   const key = h("input", { spellcheck: false, required: true });
   const body = [
     h("p", {}, `Do this only if ${who} has lost a laptop, and has told you the new one's key in person or by phone. With the word of a few members, that laptop becomes a curator's.`),
-    labelled("The new laptop's key", key, "It has 64 letters and digits."),
+    labelled("The new laptop's key", key, "It has 64 letters and digits. That laptop shows it when its user presses their name, at the foot of the sidebar."),
   ];
   let given = { code: "", shared: true };
   const action = async () => void (given = await changing(call("vouch", { email, key: key.value })));

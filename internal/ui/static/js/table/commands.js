@@ -8,7 +8,7 @@ import { coversPasted } from "./draft.js";
 import { latestCell, refused } from "./edits.js";
 import { blankRow, isBlock, isPastEnd, selectionOf } from "./selection.js";
 import { blames } from "./sheet.js";
-import { rememberedEdits, save, takeBack, whyNoUndo } from "./undo.js";
+import { nextToTakeBack, rememberedEdits, save, takeBack, whyNoUndo } from "./undo.js";
 
 /**
  * @param {string} table
@@ -172,6 +172,7 @@ export function gridCommands(table, draft, listing, g) {
       if (way === "undo") goBack({ row: blankRow, column: draft.unput() ?? 0 });
       return;
     }
+    if (nextToTakeBack(table, way).some(g.isElsewhere)) return say(`The step to ${way} was beneath another row. Select that row first.`);
     const done = takeBack(table, way);
     const [first] = done;
     if (!first) return say(way === "undo" && whyNoUndo() || `There is nothing to ${way} in this table.`);

@@ -25,13 +25,15 @@ export function filterChip({ column, op, value }, title, remove) {
 
 /**
  * Returns the filter that a person means. Text matches in any letter case, unless a key or an index has it just so.
+ * Spaces at its ends count only if a row has them.
  * It fails if the value doesn't suit the column.
  * @param {string} table
  * @param {RowsPage} page
  * @param {Filter} typed
  * @returns {Promise<Filter>}
  */
-async function meant(table, { columns, parents }, typed) {
+async function meant(table, page, typed) {
+  const { columns, parents } = page;
   if (["is", "is-not"].includes(typed.op) && parents.some((link) => link.columns.length === 1 && link.columns[0] === typed.column)) {
     typed = { ...typed, value: await call("parent-key", { table, column: typed.column, text: typed.value }) };
   }
@@ -39,6 +41,8 @@ async function meant(table, { columns, parents }, typed) {
   const { type, indexed } = columns[position];
   const first = async (/** @type {Filter} */ filter) => (await call("rows", { table, filters: [filter], limit: 1 })).rows[0];
   const exact = await first(typed);
+  const isSpaced = typed.value !== typed.value.trim() && typed.value.trim() !== "";
+  if (isSpaced && !(typed.op === "is" ? exact : await first({ ...typed, op: "contains" }))) return meant(table, page, { ...typed, value: typed.value.trim() });
   if (!isText(type) || !["is", "is-not"].includes(typed.op) || typed.op === "is" && indexed && exact) return typed;
   // New rows get the filter's value, so it is spelled as the table spells it.
   const like = typed.op === "is" && !exact ? await first({ ...typed, any_case: true }) : undefined;

@@ -35,6 +35,7 @@ import { rememberedEdits, save } from "./undo.js";
  * @property {() => void} showSelection
  * @property {(text: string) => void} say
  * @property {() => number[]} tied the columns that Tab passes over
+ * @property {(edit: Edit) => boolean} isElsewhere reports whether it is of a row beneath another than the one above
  */
 
 /** So near the end of the loaded rows, the next are asked for. */
@@ -67,9 +68,10 @@ export function grid(table, listing, signal, on, tie) {
   let leading;
 
   const tied = () => tie?.positions(page.columns) ?? [];
+  const isElsewhere = (/** @type {Edit} */ edit) => Boolean(tie && edit.row && !page.rows.includes(edit.row) && !tie.holds(edit));
 
   /** @type {Parts} */
-  const parts = { page: () => page, selected: () => selected, range: () => rangeOf(selected), select, goTo, addDraft, startRow, showSelection, say: on.say, tied };
+  const parts = { page: () => page, selected: () => selected, range: () => rangeOf(selected), select, goTo, addDraft, startRow, showSelection, say: on.say, tied, isElsewhere };
   const moves = gridMoves(listing, parts);
   const commands = gridCommands(table, draft, listing, parts);
   const editor = cellEditor(table, { target, press, closed, paste, takeFiles, cell: currentCell });

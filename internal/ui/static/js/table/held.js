@@ -24,8 +24,9 @@ export const noneHeld = { byKey: new Map(), absent: [], total: 0, more: false };
  */
 function mayMatch(row, columns, { text, filters }) {
   const cells = row.new ?? [];
-  const words = [...cells, ...Object.values(row.titles)].join(" ").toLowerCase();
-  return text.toLowerCase().split(/\s+/).every((word) => words.includes(word)) && filters.every(({ column, op, value }) => {
+  const fold = (/** @type {string} */ text) => text.toLowerCase().normalize("NFD").replace(/[\u0300-\u036f]/g, "");
+  const words = fold([...cells, ...Object.values(row.titles)].join(" "));
+  return fold(text).split(/\s+/).every((word) => words.includes(word)) && filters.every(({ column, op, value }) => {
     const cell = cells[columns.findIndex((c) => c.name === column)]?.toLowerCase();
     return op !== "is" || cell === value.toLowerCase() || Number(cell) === Number(value.replace(",", "."));
   });

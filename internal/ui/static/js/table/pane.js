@@ -1,8 +1,8 @@
 // A grid with the reading of its rows: it follows a search, pages through what that finds, and keeps up with the table.
-import { latest, wasAborted } from "../api.js";
+import { call, latest, wasAborted } from "../api.js";
 import { lockChip } from "../desk/rules.js";
 import { address, button, fill, h, placeholder } from "../dom.js";
-import { count, sentence, visible } from "../format.js";
+import { count, number, sentence, visible } from "../format.js";
 import { icon } from "../icons.js";
 import { askDelete, details } from "./details.js";
 import { allSent, editsSent, keysWait, onEdit, onTyping, waiting } from "./edits.js";
@@ -38,7 +38,7 @@ export function tablePane(table, search, spot, signal, { tie, turned, ready, dra
   let outdated = false;
   /** Whether the rows are still those of an earlier search, or only the first that this one has found. */
   let superseded = false;
-  const next = latest(signal);
+  const [next, nextCount] = [latest(signal), latest(signal)];
   const findHeld = heldIn(table);
   let held = noneHeld;
   /** @type {Set<(row: Row | undefined) => void>} Each shows the rows beneath the one that leads. */
@@ -247,6 +247,18 @@ export function tablePane(table, search, spot, signal, { tie, turned, ready, dra
     const counted = size > mostFound ? { ...shown.page, rows: rows.rows().slice(0, listing.listed()) } : shown.page;
     fill(paging, pager({ page: counted, before: Boolean(start), after: Boolean(following), next: following }, start, go),
       hasMoved && [h("small", {}, "Edited rows keep their places."), button("Update the list", () => go(spot), "small")]);
+    if (shown.page.total < 0 && (start || following)) showTotal(paging.appendChild(h("span")), false);
+  }
+
+  /**
+   * Says how many rows the search finds. That is left to a button if it takes long, or if rows are being typed.
+   * @param {HTMLElement} into
+   * @param {boolean} patient
+   */
+  async function showTotal(into, patient) {
+    const counting = nextCount();
+    const total = steady && !patient ? -1 : await call("count-found", { table, ...search, sort: "", patient }, counting).catch(() => -1);
+    fill(into, total >= 0 ? `${number(total)} in all` : button("Count them", () => showTotal(into, true), "small"));
   }
 
   /**

@@ -35,7 +35,7 @@ export function tieOf({ link, page }, table, columnsAbove) {
     return findOwn(columns).flatMap((position, n) => {
       const row = positions[n] < 0 ? undefined : above;
       const from = { table, row, position: positions[n], column: columnsAbove()[positions[n]]?.name ?? "" };
-      return position < 0 ? [] : [{ position, value: row ? latestCell(row, from.position).value : null, from }];
+      return position < 0 ? [] : [{ position, value: row ? latestCell(row, from.position).value : null, title: positions.length === 1 ? row?.name : undefined, from }];
     });
   }
 
@@ -66,13 +66,13 @@ export function tieOf({ link, page }, table, columnsAbove) {
       return row;
     },
     /**
-     * Reports whether a new row is to be shown here.
+     * Reports whether an edit is of a row that belongs here.
      * @param {Edit} edit
      */
     holds({ row, columns, cells: given }) {
       if (row && typedUnder.has(row) && typedUnder.get(row) === above) return true;
-      const valueIn = (/** @type {string} */ name) => given.find(({ position }) => columns[position].name === name)?.value;
-      return Boolean(filters(columns)?.every(({ column, value }) => valueIn(column) === value));
+      const valueAt = (/** @type {number} */ at) => given.find(({ position }) => position === at)?.value ?? row?.cells[at];
+      return Boolean(filters(columns)?.every(({ column, value }) => valueAt(columns.findIndex(({ name }) => name === column)) === value));
     },
   };
 }

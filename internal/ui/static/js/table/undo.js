@@ -110,6 +110,13 @@ function inverse(done) {
 }
 
 /**
+ * Returns the edits that takeBack would take back.
+ * @param {string} table
+ * @param {"undo" | "redo"} way
+ */
+export const nextToTakeBack = (table, way) => stacksOf(table)[way].at(-1) ?? [];
+
+/**
  * Takes back a table's last step, or the last undo, and returns the edits that it takes back.
  * @param {string} table
  * @param {"undo" | "redo"} way

@@ -82,7 +82,7 @@ export function tableView(params, signal) {
       button([icon("filter"), "Filter"], filter),
       h("span", "spacer"), fetchFiles,
       h("a", { className: "button", href: address("import", { table }) }, icon("import"), "Import"),
-      button([icon("export"), "Export"], () => askExport(table)),
+      button([icon("export"), "Export"], () => askExport(table, search)),
       button([icon("plus"), "Add row"], () => rows.goToBlank())),
     pane.chips, pane.element,
     h("footer", "row", pane.paging, h("span", "spacer"), pane.said, pane.openCell, beneath.toggle, button([icon("keyboard"), "Keys"], showKeys, "quiet tip")),
