@@ -190,9 +190,9 @@ func TestASearchGivesWayAndCanBeCancelled(t *testing.T) {
 	}
 }
 
-func TestSearchIgnoresCaseBeyondASCII(t *testing.T) {
-	_, data := open(t, "CREATE TABLE t (name TEXT); INSERT INTO t VALUES ('Río ÉBRO'), ('Rio Ebro')")
-	if page := must.Get(browse.Find(t.Context(), data, "t", browse.Query{Text: "ébro RÍO", Limit: 10}, time.Hour)); len(page.Rows) != 1 {
-		t.Errorf("found %d rows, want 1", len(page.Rows))
+func TestSearchIgnoresCaseAndAccents(t *testing.T) {
+	_, data := open(t, "CREATE TABLE t (name TEXT); INSERT INTO t VALUES ('Río ÉBRO'), ('Rio Ebro'), ('Río Ébre')")
+	if page := must.Get(browse.Find(t.Context(), data, "t", browse.Query{Text: "ébro RÍO", Limit: 10}, time.Hour)); len(page.Rows) != 2 {
+		t.Errorf("found %d rows, want 2", len(page.Rows))
 	}
 }

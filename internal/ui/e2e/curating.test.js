@@ -82,6 +82,12 @@ test("a card that comes back says why, and doesn't call its value shared", async
   assert.equal(await cards.getByRole("region", { name: "Shared" }).count(), 0);
 });
 
+test("the card of later work doesn't call the value of earlier work shared", async (t) => {
+  const { cards, see } = await desk(t, "UPDATE sites SET depth = 11 WHERE id = 1", "UPDATE sites SET depth = 12 WHERE id = 1", "UPDATE sites SET depth = 13 WHERE id = 1");
+  await see("11", cards.filter({ hasText: "Ben" }).getByRole("region", { name: "Shared" }));
+  await see("11", cards.filter({ hasText: "Cleo" }).getByRole("region", { name: "As merged so far" }));
+});
+
 test("two edits of different cells of a deleted row can both be kept", async (t) => {
   const { page, cards, press, see, dir } = await desk(t, "DELETE FROM sites WHERE id = 3", "UPDATE sites SET name = 'Old mill' WHERE id = 3", "UPDATE sites SET depth = 4 WHERE id = 3");
   for (const name of ["Ben", "Cleo"]) {
