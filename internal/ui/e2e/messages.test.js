@@ -180,18 +180,18 @@ test("an edit of a deleted row is called that, in the page's own words", async (
   assert.doesNotMatch(await page.locator("body").innerText(), /conflict/);
 });
 
-test("the SQL box outlasts a reload, and a message of spaces is refused", async (t) => {
+test("the SQL box outlasts a reload, and a message of spaces counts as none", async (t) => {
   const { database, open } = await rig(t);
   const dir = database("ana", numbered(1));
   run(dir, "sql", "UPDATE t SET a = 1");
-  const { page, type, see, press } = await open(dir, "#/sql");
+  const { page, type, safety, press } = await open(dir, "#/sql");
   await page.getByLabel("SQL").fill("SELECT 1 + 1");
   await page.reload();
   assert.equal(await page.getByLabel("SQL").inputValue(), "SELECT 1 + 1");
   await press("Commit");
   await type("   {Enter}");
-  await see("Say in a few words what you did");
-  assert.deepEqual(query(dir, "SELECT count(*) FROM trail_log WHERE trim(message) = ''"), ["0"]);
+  await safety("Only on this laptop");
+  assert.deepEqual(query(dir, "SELECT message FROM trail_log LIMIT 1"), ["Edit t"]);
 });
 
 test("a search of the clashes for a key finds that row alone", async (t) => {
