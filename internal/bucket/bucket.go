@@ -71,6 +71,8 @@ type Object struct {
 	Version Version   // may be empty if the range was
 	Size    int64     // of the whole file, whatever the range
 	Now     time.Time // the host's clock; HTTP hosts round it down to a second
+	// Modified is when the file was stored, by that clock. It is zero if the host doesn't say.
+	Modified time.Time
 }
 
 // A Listing is the answer to a List.

@@ -104,7 +104,7 @@ func (p prober) advance(ctx context.Context, from Version, racers int) (now Vers
 			return true, err
 		}
 		if errors.Is(cause, ErrConflict) {
-			cause = fmt.Errorf("%w: it refuses a write whose condition is true", ErrUnsafeHost)
+			cause = fmt.Errorf("%w: it refuses a write whose condition is true, as some hosts do once a bucket has versioning", ErrUnsafeHost)
 		}
 		return false, cause
 	})

@@ -16,13 +16,13 @@ import (
 const swapPatience = 45 * time.Second
 
 // Successor returns the manifest that adds a record to v, with a long tail moved to an index file first. For an
-// empty host it is the first manifest, and the host is probed for whether its swaps can be trusted.
+// empty host it is the first manifest.
 func (client *Client) Successor(ctx context.Context, v *View, rec *format.Record) (*format.Manifest, error) {
 	rec.ID = client.NewID()
 	next := v.FollowedBy(rec)
 	if v.Generation == 0 {
 		next.Identity = client.NewID()
-		return next, client.probe(ctx)
+		return next, client.testEmptyHost(ctx)
 	}
 	// A lander flushes the tail as it goes. Others each pick a size at which to, so that rivals are not all held up at once.
 	size := format.TailSize(v.Manifest)
@@ -34,18 +34,6 @@ func (client *Client) Successor(ctx context.Context, v *View, rec *format.Record
 		next.Shorten(f)
 	}
 	return next, err
-}
-
-// probe tests the swap of a host that was empty. If a rival has put a database there meanwhile, that rival's probe
-// has passed, and this one proves nothing: cleanup may have deleted its file.
-func (client *Client) probe(ctx context.Context) error {
-	err := bucket.Probe(ctx, client.Bucket, format.InboxFolder+"probe-"+client.NewID().String())
-	if errors.Is(err, bucket.ErrUnsafeHost) {
-		if v, readErr := client.ReadManifest(ctx); readErr != nil || v.Generation > 0 {
-			return readErr
-		}
-	}
-	return err
 }
 
 // keepSmall returns m if it is small. Otherwise it moves the whole tail to an index file, and returns a manifest that
@@ -68,6 +56,11 @@ func (client *Client) keepSmall(ctx context.Context, m *format.Manifest) (*forma
 func (client *Client) Swap(ctx context.Context, q *Request, v *View, next *format.Manifest) (*View, error) {
 	if err := client.CheckUpgrade(ctx, v); err != nil {
 		return nil, err
+	}
+	if v.wasCopied() {
+		if err := client.TestHost(ctx); err != nil {
+			return nil, err
+		}
 	}
 	next.Time = v.Now().Unix()
 	added := next.Tail[len(next.Tail)-1:]
@@ -135,19 +128,30 @@ func (client *Client) swapUntilKnown(ctx context.Context, q *Request, v *View, n
 		if bucket.NotApplied(err) { // as the manifest has now shown
 			q.inFlight = wasInFlight
 		}
-		switch {
-		case errors.Is(err, bucket.ErrDenied):
-			return nil, err
-		case throttled:
+		if throttled {
 			return nil, client.unlessStuck(v, err)
-		case time.Since(began) > swapPatience:
-			return nil, fmt.Errorf("%w: %w", ErrUnreachable, err)
+		}
+		if err := client.reasonToStop(ctx, err, began, newer.Version == v.Version); err != nil {
+			return nil, err
 		}
 		v = newer // a host may give the same manifest a new version, as when it is copied back from a backup
 		if err := async.Sleep(ctx, client.Backoff(attempt, 0, 2*time.Second)); err != nil {
 			return nil, err
 		}
 	}
+}
+
+// reasonToStop returns an error unless a swap that has been tried since began is worth another try after a failure.
+func (client *Client) reasonToStop(ctx context.Context, failure error, began time.Time, conditionHolds bool) error {
+	switch {
+	case errors.Is(failure, bucket.ErrDenied):
+		return failure
+	case time.Since(began) > swapPatience:
+		return fmt.Errorf("%w: %w", ErrUnreachable, failure)
+	case errors.Is(failure, bucket.ErrConflict) && conditionHolds:
+		return client.noteRefusal(ctx)
+	}
+	return nil
 }
 
 // sendSwap makes one attempt, and notes in q whether it may have been applied.

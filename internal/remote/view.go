@@ -19,6 +19,8 @@ type View struct {
 	hostTime, ReadAt time.Time
 	// lag is how far hostTime may be behind: hosts round it down, and their answers take time.
 	lag time.Duration
+	// stored is when the host stored the manifest, if it has said.
+	stored time.Time
 }
 
 // Local returns when, by this laptop's clock, the host's showed a Unix time.
@@ -62,11 +64,12 @@ func (client *Client) readManifest(ctx context.Context, mayAskAgain bool) (*View
 		unchanged = known.Version
 	}
 	got, err := client.GetManifest(ctx, unchanged)
-	v := &View{Version: got.Version, hostTime: got.Now, ReadAt: time.Now(), lag: time.Second + time.Since(began)}
+	v := &View{Version: got.Version, hostTime: got.Now, ReadAt: time.Now(), lag: time.Second + time.Since(began), stored: got.Modified}
 	switch {
 	case errors.Is(err, bucket.ErrNotModified):
 		v.Manifest = known.Manifest
 		v.Version = known.Version
+		v.stored = known.stored
 	case errors.Is(err, bucket.ErrNotFound):
 		v.Manifest = &format.Manifest{}
 	case err != nil:

@@ -153,6 +153,7 @@ func (b *Client) Get(ctx context.Context, name string, opt bucket.GetOptions) (b
 	}
 	got := int64(len(a.Body))
 	obj.Size = size
+	obj.Modified, _ = http.ParseTime(a.Header.Get("Last-Modified"))
 	obj.Data = a.Body[min(start-first, got):min(end-first, got)]
 	return obj, err
 }

@@ -64,6 +64,9 @@ func Recover(ctx context.Context, client *remote.Client) (Recovered, error) {
 	if client.Identity == (format.ID{}) {
 		return Recovered{}, fmt.Errorf("this laptop has never seen %s, so it can't tell what that has lost: use one that has synced with it", client.Name)
 	}
+	if err := client.TestHost(ctx); err != nil {
+		return Recovered{}, err
+	}
 	r := &recovery{laptop: client, identity: client.Identity.Renewed(client.NewID()), taken: map[chunk.Hash]bool{}}
 	defer r.dropAudit()
 	for tries := 0; ; tries++ {

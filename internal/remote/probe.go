@@ -1,0 +1,63 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"tabletrail/internal/bucket"
+	"tabletrail/internal/remote/format"
+)
+
+// A host's conditional writes are tested before it first takes work: when it is empty, is recovered, is named as the
+// home, or has a manifest that was copied to it. They are tested again if it refuses true conditions.
+
+const (
+	// copyLag is how much later than its swap a manifest must have been stored to count as a copy. A slower swap only costs a test.
+	copyLag = 10 * time.Second
+	// mostRefusals is how many swaps a host may refuse while its manifest stays as it is, as it may when rivals overlap.
+	mostRefusals = 5
+)
+
+// trust is what one command has seen of a host's conditional writes.
+type trust struct {
+	tested   atomic.Bool
+	refusals atomic.Int64
+}
+
+// wasCopied reports whether something other than a swap has stored the manifest, such as the restoring of a backup.
+func (v *View) wasCopied() bool { return v.stored.Sub(time.Unix(v.Time, 0)) > copyLag }
+
+// TestHost tests the host's conditional writes, unless this command has done so. The error wraps bucket.ErrUnsafeHost if it fails.
+func (client *Client) TestHost(ctx context.Context) error {
+	if client.trust.tested.Load() {
+		return nil
+	}
+	err := client.probe(ctx)
+	client.trust.tested.Store(err == nil)
+	return err
+}
+
+func (client *Client) probe(ctx context.Context) error {
+	return bucket.Probe(ctx, client.Bucket, format.InboxFolder+"probe-"+client.NewID().String())
+}
+
+// testEmptyHost tests a host that was empty. If a rival has put a database there meanwhile, that rival's test has passed.
+func (client *Client) testEmptyHost(ctx context.Context) error {
+	err := client.TestHost(ctx)
+	if errors.Is(err, bucket.ErrUnsafeHost) {
+		if v, readErr := client.ReadManifest(ctx); readErr != nil || v.Generation > 0 {
+			return readErr
+		}
+	}
+	return err
+}
+
+// noteRefusal counts a swap that was refused though its condition was true, and tests a host that keeps doing so.
+func (client *Client) noteRefusal(ctx context.Context) error {
+	if client.trust.refusals.Add(1) != mostRefusals {
+		return nil
+	}
+	return client.probe(ctx)
+}
