@@ -22,7 +22,10 @@ type ExportOptions struct {
 	Name string
 	// Verbatim writes text to CSV and TSV as it is, even if a spreadsheet would run it as a formula.
 	Verbatim bool
-	// Passing says that the output won't come back as a file, so the export need not be remembered.
+	// Plain leaves out the last column trail_row, by which an import knows each row and what was edited in it. A stream
+	// without a Name is always plain, unless it has all the tables.
+	Plain bool
+	// Passing is Plain, and also says that the output won't become a file, so the export need not be remembered.
 	Passing bool
 	// Points name the columns of which a GeoPackage's points are made. Other tables get points if their columns have the
 	// usual names, such as longitude and latitude.
@@ -83,7 +86,7 @@ func (db *DB) ExportAllTo(ctx context.Context, to io.Writer, o ExportOptions) (*
 
 func (db *DB) exportOptions(o ExportOptions) files.ExportOptions {
 	return files.ExportOptions{
-		At: o.At, Format: files.Format(o.Format), Name: o.Name, Verbatim: o.Verbatim, Passing: o.Passing, Spell: spellerOf(o.Spell),
+		At: o.At, Format: files.Format(o.Format), Name: o.Name, Verbatim: o.Verbatim, Plain: o.Plain, Passing: o.Passing, Spell: spellerOf(o.Spell),
 		Points: convertAll(o.Points, func(p Point) files.Point { return files.Point(p) }), Run: db.runner(o.At),
 		Files: o.Files, Open: db.fetcher().Open,
 	}
@@ -113,7 +116,8 @@ func (db *DB) runner(at string) files.Runner {
 				return rows.Values(), nil
 			}
 			types := convertAll(rows.Columns(), func(c query.Column) value.Type { return c.Type })
-			return read(files.Result{Names: rows.Names(), Types: types, Next: next})
+			sources := convertAll(rows.Columns(), func(c query.Column) files.Source { return files.Source{Table: c.Table, Column: c.Source} })
+			return read(files.Result{Names: rows.Names(), Types: types, Sources: sources, Next: next})
 		})
 		return err
 	}

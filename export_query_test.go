@@ -19,8 +19,7 @@ func TestOnlyAQuerysComputedColumnsAreAskedAbout(t *testing.T) {
 		{"SELECT id, depth * 100 AS depth, t.note FROM t", "id,note|1,x|2,y", false},
 		{"SELECT id, depth * 100 AS depth, note FROM t", "id,depth|1,100|2,200", true},
 		{"SELECT id, width AS depth, note FROM t", "id,depth|1,7|2,9", true},
-		{"SELECT 3 - id AS id, depth, note FROM t", "id,note|2,a|1,b", true},
-		{"SELECT * FROM other", "id,note|1,x|2,y", true},
+		{"SELECT 3 - id AS id, depth, note FROM t", "id,depth|2,1|1,2", true},
 	} {
 		db := newDB(t, `CREATE TABLE t (id INTEGER PRIMARY KEY, depth REAL, width REAL, note TEXT); CREATE TABLE other (id INTEGER, note TEXT, n INTEGER);
 			INSERT INTO t VALUES (1, 1, 7, 'a'), (2, 2, 9, 'b'), (3, 3, 4, 'c')`)

@@ -30,13 +30,15 @@ type ImportOptions struct {
 	Key   []string
 	Types map[string]string
 	// Base is what the file began as, for Update and Replace: a revision, an export as a Question has named it, or
-	// "now" to overwrite. It may be empty if the file has a label, or if the result doesn't depend on it.
+	// "now" to overwrite. It may be empty if the file says so itself, or overwrites nobody's work.
 	Base string
 	// SameAs names the earlier imports, as a Question has named them and with commas between, of which this file is a
 	// later save. "none" among them says that there is no other.
 	SameAs string
 	// Removed is "keep" or "delete". It says what an Update does with rows that were taken out of the file.
 	Removed string
+	// Respelled is "keep" or "take". It says whether a text such as 7 for 007 is an edit.
+	Respelled string
 	// ExactKeys says that keys which only look alike are different, and that no row has taken another's key.
 	ExactKeys bool
 	// DryRun does everything but save.
@@ -106,12 +108,12 @@ type Imported struct {
 // if need be. With Update or Replace, a file that began as an export is merged, so that it undoes no newer work.
 // The error may be a [*Question] or a [*SettingError].
 func (db *DB) Import(ctx context.Context, table, path string, o ImportOptions) (*Imported, error) {
-	return importResult(files.ImportFile(ctx, db.repo, table, path, db.importOptions(&o)))
+	return importResult(files.ImportFile(ctx, db.repo, table, path, o.forFiles()))
 }
 
 // ImportFrom is Import from a stream. Set the options' Name to what the file is called, if it has a name.
 func (db *DB) ImportFrom(ctx context.Context, table string, from io.Reader, o ImportOptions) (*Imported, error) {
-	return importResult(files.Import(ctx, db.repo, table, from, db.importOptions(&o)))
+	return importResult(files.Import(ctx, db.repo, table, from, o.forFiles()))
 }
 
 // ImportAll merges the edits in a file that [DB.ExportAll] made, three-way, all or nothing. It takes the options that
@@ -142,20 +144,15 @@ func (o *ImportOptions) Answer(a Answer) {
 	o.Base = answered.Base
 	o.SameAs = answered.SameAs
 	o.Removed = answered.Removed
+	o.Respelled = answered.Respelled
 	o.Verbatim = answered.Verbatim
 	o.ExactKeys = answered.ExactKeys
-}
-
-func (db *DB) importOptions(o *ImportOptions) files.ImportOptions {
-	converted := o.forFiles()
-	converted.Run = db.runner("")
-	return converted
 }
 
 func (o *ImportOptions) forFiles() files.ImportOptions {
 	converted := files.ImportOptions{
 		Mode: files.Mode(o.Mode), Key: o.Key, Types: o.Types, Base: o.Base, SameAs: o.SameAs, Removed: o.Removed, ExactKeys: o.ExactKeys,
-		DryRun: o.DryRun, Name: o.Name, Format: files.Format(o.Format), Null: o.Null, Ignore: o.Ignore, Skip: o.Skip,
+		Respelled: o.Respelled, DryRun: o.DryRun, Name: o.Name, Format: files.Format(o.Format), Null: o.Null, Ignore: o.Ignore, Skip: o.Skip,
 		Files: o.Files, Decimal: o.Decimal, Dates: o.Dates,
 		Hints: grid.Hints{
 			Encoding: o.Encoding, Separator: o.Separator, Quotes: grid.Quotes(o.Quotes),

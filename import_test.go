@@ -168,31 +168,51 @@ func TestDifferentFilesOfNewRowsDoNotClash(t *testing.T) {
 	}
 }
 
+// withNewRows returns an export of the table seen with more rows, which are written as for sheet.
+func (p person) withNewRows(export, rows string) string {
+	lines := strings.Split(rows, "|")
+	head, _, _ := strings.Cut(export, "\n")
+	before, after, _ := strings.Cut(head, "site,species,n")
+	for _, row := range lines[1:] {
+		export += strings.Repeat(",", strings.Count(before, ",")) + row + strings.Repeat(",", strings.Count(after, ",")) + "\n"
+	}
+	path := filepath.Join(p.TempDir(), "seen.csv")
+	check(os.WriteFile(path, []byte(export), 0o600))
+	return path
+}
+
+// exportSeen adds one sighting, and returns the text of an export.
+func (p person) exportSeen() string {
+	p.commit("INSERT INTO seen (site, species, n) VALUES ('bay', 'rail', 4)")
+	var text strings.Builder
+	must(p.db.ExportTo(p.Context(), "seen", &text, tabletrail.ExportOptions{Name: "seen.csv"}))
+	return text.String()
+}
+
 func TestAFileThatAnotherLaptopHasImported(t *testing.T) {
 	for kind, schema := range sightingTables {
 		for second, want := range map[string]string{
 			monday:                  "2",
 			monday + "|mill,coot,7": "3",
-			"site,species,n|ford,heron,1|mill,egret,2": "",
+			"site,species,n|ford,heron,1|mill,egret,2": "2",
 		} {
 			team := newTeam(t, 2, schema)
 			ana, ben := person{t, team[0]}, person{t, team[1]}
-			ana.load("seen", sheet(t, monday+"|bay,rail,4"), tabletrail.ImportOptions{})
+			export := ana.exportSeen()
+			o := tabletrail.ImportOptions{Mode: tabletrail.Update}
+			ana.load("seen", ana.withNewRows(export, monday), o)
 			ana.sync()
 			ben.sync()
-			var o tabletrail.ImportOptions
-			path := sheet(t, second+"|bay,rail,4")
+			path := ben.withNewRows(export, second)
 			_, err := ben.db.Import(t.Context(), "seen", path, o)
 			q, asks := errors.AsType[*tabletrail.Question](err)
-			if !asks || q.Kind != tabletrail.AskRepeat || (len(q.Choices) == 1) != (want == "") {
+			if !asks || q.Kind != tabletrail.AskRepeat || (q.Choices[0].Overwrites == 0) != strings.HasPrefix(second, monday) {
 				t.Fatalf("%s, %s: %v", kind, second, err)
 			}
-			if want != "" {
-				o.Answer(q.Choices[0].Answer)
-				ben.load("seen", path, o)
-				ben.sync()
-				wantAnswers(t, ben.db, map[string]string{countSeen: want})
-			}
+			o.Answer(q.Choices[0].Answer)
+			ben.load("seen", path, o)
+			ben.sync()
+			wantAnswers(t, ben.db, map[string]string{countSeen: want})
 		}
 	}
 }
@@ -225,13 +245,13 @@ func TestAFileIsImportedAgainOnItsOwnLaptop(t *testing.T) {
 func TestAFileWhoseRowsWereAllCorrectedElsewhere(t *testing.T) {
 	team := newTeam(t, 2, sightingTables["a serial key"])
 	ana, ben := person{t, team[0]}, person{t, team[1]}
-	path := sheet(t, "site,species,n|ford,heron,150")
-	ana.load("seen", path, tabletrail.ImportOptions{})
-	ana.exec("UPDATE seen SET n = 15")
+	update := tabletrail.ImportOptions{Mode: tabletrail.Update}
+	path := ana.withNewRows(ana.exportSeen(), "site,species,n|ford,heron,150")
+	ana.load("seen", path, update)
+	ana.exec("UPDATE seen SET n = 15 WHERE n = 150")
 	ana.sync()
 	ben.sync()
-	if _, err := ben.db.Import(t.Context(), "seen", path, tabletrail.ImportOptions{}); err == nil || !strings.Contains(err.Error(), "may repeat") {
+	if _, err := ben.db.Import(t.Context(), "seen", path, update); err == nil || !strings.Contains(err.Error(), "may be a later save") {
 		t.Errorf("the same file gave %v", err)
 	}
-	ben.load("seen", sheet(t, "site,species,n|ford,egret,150"), tabletrail.ImportOptions{})
 }

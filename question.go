@@ -52,6 +52,7 @@ type Answer struct {
 	Base      string `json:"base,omitempty"`
 	SameAs    string `json:"same_as,omitempty"`
 	Removed   string `json:"removed,omitempty"`
+	Respelled string `json:"respelled,omitempty"`
 	Verbatim  bool   `json:"verbatim,omitempty"`
 	ExactKeys bool   `json:"exact_keys,omitempty"`
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 
 	"tabletrail"
@@ -31,8 +30,9 @@ func (a *app) exportCommand() *cobra.Command {
 With --all, every table and view goes into one .sqlite or .gpkg file, with keys and foreign keys, for QGIS, R, pandas
 or any SQL program to read and edit. import --all merges the edits back.
 
-The database remembers the export. When a table comes back through import --update or --replace, only what was
-edited in it is applied, so it can't undo newer work. A file that is there already, and that may hold work which is
+A last column, trail_row, says which row each is, and of which version. Leave it as it is, and empty in new rows. Then
+import --update or --replace applies only what was edited, on any laptop, so the file can't undo newer work. --plain
+and standard output leave that column out. A file that is there already, and that may hold work which is
 not in the database, is kept as NAME-edited-ID.`,
 		Example: `  tabletrail export samples samples.xlsx
   tabletrail export samples last-year.csv --at season-2025
@@ -56,6 +56,7 @@ not in the database, is kept as NAME-edited-ID.`,
 	flags.StringVar(&f.At, "at", "", "export this `revision` or date, not the working set")
 	flags.StringVar((*string)(&f.Format), "format", "", "write this `format`, whatever the file's name")
 	flags.BoolVar(&f.Files, "files", false, "write the files of FILE cells in the folder NAME_files beside it, and their paths in the cells")
+	flags.BoolVar(&f.Plain, "plain", false, "leave out the column trail_row, for a file that won't be imported again")
 	flags.BoolVar(&f.Verbatim, "verbatim", false, "in CSV and TSV, put no apostrophe before text that a spreadsheet would run as a formula")
 	return cmd
 }
@@ -116,11 +117,6 @@ func (a *app) runExport(ctx context.Context, db *tabletrail.DB, args []string, f
 func (a *app) exportToStdout(ctx context.Context, db *tabletrail.DB, args []string, f *exportFlags) (err error) {
 	if a.json {
 		return usageError{errors.New("--json and a FILE of - both want standard output: use --format jsonl for rows as JSON")}
-	}
-	f.Passing = !f.all
-	if file, ok := a.stdout.(*os.File); ok && f.Passing {
-		info, err := file.Stat()
-		f.Passing = err != nil || !info.Mode().IsRegular()
 	}
 	var done *tabletrail.Exported
 	switch {

@@ -28,10 +28,9 @@ func (a *app) importCommand() *cobra.Command {
 		Long: `Load a CSV, TSV, xlsx, JSON Lines, Parquet or SQLite file, all or nothing, and make the table if need be.
 A FILE of - is standard input. A key that is already in the table is an error, unless you give --update or --replace.
 
-With either, a file that began as an export is merged against the rows as they were then, so it doesn't undo newer
-work. Cells that both changed become conflict rows, and the exit code is 3. A file sets a count, and never adds to it.
-Importing a file again brings only what was edited since.
-
+With either, an export is merged against the rows that its column trail_row names, so it doesn't undo newer work.
+Cells that both changed become conflict rows, and the exit code is 3. A file sets a count, and never adds to it.
+Any other file does what the flags say, and asks before it overwrites or deletes what somebody else wrote.
 With --all in place of TABLE, the edits in every table of a file that export --all made are merged in the same way, and together.
 
 Nothing is guessed silently: where the result depends on something that the file doesn't say, such as the version
@@ -56,6 +55,7 @@ that it began as, the error lists the flags that settle it.`,
 	flags.StringVar(&f.Base, "base", "", "merge against this `revision`, which the file began as; \"now\" overwrites")
 	flags.StringVar(&f.SameAs, "same-as", "", "the earlier `import` that the file is a later save of, or \"none\"")
 	flags.StringVar(&f.Removed, "removed", "", "the `fate`, under --update, of rows that were taken out of the file: keep or delete")
+	flags.StringVar(&f.Respelled, "respelled", "", "the `fate` of a text that a spreadsheet may have respelled, as 7 for 007: keep the old one, or take the new")
 	flags.BoolVar(&f.ExactKeys, "exact-keys", false, "take keys at their word: those that look alike are different, and no row has taken another's")
 	flags.BoolVar(&f.DryRun, "dry-run", false, "show what would change, and change nothing")
 	flags.StringArrayVar(&f.Null, "null", nil, "read this `text` as no value")
@@ -176,7 +176,7 @@ func listChoices(q *tabletrail.Question) string {
 		for _, loss := range c.Losses {
 			lines = append(lines, fmt.Sprintf("  %-26s   ! %s", "", loss))
 		}
-		if more := c.Overwrites - int64(len(c.Losses)); q.Kind == tabletrail.AskBase && len(c.Losses) > 1 && more > 0 {
+		if more := c.Overwrites - int64(len(c.Losses)); len(c.Losses) > 1 && more > 0 {
 			lines = append(lines, fmt.Sprintf("  %-26s   ! and %d more", "", more))
 		}
 	}
@@ -194,6 +194,8 @@ func flagFor(a tabletrail.Answer) string {
 		return "--exact-keys"
 	case a.SameAs != "":
 		return "--same-as " + a.SameAs
+	case a.Respelled != "":
+		return "--respelled " + a.Respelled
 	case a.Removed != "":
 		return "--removed " + a.Removed
 	}

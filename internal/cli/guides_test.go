@@ -30,7 +30,7 @@ func TestGuides(t *testing.T) {
 }
 
 func TestTheExamplesOfTheReference(t *testing.T) {
-	for _, page := range []string{"counts.md", "files.md", "guides/corrections.md", "history.md", "keys.md", "merging.md", "sql.md"} {
+	for _, page := range []string{"counts.md", "file-formats.md", "files.md", "guides/corrections.md", "history.md", "keys.md", "merging.md", "sql.md"} {
 		(&guideReader{T: t, dir: t.TempDir(), env: append(testEnv(), "TABLETRAIL_AUTHOR=Carla")}).read(page)
 	}
 	(&guideReader{T: t, dir: t.TempDir(), env: testEnv()}).read("review.md")
@@ -76,7 +76,7 @@ func (r *guideReader) follow(command, output string) {
 	case "cd":
 		r.dir = filepath.Join(r.dir, words[1])
 	case "cat":
-		must.Do(os.WriteFile(filepath.Join(r.dir, words[1]), []byte(output), 0o600))
+		save(filepath.Join(r.dir, words[1]), output)
 	case "tabletrail":
 		cmd := exec.CommandContext(r.Context(), words[0], words[1:]...)
 		cmd.Dir = r.dir
@@ -91,6 +91,15 @@ func (r *guideReader) follow(command, output string) {
 	default:
 		r.Fatalf("a guide's reader can't run %s", words[0])
 	}
+}
+
+// save writes a file. A label that a guide cuts short stands for the next of those that the file has.
+func save(path, text string) {
+	exported, _ := os.ReadFile(path) // it may be a new file
+	for _, label := range regexp.MustCompile(`(?m),v[b-z]+$`).FindAll(exported, -1) {
+		text = strings.Replace(text, regexp.MustCompile(`,v[b-z]+\.\.\.|$`).FindString(text), string(label), 1)
+	}
+	must.Do(os.WriteFile(path, []byte(text), 0o600))
 }
 
 // shownAs matches output as a guide shows it: any hash stands for any other, and three dots for some text or lines.

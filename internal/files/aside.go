@@ -74,7 +74,7 @@ func asideName(path string) string {
 }
 
 // setAside keeps an export, which has the stamp next, from destroying anyone's work. Unless the file at path is safe to
-// lose, it is given another name, under which it is still recognised. That name is returned.
+// lose, it is given another name, which is returned.
 func setAside(ctx context.Context, r *repo.Repo, path, next string) (aside string, err error) {
 	stamp := stampOf(path)
 	if stamp == next && stamp != "" && !strings.Contains(stamp, "@") { // it has the same content
@@ -88,7 +88,5 @@ func setAside(ctx context.Context, r *repo.Repo, path, next string) (aside strin
 	if err := os.Rename(path, aside); err != nil {
 		return "", fmt.Errorf("%s may hold work that is not in the database, and can't be moved (is it open in another program?): %w", path, err)
 	}
-	// If this fails, the file is taken as any renamed copy is.
-	_ = r.ChangeMetadata(func(notes *repo.Metadata) error { return origin.Rename(notes, path, aside) })
 	return aside, nil
 }

@@ -23,6 +23,7 @@ func TestAnExportKeepsEditsThatWereNeverImported(t *testing.T) {
 	d := exported(t, tallies)
 	d.export("t", "t.csv")
 	d.load("t", d.save("t.csv", "t.csv", "3,5,c\n", "3,5,c\n4,1,d\n"), update)
+	d.commit()
 	d.sql("UPDATE t SET note = 'newer' WHERE id = 2")
 	if kept := d.keptByExport("t.csv"); len(kept) > 0 {
 		t.Fatal("a file without new edits was set aside")
@@ -68,7 +69,7 @@ func TestAnExportKeepsWhatTheDatabaseLacks(t *testing.T) {
 			d.load("t", d.save("t.csv", "t.csv", ",a", ",mine"), ImportOptions{Mode: Update, DryRun: true})
 		},
 		"an ignored column": func(d *db) {
-			d.load("t", d.save("t.csv", "t.csv", "\n", ",mine\n"), ImportOptions{Mode: Update, Ignore: []string{"mine"}})
+			d.load("t", d.write("t.csv", strings.ReplaceAll(d.read("t.csv"), "\n", ",mine\n")), ImportOptions{Mode: Update, Ignore: []string{"mine"}})
 		},
 		"a title": func(d *db) { d.load("t", d.write("t.csv", "mine\n"+d.read("t.csv")), update) },
 		"the same size and time": func(d *db) {

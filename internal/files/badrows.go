@@ -124,6 +124,9 @@ func (d *draft) takenKeyError(key []byte, line, other int64) error {
 	if other > 0 {
 		return fmt.Errorf("%ss %d and %d have the same key, %s", d.Unit, other, line, d.layout.DescribeKey(key))
 	}
+	if !d.inserts {
+		return fmt.Errorf("%s %d: %s is already the key of another row of %s: give it another, or delete that row first", d.Unit, line, d.layout.DescribeKey(key), d.layout.Name)
+	}
 	return setting.Errorf("%s %d: %s is already in %s: use %v to overwrite such rows, or %v",
 		d.Unit, line, d.layout.DescribeKey(key), d.layout.Name, setting.Update, setting.Replace)
 }
@@ -155,8 +158,8 @@ func (d *draft) addViolations(found violations) {
 			err = fmt.Errorf("%ss %d and %d: %w", d.Unit, min(line, other), max(line, other), v)
 		case line+other > 0:
 			err = fmt.Errorf("%s %d: %w", d.Unit, line+other, v)
-		case v.Link != nil && v.Link.OnUpdate != "" && v.Table.ID != d.layout.ID && len(d.moves) > 0:
-			err = fmt.Errorf("%w; a file can't take rows along to a corrected key, so change that key with SQL, and export again", v)
+		case v.Link != nil && v.Link.OnUpdate != "" && v.Table.ID != d.layout.ID && d.labels == nil && d.Added > 0:
+			err = fmt.Errorf("%w; a file without %s can't take rows along to a corrected key, so change that key with SQL", v, grid.LabelColumn)
 		case lacksRows: // it may only miss a row that could not be read
 			continue
 		}

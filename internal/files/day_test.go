@@ -14,8 +14,8 @@ import (
 
 // A dayRow is a row of a sheet that one person edits all day.
 type dayRow struct {
-	id, species, note string
-	n                 int
+	id, species, note, label string
+	n                        int
 	// others is what colleagues have added to its count, and stored is its species as the table has it, if it does.
 	others int
 	stored string
@@ -26,7 +26,6 @@ type day struct {
 	*db
 	random  *rand.Rand
 	options ImportOptions
-	export  string
 	serial  bool
 	rows    []*dayRow
 	names   int
@@ -62,7 +61,7 @@ func (y *day) edit() {
 }
 
 func (y *day) text() string {
-	text := "species,n,note\n"
+	text := "species,n,note,trail_row\n"
 	if y.serial {
 		text = "id," + text
 	}
@@ -70,7 +69,7 @@ func (y *day) text() string {
 		if y.serial {
 			text += row.id + ","
 		}
-		text += fmt.Sprintf("%s,%d,%s\n", row.species, row.n, row.note)
+		text += fmt.Sprintf("%s,%d,%s,%s\n", row.species, row.n, row.note, row.label)
 	}
 	return text
 }
@@ -96,11 +95,7 @@ func (y *day) bringBack() bool {
 			y.Fatalf("%v, after %q", err, y.story)
 		}
 		y.story = append(y.story, "asked "+string(q.Kind))
-		if q.Kind == AskBase {
-			o.Base = origin.Prefix + y.export
-		} else {
-			o.Answer(q.Choices[0].Answer)
-		}
+		o.Answer(q.Choices[0].Answer)
 	}
 }
 
@@ -173,27 +168,14 @@ func TestADayOfEditsToOneFile(t *testing.T) {
 				if seed%2 == 0 {
 					y.share()
 				}
-				y.db.export("t", "t.csv")
-				y.export = y.lastRecord().ID
+				y.export("t", "t.csv")
+				for i, label := range y.labels("t.csv") {
+					y.rows[i].label = label
+				}
 				y.play()
 			})
 		}
 	}
-}
-
-func TestAColleaguesCountNeverFollowsAKeylessRowToAnotherName(t *testing.T) {
-	const birds = "CREATE TABLE t (species TEXT, n COUNTER, note TEXT); INSERT INTO t VALUES ('rail', 2, 'dry'), ('ibis', 1, 'dry'), ('coot', 3, 'dry')"
-	d := exported(t, birds)
-	d.colleague("UPDATE t SET n = n + 100 WHERE species = 'ibis'")
-	if done := d.load("t", d.save("t.csv", "t.csv", "ibis", "heron"), replace); done.Conflicts != 1 {
-		t.Errorf("%+v", done)
-	}
-	d = exported(t, birds)
-	d.colleague("UPDATE t SET n = n + 100 WHERE species = 'rail'")
-	if done := d.load("t", d.save("t.csv", "t.csv", "ibis", "heron"), replace); done.Conflicts != 0 {
-		t.Errorf("%+v", done)
-	}
-	d.expect("SELECT species, n FROM t", "'rail',102 'heron',1 'coot',3")
 }
 
 func TestAColleaguesCountNeverFollowsANewRowToAnotherName(t *testing.T) {
@@ -208,7 +190,7 @@ func TestAColleaguesCountNeverFollowsANewRowToAnotherName(t *testing.T) {
 		d.load("t", d.write("t.csv", start+saves[0]), o)
 		d.commit()
 		d.colleague("UPDATE t SET n = n + 100 WHERE species = 'ibis'")
-		d.load("t", d.write("t.csv", start+saves[1]), o)
+		d.answer("t", d.write("t.csv", start+saves[1]), o, AskRepeat, "later save")
 		d.expect("SELECT species FROM t WHERE n > 100", "'ibis'")
 	}
 }

@@ -128,8 +128,8 @@ func (d *db) refuse(table, name string, o ImportOptions, words ...string) string
 		d.Fatalf("importing %s worked", name)
 	}
 	for _, word := range words {
-		if !strings.Contains(err.Error(), word) {
-			d.Fatalf("%q is not in: %v", word, err)
+		if !strings.Contains(withLosses(err), word) {
+			d.Fatalf("%q is not in: %v", word, withLosses(err))
 		}
 	}
 	must.Get(d.repo.View())
@@ -137,6 +137,17 @@ func (d *db) refuse(table, name string, o ImportOptions, words ...string) string
 		d.Fatal("a refused import changed the database")
 	}
 	return err.Error()
+}
+
+// withLosses returns an error's text, and what each choice would overwrite if it is a Question.
+func withLosses(err error) string {
+	text := err.Error()
+	if q, ok := errors.AsType[*Question](err); ok {
+		for _, c := range q.Choices {
+			text += "\n" + strings.Join(c.Losses, "\n")
+		}
+	}
+	return text
 }
 
 // ask checks that an import asks a question of one kind, with all these words, and changes nothing. It returns the choices.
@@ -176,6 +187,9 @@ func (d *db) share() {
 var (
 	update  = ImportOptions{Mode: Update}
 	replace = ImportOptions{Mode: Replace}
+	// updateKeeping and replaceKeeping take no respelled text for an edit.
+	updateKeeping  = ImportOptions{Mode: Update, Respelled: KeepRespelled}
+	replaceKeeping = ImportOptions{Mode: Replace, Respelled: KeepRespelled}
 )
 
 // addUp settles so many clashes over counts by adding both sides' changes, which is right only if their base is.

@@ -58,7 +58,7 @@ func (im *importer) refuseOmitted(_ context.Context, d *draft) error {
 			return err
 		}
 		at := slices.IndexFunc(columns, func(i int) bool { return p.marks.has(i, omitted) })
-		if at >= 0 && p.old == nil && d.rekeyed[string(p.key)] == nil {
+		if at >= 0 && p.old == nil && p.from == nil {
 			c := d.layout.Columns[columns[at]]
 			return setting.Errorf("%s %d leaves out %s, which may mean no value, or its default %s: write the member, or take it for no value with %v",
 				d.Unit, p.line, c.Name, c.Default, setting.Verbatim)

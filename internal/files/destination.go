@@ -16,6 +16,12 @@ import (
 	"tabletrail/internal/repo"
 )
 
+// isDevice reports whether a path is to be written in place, as a pipe is. So is /dev/stdout, even if it leads to a file.
+func isDevice(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && (!info.Mode().IsRegular() || slices.Contains([]string{"/dev", "/dev/fd", "/proc/self/fd"}, filepath.Dir(path)))
+}
+
 // toFile writes the export at a path. If it fails, a file that was there stays as it was.
 func (e *exporter) toFile(ctx context.Context, path string) error {
 	old, err := os.Stat(path)
@@ -26,8 +32,7 @@ func (e *exporter) toFile(ctx context.Context, path string) error {
 	}
 	var aside string
 	switch {
-	// A pipe or a device is written in place. So is /dev/stdout, even if it leads to a file.
-	case there && (!old.Mode().IsRegular() || slices.Contains([]string{"/dev", "/dev/fd", "/proc/self/fd"}, filepath.Dir(path))):
+	case isDevice(path):
 		e.Passing = true
 		err = writeTo(path, os.O_APPEND, 0, func(w io.Writer) error { return e.toStream(ctx, w) })
 	case e.whole != nil:

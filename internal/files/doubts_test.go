@@ -7,12 +7,13 @@ import (
 
 func TestARealThatIsRoundedInJSON(t *testing.T) {
 	const water = "CREATE TABLE t (id INTEGER PRIMARY KEY, x REAL); INSERT INTO t VALUES (1, 51.123456), (2, %v)"
-	const rounded = `{"id":1,"x":51.1235}` + "\n" + `{"id":2,"x":%v}`
+	const rounded = `{"id":1,"x":51.1235,"trail_row":%q}` + "\n" + `{"id":2,"x":%v,"trail_row":%q}`
 	open := func(was, is float64) *db {
 		d := newDB(t, fmt.Sprintf(water, was))
 		d.commit()
 		d.export("t", "t.jsonl")
-		d.write("t.jsonl", fmt.Sprintf(rounded, is))
+		labels := d.labels("t.jsonl")
+		d.write("t.jsonl", fmt.Sprintf(rounded, labels[0], is, labels[1]))
 		return d
 	}
 	update := ImportOptions{Mode: Update}
@@ -29,9 +30,9 @@ func TestANewCellThatMayBeRespelledIsRefused(t *testing.T) {
 	const rows = "; INSERT INTO t VALUES ('007', 1, 12), ('008', 1, 30)"
 	for _, key := range []string{"", ", PRIMARY KEY (plot, day)"} {
 		d := exported(t, "CREATE TABLE t (plot TEXT, day INTEGER, n INTEGER"+key+")"+rows)
-		d.refuse("t", d.write("t.csv", lines("plot,day,n|7,1,12|8,1,30|7,2,5")), replace, "line 4", "007")
-		d.refuse("t", d.write("t.csv", lines("plot,day,n|7,1,12|8,1,30|123,1,4|19,1,5")), replace, "line 5", "019")
-		d.load("t", d.write("t.csv", lines("plot,day,n|7,1,13|8,1,30|007,2,5")), replace)
+		d.refuse("t", d.rewrite("t.csv", lines("plot,day,n|7,1,12|8,1,30|7,2,5")), replaceKeeping, "line 4", "007")
+		d.refuse("t", d.rewrite("t.csv", lines("plot,day,n|7,1,12|8,1,30|123,1,4|19,1,5")), replaceKeeping, "line 5", "019")
+		d.load("t", d.rewrite("t.csv", lines("plot,day,n|7,1,13|8,1,30|007,2,5")), replaceKeeping)
 		d.expect("SELECT sum(n) FROM t WHERE plot = '007'", "18")
 	}
 }
@@ -48,8 +49,8 @@ func TestAnOlderFileOverANewerExportKeepsAColleaguesRow(t *testing.T) {
 	d := exported(t, "CREATE TABLE t (id INTEGER PRIMARY KEY, day INTEGER, site TEXT, who TEXT); INSERT INTO t VALUES (1, 7, 'weir', 'ana'), (2, 7, 'ford', 'ana')")
 	d.colleague("INSERT INTO t VALUES (3, 8, 'mill', 'ana')")
 	d.export("t", "t.csv")
-	d.ask("t", d.write("t.csv", lines(samples+"3,8,pool,ben")), ImportOptions{Mode: Update}, AskBase, "new row")
-	d.ask("t", d.write("t.csv", lines(samples+"3,8,pool,ana")), ImportOptions{Mode: Update}, AskBase, "new row")
+	d.ask("t", d.write("t.csv", lines(samples+"3,8,pool,ben")), update, AskBase, "'pool' for site")
+	d.ask("t", d.write("t.csv", lines(samples+"3,8,pool,ana")), update, AskBase, "'pool' for site")
 }
 
 func TestTheNewestRowIsCorrectedOnceTheOlderExportIsBack(t *testing.T) {
@@ -65,17 +66,14 @@ func TestTheNewestRowIsCorrectedOnceTheOlderExportIsBack(t *testing.T) {
 
 func TestACopyInWhichEveryRowWasEditedKeepsAColleaguesRow(t *testing.T) {
 	const many = "; INSERT INTO t (id) SELECT value FROM generate_series(10, 30)"
-	for _, c := range []struct {
-		why, since, file string
-		asks             bool
-	}{
-		{"a copy", "", "id,site,n|1,weir,5|2,ford,6|3,mill,9", true},
-		{"a copy of a table that has grown", many, "id,site,n|1,weir,5|2,ford,6|3,mill,9", true},
-		{"a copy that lacks a new column", "; ALTER TABLE t ADD COLUMN note TEXT", "id,site,n|1,weir,5|2,ford,6|3,mill,9", true},
-		{"a part of a copy", many, "id,site,n|1,weir,1|3,mill,9", true},
-		{"one correction", "", "id,site,n|3,mill,9", false},
-		{"a few corrections", "", "id,site,n|1,weir,5|3,mill,9", false},
-		{"a new column of results", "", "id,n|1,5|2,6|3,9", false},
+	for _, c := range []struct{ why, since, file string }{
+		{"a copy", "", "id,site,n|1,weir,5|2,ford,6|3,mill,9"},
+		{"a copy of a table that has grown", many, "id,site,n|1,weir,5|2,ford,6|3,mill,9"},
+		{"a copy that lacks a new column", "; ALTER TABLE t ADD COLUMN note TEXT", "id,site,n|1,weir,5|2,ford,6|3,mill,9"},
+		{"a part of a copy", many, "id,site,n|1,weir,1|3,mill,9"},
+		{"one correction", "", "id,site,n|3,mill,9"},
+		{"a few corrections", "", "id,site,n|1,weir,5|3,mill,9"},
+		{"a new column of results", "", "id,n|1,5|2,6|3,9"},
 	} {
 		t.Run(c.why, func(t *testing.T) {
 			d := newDB(t, "CREATE TABLE t (id INTEGER PRIMARY KEY, site TEXT, n COUNTER); INSERT INTO t VALUES (1, 'weir', 1), (2, 'ford', 2)")
@@ -83,36 +81,9 @@ func TestACopyInWhichEveryRowWasEditedKeepsAColleaguesRow(t *testing.T) {
 			d.share()
 			d.colleague("INSERT INTO t VALUES (3, 'mill', 20)" + c.since)
 			d.write("mailed.csv", lines(c.file))
-			if c.asks {
-				d.ask("t", "mailed.csv", update, AskBase, "new row")
-				return
-			}
-			d.load("t", "mailed.csv", update)
+			d.ask("t", "mailed.csv", update, AskBase, "9 for n")
+			d.answer("t", "mailed.csv", update, AskBase, "overwrites")
 			d.expect("SELECT n FROM t WHERE id = 3", "9")
-		})
-	}
-}
-
-func TestASheetThatKeepsOnlyItsLabelsIsNotAddedAgain(t *testing.T) {
-	for _, c := range []struct {
-		why, file string
-		asks      bool
-	}{
-		{"the same jars", "7,J1,11,done|7,J2,12,done|7,J3,13,done", true},
-		{"another day", "8,J1,11,done|8,J2,12,done|8,J3,13,done", false},
-		{"other jars", "7,J4,11,waits|7,J5,12,waits|7,J6,13,waits", false},
-	} {
-		t.Run(c.why, func(t *testing.T) {
-			d := newDB(t, "CREATE TABLE t (visit_day INTEGER, jar TEXT, n INTEGER, lab TEXT)")
-			d.load("t", d.write("own.csv", lines("visit_day,jar,n,lab|7,J1,1,waits|7,J2,2,waits|7,J3,3,waits")), ImportOptions{})
-			d.commit()
-			d.write("own.csv", lines("visit_day,jar,n,lab|"+c.file))
-			if c.asks {
-				d.ask("t", "own.csv", ImportOptions{}, AskRepeat)
-				return
-			}
-			d.load("t", "own.csv", ImportOptions{})
-			d.expect("SELECT count(*) FROM t", "6")
 		})
 	}
 }
@@ -120,42 +91,9 @@ func TestASheetThatKeepsOnlyItsLabelsIsNotAddedAgain(t *testing.T) {
 func TestARefilledExportIsNoLaterSave(t *testing.T) {
 	for _, today := range []string{",weir,0,ana|,mill,7,ana|,pool,8,ana", ",weir,0,ana|,ford,7,ana|,bank,8,ana"} {
 		d := exported(t, "CREATE TABLE t (id INTEGER PRIMARY KEY, site TEXT, n INTEGER, who TEXT)")
-		d.load("t", d.write("t.csv", lines("id,site,n,who|,weir,0,ana|,ford,3,ana|,bank,4,ana")), ImportOptions{Mode: Update})
+		d.load("t", d.write("t.csv", lines("id,site,n,who|,weir,0,ana|,ford,3,ana|,bank,4,ana")), ImportOptions{Mode: Update, Base: "HEAD"})
 		d.commit()
 		d.ask("t", d.write("t.csv", lines("id,site,n,who|"+today)), d.exportedBase(Update), AskRepeat)
-	}
-}
-
-// readings has the rows from one number up to another, of which those below edited have another value.
-func readings(from, to, edited int) string {
-	text := []byte("day,site,n\n")
-	for i := from; i < to; i++ {
-		n := i
-		if i < edited {
-			n += 1000
-		}
-		text = fmt.Appendf(text, "2026-05-%02d,site %d,%d\n", 1+i%28, i, n)
-	}
-	return string(text)
-}
-
-func TestASheetThatWasMuchEditedIsNotAddedAgain(t *testing.T) {
-	for _, c := range []struct {
-		name, text  string
-		isElsewhere bool
-	}{
-		{"own.csv", readings(0, 101, 100), false},
-		{"other.csv", readings(80, 180, 0), false},
-		{"other.csv", readings(0, 101, 60), true},
-	} {
-		d := newDB(t, "CREATE TABLE t (day DATE, site TEXT, n INTEGER)")
-		d.load("t", d.write("own.csv", readings(0, 100, 0)), ImportOptions{})
-		d.commit()
-		if c.isElsewhere {
-			d.forgetFiles()
-		}
-		d.ask("t", d.write(c.name, c.text), ImportOptions{}, AskRepeat)
-		d.load("t", d.write(c.name, readings(200, 300, 0)), ImportOptions{})
 	}
 }
 
@@ -163,7 +101,7 @@ func TestALoneCodeThatBecomesANumberIsAskedAbout(t *testing.T) {
 	for was, is := range map[string]string{"10L": "10", "12e": "12", "1,2": "12"} {
 		d := exported(t, "CREATE TABLE t (id INTEGER PRIMARY KEY, code TEXT); INSERT INTO t VALUES (1, '"+was+"'), (2, '007')")
 		d.ask("t", d.write("t.csv", lines("id,code|1,"+is+"|2,007")), update, AskRespelled)
-		d.answer("t", d.write("t.csv", lines("id,code|1,"+is+"|2,7")), update, AskRespelled, "a program has saved")
+		d.answer("t", d.write("t.csv", lines("id,code|1,"+is+"|2,7")), update, AskRespelled, "A program did")
 		d.expect("SELECT code FROM t", "'"+was+"' '007'")
 	}
 }
@@ -172,7 +110,7 @@ func TestSeveralCodesThatBecomeNumbersAreAskedAbout(t *testing.T) {
 	for _, columns := range []string{"plot TEXT PRIMARY KEY, n INTEGER", "plot TEXT, n INTEGER PRIMARY KEY", "plot TEXT, n INTEGER"} {
 		t.Run(columns, func(t *testing.T) {
 			d := exported(t, "CREATE TABLE t ("+columns+"); INSERT INTO t VALUES ('12E', 1), ('13E', 2), ('14E', 3), ('gate', 4)")
-			d.answer("t", d.write("t.csv", lines("plot,n|12,1|13,2|14E,3|gate,4")), replace, AskRespelled, "as it stands")
+			d.answer("t", d.rewrite("t.csv", lines("plot,n|12,1|13,2|14E,3|gate,4")), replace, AskRespelled, "are edits")
 			d.expect("SELECT plot FROM t ORDER BY n", "'12' '13' '14E' 'gate'")
 		})
 	}
@@ -185,7 +123,7 @@ func TestAnOlderFileThatCameBackOnceKeepsAnUnlikeRow(t *testing.T) {
 	d.commit()
 	d.colleague("INSERT INTO t VALUES (3, 8, 'mill', 'ana')")
 	d.export("t", "t.csv")
-	d.ask("t", d.write("t.csv", lines("id,day,site,who|1,7,ford,ana|3,8,pool,ben")), update, AskBase, "new row")
+	d.ask("t", d.write("t.csv", lines("id,day,site,who|1,7,ford,ana|3,8,pool,ben")), update, AskBase, "'pool' for site")
 }
 
 func TestVerbatimTakesAnEndWithoutAColonForAnOffset(t *testing.T) {

@@ -6,10 +6,8 @@ import (
 	"hash/maphash"
 	"slices"
 
+	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
-	"tabletrail/internal/data/value"
-	"tabletrail/internal/files/origin"
-	"tabletrail/internal/files/respell"
 	"tabletrail/internal/storage/tree"
 )
 
@@ -21,37 +19,44 @@ type draft struct {
 	// current are the table's rows, with whatever was changed since the base.
 	current tree.Tree
 	// earlier is set if the file is a later save of one that was imported. base then has the edits of that.
-	earlier *earlierSave
+	earlier *earlierSaves
 	// inserts says that a key which the base has is an error, and deletes that the rows which the file lacks go.
 	inserts, deletes bool
-	// isKnown says that the file began as its base.
-	isKnown bool
-	overlay *overlay
-
-	// lacking is the number of the base's rows that the file lacks.
-	lacking int64
+	overlay          *overlay
+	// moves are the rows whose keys the file changes, and departed has their old keys. replaced are the keys of the new
+	// rows that take the place of old ones.
+	moves    []table.KeyChange
+	departed map[string]bool
+	replaced [][]byte
+	// slipped describes the first rows that have taken both another's key and other cells.
+	slipped []string
+	// removed is set for a query's export. It has the keys of the rows that were taken out of it.
+	removed map[string]bool
+	// matched is the number of the base's rows that the file has.
+	matched int64
 	// madeUpKeys are those of the first rows that the file adds without a key.
 	madeUpKeys [][]byte
-	odd        *oddKeys
+	// newRows are the first that a program may have made of old ones, since they have a text in their key, or no key.
+	newRows []rowops.Row
+	odd     *oddKeys
 	// unread has, for each table of the file, the texts in the rows that could not be read.
 	unread map[table.ID]map[string]bool
-	following
-
-	// seed, keys, omissions and err serve Holds and Omits.
+	// seed, keys, omissions and err serve holds and omits.
 	seed      maphash.Seed
 	keys      []uint64
 	omissions map[uint64]marks
 	err       error
-	// content and sums serve hasContent.
-	content []int
-	sums    []uint64
 }
 
-// draft loads the file, and lays it over its base. The caller closes the draft.
-func (im *importer) draft(ctx context.Context, earlier *earlierSave) (*draft, error) {
+// deletes reports whether the rows that the file lacks go.
+func (im *importer) deletes() bool { return im.Mode == Replace || im.Removed == DeleteRemoved }
+
+// draft loads the file, and lays it over its base. earlier may be nil. The caller closes the draft.
+func (im *importer) draft(ctx context.Context, earlier *earlierSaves) (*draft, error) {
 	s := im.sheet
 	s.exported = im.base.rows
 	s.respells = im.mayBeExport() && !im.Verbatim
+	s.takesTexts = im.Respelled == TakeRespelled
 	s.hasOffsets = im.Verbatim
 	s.isExport = s.respells && (im.base.record != nil || im.Base != "")
 	if err := s.noteDecimals(ctx); err != nil {
@@ -77,50 +82,67 @@ func (im *importer) draft(ctx context.Context, earlier *earlierSave) (*draft, er
 	return im.draftOnce(ctx, earlier)
 }
 
-func (im *importer) draftOnce(ctx context.Context, earlier *earlierSave) (d *draft, err error) {
-	d = &draft{base: im.base.rows, current: im.table.Rows, earlier: earlier, inserts: im.Mode == Insert && earlier == nil, seed: maphash.MakeSeed(),
-		deletes: im.Mode == Replace || im.Removed == DeleteRemoved}
+func (im *importer) draftOnce(ctx context.Context, earlier *earlierSaves) (d *draft, err error) {
+	s := im.sheet
+	d = &draft{base: im.base.rows, current: im.table.Rows, earlier: earlier, inserts: im.Mode == Insert, deletes: im.deletes(), seed: maphash.MakeSeed()}
 	if earlier != nil {
 		d.base = earlier.rows
+		s.went = earlier.went
 	}
-	isKnown := im.base.record != nil
-	d.isKnown = isKnown
 	d.odd = newOddKeys(im.table.Layout)
-	// An export may be older than a column.
-	d.overlay = newOverlay(im.sheet, im.Mode != Replace || isKnown)
-	if d.batch, err = im.sheet.load(ctx, im.work.Repo.Env, d.deletes || isKnown || earlier != nil); err != nil {
+	isKnown := im.base.record != nil || s.labels != nil
+	d.overlay = newOverlay(s, im.Mode != Replace || isKnown) // an export may be older than a column
+	if d.batch, err = s.load(ctx, im.work.Repo.Env, d.deletes || isKnown); err != nil {
 		return nil, err
 	}
-	err = d.match(ctx, d.base, d.deletes && d.layout.Keyless(), func(key []byte) bool { return d.deletes || d.wasMadeUp(key) })
+	if err = d.noteDepartures(); err == nil {
+		err = d.match(ctx, d.base, func(key []byte) bool { return d.drops(key) || d.earlier.hasAdded(key) })
+	}
 	if err == nil {
 		err = d.apply(ctx)
 	}
-	if err == nil && !d.bad.any() {
-		err = d.follow(ctx, im.work.Data.Catalog)
-	}
-	if err := errors.Join(err, d.err); err != nil {
+	if err != nil {
 		d.close()
 		return nil, err
 	}
 	return d, nil
 }
 
+// noteDepartures finds the rows that have left their keys, or a query's export.
+func (d *draft) noteDepartures() (err error) {
+	d.departed = map[string]bool{}
+	for _, e := range d.encoders {
+		for _, key := range e.departed {
+			d.departed[string(key)] = true
+		}
+	}
+	if d.labels == nil || !d.labels.IsPart() {
+		return nil
+	}
+	removed, err := d.labels.removedKeys()
+	d.removed = map[string]bool{}
+	for key := range removed {
+		d.removed[string(d.keyInBase([]byte(key)))] = true
+	}
+	if errors.Is(err, errUnnamed) && (!d.deletes || d.bad.any()) {
+		return nil
+	}
+	return err
+}
+
+// had reports whether the file once had the base's row with this key. That is so of all, unless it is a query's export.
+func (d *draft) had(key []byte) bool {
+	return d.removed == nil || d.removed[string(key)] || d.earlier.hasAdded(key)
+}
+
+// drops reports whether the base's row with this key is deleted, given that no row of the file is that one.
+func (d *draft) drops(key []byte) bool {
+	return !d.departed[string(key)] && (d.deletes && d.had(key) || d.earlier.takesBack(key))
+}
+
 func (d *draft) close() {
 	d.odd.wait()
 	d.batch.close()
-}
-
-// wasMadeUp reports whether an earlier save of the file added the row with this key, and gave none.
-func (d *draft) wasMadeUp(key []byte) bool {
-	for s := range d.earlier.all() {
-		_, before, beforeErr := s.before.Get(key)
-		_, after, afterErr := s.after.Get(key)
-		d.err = errors.Join(d.err, beforeErr, afterErr)
-		if s.Unkeyed && after && !before {
-			return true
-		}
-	}
-	return false
 }
 
 // readKeys notes the keys that the file has, once something asks for them.
@@ -135,9 +157,6 @@ func (d *draft) readKeys() {
 			break
 		}
 		key := maphash.Bytes(d.seed, e.Key)
-		if oldKey, ok := d.rekeyed[string(e.Key)]; ok {
-			key = maphash.Bytes(d.seed, oldKey)
-		}
 		d.keys = append(d.keys, key)
 		if m := decodeEntry(e.Value).marks; d.overlay.keeps && slices.Contains(m, omitted) {
 			d.omissions[key] = slices.Clone(m)
@@ -146,55 +165,15 @@ func (d *draft) readKeys() {
 	slices.Sort(d.keys)
 }
 
-// Holds reports whether the file has the row with this key.
-func (d *draft) Holds(key []byte) bool {
+// holds reports whether the file has a row with this key.
+func (d *draft) holds(key []byte) bool {
 	d.readKeys()
 	_, found := slices.BinarySearch(d.keys, maphash.Bytes(d.seed, key))
 	return found
 }
 
-// Omits reports whether the file's row with this key says nothing of a column.
-func (d *draft) Omits(key []byte, column int) bool {
+// omits reports whether the file's row with this key says nothing of a column.
+func (d *draft) omits(key []byte, column int) bool {
 	d.readKeys()
 	return d.omissions[maphash.Bytes(d.seed, key)].has(column, omitted)
-}
-
-// Shows reports whether a value in the file is another, or may be a respelling of it.
-func (d *draft) Shows(was, is value.Value, column int) bool {
-	return was.Equal(is) || d.respells && d.isRespelled(was, is, column, true)
-}
-
-// HasUnkeyed reports whether the file adds rows that have no key.
-func (d *draft) HasUnkeyed() bool { return d.madeUp > 0 }
-
-// Likeness compares a row with the nearest of those that the file adds without a key.
-func (d *draft) Likeness(row []value.Value) origin.Likeness {
-	switch best := d.nearestUnkeyed(row); {
-	case best.row == nil:
-	case best.agree == len(d.unkeyedIndex.columns):
-		return origin.Equal
-	case best.isClose(len(d.unkeyedIndex.columns)):
-		return origin.Similar
-	}
-	return origin.Unlike
-}
-
-func (d *draft) nearestUnkeyed(row []value.Value) resemblance {
-	x := d.indexUnkeyed()
-	return x.nearest(x.hash(row), 0)
-}
-
-func (d *draft) indexUnkeyed() *rowIndex {
-	if d.unkeyedIndex == nil {
-		d.unkeyedIndex = d.indexAdded(func(a *addedRow) bool { return a.madeUp && d.rekeyed[string(a.key)] == nil })
-	}
-	return d.unkeyedIndex
-}
-
-// blur returns what a row's values in some columns have in common with their respellings.
-func (d *draft) blur(dst []byte, row []value.Value, columns []int) []byte {
-	for _, i := range columns {
-		dst = respell.BlurAs(dst, row[i], d.layout.Columns[i].Type.Kind)
-	}
-	return dst
 }

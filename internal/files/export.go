@@ -26,6 +26,8 @@ type ExportOptions struct {
 	Name string
 	// Verbatim writes text to CSV and TSV as it is, even if a spreadsheet would run it as a formula.
 	Verbatim bool
+	// Plain leaves out the column trail_row, and whatever else says where one table's rows came from.
+	Plain bool
 	// Passing says that the output won't come back as a file, so the export need not be remembered.
 	Passing bool
 	// Points name the columns of which a GeoPackage's points are made. Without any, the usual names are looked for.
@@ -57,8 +59,9 @@ type Exported struct {
 	Notes  []string `json:"notes,omitempty"`
 }
 
-// Export writes a table, in key order, or a view to w. It remembers that it did, so that Import can later tell what was edited.
+// Export writes a table, in key order, or a view to w. Unless the options give it a name, it is plain.
 func Export(ctx context.Context, r *repo.Repo, name string, w io.Writer, o ExportOptions) (*Exported, error) {
+	o.Passing = o.Passing || o.Name == "" && !o.All
 	return export(ctx, r, name, o, func(e *exporter) error { return e.toStream(ctx, w) })
 }
 
@@ -67,6 +70,7 @@ func Export(ctx context.Context, r *repo.Repo, name string, w io.Writer, o Expor
 func ExportFile(ctx context.Context, r *repo.Repo, name, path string, o ExportOptions) (*Exported, error) {
 	o.Name = path
 	o.isFile = true
+	o.Passing = o.Passing || isDevice(path) && !o.All
 	return export(ctx, r, name, o, func(e *exporter) error { return e.toFile(ctx, path) })
 }
 
@@ -80,7 +84,9 @@ type exporter struct {
 	format Format
 	data   table.Snapshot
 	record *origin.Record
-	tables []grid.Table
+	// members are those of a table's rows that a query's result has.
+	members ranks
+	tables  []grid.Table
 	// whole is set if the tables go into a new SQLite file with labels.
 	whole *sqlitefile.Whole
 	// folder is set once the files of FILE cells have been written.
@@ -93,6 +99,7 @@ func (e *exporter) note(format string, args ...any) {
 }
 
 func export(ctx context.Context, r *repo.Repo, name string, o ExportOptions, write func(*exporter) error) (*Exported, error) {
+	o.Plain = o.Plain || o.Passing
 	e := &exporter{ExportOptions: o, repo: r}
 	err := e.chooseFormat()
 	if err == nil {
@@ -105,12 +112,21 @@ func export(ctx context.Context, r *repo.Repo, name string, o ExportOptions, wri
 		return nil, o.Spell.Reword(err)
 	}
 	if !e.Passing {
-		err = r.ChangeMetadata(e.record.Remember)
+		err = r.ChangeMetadata(e.remember)
 	}
-	if err != nil { // as in a database on a locked stick
-		e.note("the export could not be remembered (%v), so import it with %v", err, setting.Base.To(e.record.Commit.Short()))
+	if err != nil && !e.record.Committed { // as in a database on a locked stick
+		e.note("the export could not be remembered (%v), so commit its rows before you import it", err)
 	}
 	return e.result(), nil
+}
+
+func (e *exporter) remember(notes *repo.Metadata) error {
+	if e.members != nil {
+		if err := e.record.KeepMembers(e.repo.Store, e.members.encode()); err != nil {
+			return err
+		}
+	}
+	return e.record.Remember(notes)
 }
 
 func (e *exporter) chooseFormat() (err error) {
@@ -153,13 +169,13 @@ func (e *exporter) begin(ctx context.Context) error {
 // withTables fills in the tables, which can be read while then runs.
 func (e *exporter) withTables(ctx context.Context, name string, then func() error) error {
 	use := func(t grid.Table) error {
-		t.Origin.Result = "the view " + t.Name
+		e.record.Result = "the view " + t.Name
 		if e.Query != "" {
-			t.Origin.Result = aQuery
-			e.noteCopied(t.Names)
+			e.record.Result = aQuery
 		}
-		e.record.Result = t.Origin.Result
-		e.record.Headings = t.Names
+		if !e.Plain {
+			t.Origin.Result = e.record.Result
+		}
 		e.tables = []grid.Table{t}
 		return then()
 	}
@@ -206,10 +222,26 @@ func (e *exporter) withAllTables(ctx context.Context, then func() error) error {
 }
 
 func (e *exporter) addTable(ctx context.Context, t table.Table) error {
-	rows, err := gridOf(ctx, t)
-	rows.Origin = e.record.Only(t.Layout).Label()
+	record := e.record.Only(t.Layout)
+	var labels *origin.Labeller
+	// Scripts add rows to a whole SQLite file without naming their columns, so a table with a key has only its own there.
+	if e.takesLabels(t.Name, t.Position(grid.LabelColumn) >= 0) && (!e.All || e.format == GeoPackage || t.Keyless()) {
+		labels = origin.NewLabeller(record.Version(t.Layout))
+	}
+	rows, err := gridOf(ctx, t, labels)
+	if e.All || !e.Plain {
+		rows.Origin = record.Label()
+	}
 	e.tables = append(e.tables, rows)
 	return err
+}
+
+// takesLabels reports whether some rows get the column of labels. isTaken says that one of their own has its name.
+func (e *exporter) takesLabels(name string, isTaken bool) bool {
+	if isTaken && !e.Plain {
+		e.note("%s has a column called %s, so the file can't say which row is which: rename that column", name, grid.LabelColumn)
+	}
+	return !e.Plain && !isTaken
 }
 
 func (e *exporter) withView(ctx context.Context, name string, use func(grid.Table) error) error {

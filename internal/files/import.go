@@ -34,13 +34,15 @@ type ImportOptions struct {
 	Key   []string
 	Types map[string]string
 	// Base is what the file began as, for Update and Replace: a revision, an export as a Question has named it, or
-	// BaseNow. It may be empty if the file has a label, or if the result doesn't depend on it.
+	// BaseNow. It may be empty if the file says so itself, or overwrites nobody's work.
 	Base string
 	// SameAs names the earlier imports, as a Question has named them and with commas between, of which this file is a
 	// later save. SameAsNone among them says that there is no other.
 	SameAs string
 	// Removed is KeepRemoved or DeleteRemoved. It says what an Update does with rows that were taken out of the file.
 	Removed string
+	// Respelled is KeepRespelled or TakeRespelled. It says whether a text such as 7 for 007 is an edit.
+	Respelled string
 	// ExactKeys says that keys which only look alike are different, and that no row has taken another's key.
 	ExactKeys bool
 	// DryRun does everything but save.
@@ -62,8 +64,6 @@ type ImportOptions struct {
 	// Decimal is "point", "comma" or "either", and Dates is "dmy", "mdy" or "ymd".
 	Decimal, Dates string
 	grid.Hints
-	// Run runs the views, to see whether the file is the export of one.
-	Run Runner
 	// Spell words the settings that errors and notes name.
 	Spell setting.Speller
 }
@@ -92,6 +92,8 @@ func (o *ImportOptions) check() error {
 		return setting.Errorf("%v is keep or delete, not %q", setting.Removed, o.Removed)
 	case o.Removed != "" && o.Mode != Update:
 		return setting.Errorf("%v needs %v", setting.Removed, setting.Update)
+	case !slices.Contains([]string{"", KeepRespelled, TakeRespelled}, o.Respelled):
+		return setting.Errorf("%v is keep or take, not %q", setting.Respelled, o.Respelled)
 	case o.HeaderLine < 0:
 		return setting.Errorf("%v counts from 1", setting.HeaderLine)
 	}

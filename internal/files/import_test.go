@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"tabletrail/internal/base/must"
 	"tabletrail/internal/data/table"
 )
 
@@ -47,7 +48,7 @@ func TestMadeUpKeys(t *testing.T) {
 	d.write("v.csv", "note\nsame\nsame\nfirst\n")
 	for _, name := range []string{"visits", "log"} {
 		d.load(name, "v.csv", ImportOptions{})
-		d.answer(name, "v.csv", ImportOptions{}, AskRepeat, "separate")
+		d.load(name, "v.csv", ImportOptions{})
 		d.expect("SELECT count(*) FROM "+name, "6")
 		if done := d.load(name, "v.csv", replace); done.Counts != (Counts{Rows: 3, Deleted: 3}) {
 			t.Errorf("%s: %+v", name, done.Counts)
@@ -115,7 +116,7 @@ func TestALargeFileInAnyOrder(t *testing.T) {
 	}
 	d.load("counts", d.write("f.csv", "id,species,n,stage\n"+strings.Join(lines, "")), replace)
 	want := d.hash("counts")
-	d.export("counts", "out.csv")
+	must.Get(ExportFile(t.Context(), d.repo, "counts", d.path("out.csv"), ExportOptions{Plain: true}))
 	if d.read("out.csv") != d.read("f.csv") {
 		t.Fatal("the export differs from what was imported")
 	}

@@ -196,7 +196,7 @@ func (im *importer) release() {
 	im.close()
 	if im.laid != nil {
 		im.laid.odd = nil
-		im.laid.following = following{moves: im.laid.moves, doubted: im.laid.doubted, corrected: im.laid.corrected}
+		im.laid.newRows = nil
 	}
 }
 

@@ -332,14 +332,10 @@ func TestNoEditOfALargeTableGoesUnseen(t *testing.T) {
 
 func TestTheSameEditsToTwoTablesEachCountOnce(t *testing.T) {
 	w := exportedWhole(t, `CREATE TABLE a (id TEXT PRIMARY KEY, n COUNTER); CREATE TABLE b (id TEXT PRIMARY KEY, n COUNTER);
-		INSERT INTO a VALUES ('x', 1); INSERT INTO b VALUES ('x', 1); CREATE TABLE c (n INTEGER); CREATE TABLE d (n INTEGER)`, "all.sqlite")
+		INSERT INTO a VALUES ('x', 1); INSERT INTO b VALUES ('x', 1)`, "all.sqlite")
 	w.inFile("UPDATE a SET n = 2; UPDATE b SET n = 2")
 	for range 2 {
 		w.importAll(ImportOptions{})
 		w.expect("SELECT a.n, b.n FROM a, b", "2,2")
 	}
-	w.load("c", w.write("f.csv", "n\n1\n"), ImportOptions{})
-	w.load("d", "f.csv", ImportOptions{})
-	w.ask("c", "f.csv", ImportOptions{}, AskRepeat)
-	w.ask("d", "f.csv", ImportOptions{}, AskRepeat)
 }

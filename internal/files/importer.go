@@ -75,10 +75,10 @@ func (im *importer) prepare(ctx context.Context, data *io.SectionReader) (err er
 	s.attachments = im.newAttachments(ctx)
 	s.fresh = errors.Is(err, table.ErrNoTable)
 	if !s.fresh {
-		if im.records, err = origin.Of(im.work, im.table); err != nil {
+		if im.records, err = origin.Recall(im.work.Metadata); err != nil {
 			return err
 		}
-		im.result.Table, names = im.table.Name, newDictionary(im.table.Layout, im.layouts(im.presumed()))
+		im.result.Table, names = im.table.Name, im.dictionary(nil)
 	}
 	done, err := im.open(ctx, data, names)
 	if err != nil {
@@ -108,7 +108,8 @@ func (im *importer) open(ctx context.Context, data *io.SectionReader, names dict
 	s.File, done = im.opened, func() {}
 	if s.File == nil {
 		s.File, done, err = s.format.open(ctx, grid.Input{Data: data, Path: im.Name, TempDir: im.work.Repo.Env.TempDir(), Table: im.result.Table,
-			Hints: im.Hints, Known: func(heading string) bool { return names.find(heading) >= 0 }, Refuse: s.refuseLine})
+			Hints: im.Hints, Known: func(heading string) bool { return names.find(heading) >= 0 || isLabelColumn(heading) },
+			Refuse: s.refuseLine})
 	}
 	if err != nil {
 		return nil, err
@@ -120,6 +121,7 @@ func (im *importer) open(ctx context.Context, data *io.SectionReader, names dict
 	if s.Point != nil {
 		s.places[len(s.places)-1] = ignored
 	}
+	s.takeLabelColumn(names)
 	if err := im.fitLayer(names); err != nil {
 		done()
 		return nil, err
@@ -148,7 +150,7 @@ func (im *importer) create(ctx context.Context) (err error) {
 	}
 	im.table = table.Table{Layout: s.layout, Rows: im.work.Repo.Env.Trees.Open(chunk.Hash{})}
 	im.Mode = Insert
-	im.base = base{rows: im.table.Rows, sure: true}
+	im.base = base{rows: im.table.Rows}
 	return nil
 }
 
@@ -163,7 +165,7 @@ func (im *importer) fit(names dictionary) error {
 		return err
 	}
 	switch {
-	case im.Mode == Update && l.Keyless() && im.Removed != DeleteRemoved:
+	case im.Mode == Update && l.Keyless() && im.Removed != DeleteRemoved && s.labels == nil:
 		why := setting.Messagef("table %s has no key by which %v could find its rows, so the file must stand for all of them, as under %v", l.Name, setting.Update, setting.Replace)
 		return &Question{Kind: AskRemoved, Why: im.Spell.Texts([]setting.Message{why})[0],
 			Choices: []Choice{{Text: "It is the whole table, and the rows that it lacks were edited or deleted", Answer: Answer{Removed: DeleteRemoved}}}}
@@ -181,7 +183,7 @@ func (im *importer) requireKey() error {
 	for _, i := range l.KeyColumns {
 		c := l.Columns[i]
 		switch {
-		case len(s.Names) == 0 || slices.Contains(s.places, i):
+		case len(s.Names) == 0 || slices.Contains(s.places, i) || s.labels != nil:
 		case c.Default == "" && i != l.MadeUpKey():
 			return fmt.Errorf("the file has no column %s, which is part of the key of %s", c.Name, l.Name)
 		case im.Mode == Update:
@@ -229,8 +231,8 @@ func (im *importer) lay(ctx context.Context) error {
 		}
 	}
 	questions := []func(context.Context, *draft) error{
-		im.refuseCopy, im.refuseRespelledCopy, im.askResult, im.askBase, im.askRespelled, im.refuseShortened, im.askPassedKeys, im.askAlikeKeys, im.askRemoved,
-		im.refuseRespelledNew, im.refusePercents, im.refuseOmitted,
+		im.askRespelled, im.askRespelledRows, im.refuseShortened, im.askPassedKeys, im.askAlikeKeys, im.askComputed, im.askOverwrites, im.askRemoved,
+		im.refuseLostCells, im.refuseRespelledNew, im.refusePercents, im.refuseOmitted,
 	}
 	for _, ask := range questions {
 		if err := ask(ctx, d); err != nil {

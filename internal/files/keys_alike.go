@@ -11,9 +11,11 @@ import (
 	"tabletrail/internal/files/origin"
 )
 
+var differentThings = Choice{Text: "They are different things, and each gets its own row", Answer: Answer{ExactKeys: true}}
+
 // askAlikeKeys returns a Question if the file adds a key that nobody could tell from another.
 func (im *importer) askAlikeKeys(ctx context.Context, d *draft) error {
-	if im.ExactKeys || d.Added == d.madeUp || len(d.odd.columns) == 0 {
+	if im.ExactKeys || d.Added == d.madeUp && d.moves == nil || len(d.odd.columns) == 0 {
 		return nil
 	}
 	byPlain, err := d.odd.collect(ctx, d.current)
@@ -39,7 +41,7 @@ func (im *importer) askAlikeKeys(ctx context.Context, d *draft) error {
 		Why: fmt.Sprintf("the file has new keys (%d) that differ from others only in spaces or in their Unicode form, so their rows would be in %s twice: "+
 			"write each such key in one way", len(pairs), im.table.Name),
 		Rows:    pairs[:min(len(pairs), mostShown)],
-		Choices: []Choice{{Text: "They are different things, and each gets its own row", Answer: Answer{ExactKeys: true}}},
+		Choices: []Choice{differentThings},
 	}
 }
 
@@ -51,8 +53,8 @@ func (d *draft) describeAlike(keys []string) (string, error) {
 	for _, key := range slices.Compact(keys) {
 		inFile, fileErr := origin.Row(d.layout, d.rows, []byte(key))
 		now, nowErr := origin.Row(d.layout, d.current, []byte(key))
-		inBase := d.baseHas([]byte(key))
-		if err := errors.Join(fileErr, nowErr, d.err); err != nil {
+		_, inBase, baseErr := d.base.Get([]byte(key))
+		if err := errors.Join(fileErr, nowErr, baseErr); err != nil {
 			return "", err
 		}
 		switch {

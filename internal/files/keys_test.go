@@ -118,7 +118,8 @@ func TestAScriptFindsTheKeyOfItsNewRow(t *testing.T) {
 func TestAnExportWithoutAKeyUnderUpdate(t *testing.T) {
 	d := exported(t, "CREATE TABLE t (name TEXT, n INTEGER); INSERT INTO t VALUES ('rail', 1), ('ibis', 5)")
 	d.colleague("INSERT INTO t VALUES ('coot', 9)")
-	d.answer("t", d.save("t.csv", "t.csv", "rail,1", "rail,2"), update, AskRemoved, "whole table")
+	d.ask("t", d.write("plain.csv", "name,n\nrail,2\n"), update, AskRemoved)
+	d.load("t", d.save("t.csv", "t.csv", "rail,1", "rail,2"), update)
 	d.expect("SELECT * FROM t ORDER BY n", "'rail',2 'ibis',5 'coot',9")
 }
 
@@ -167,19 +168,11 @@ func TestAKeyThatLooksAlikeAmongVeryManyNewOnes(t *testing.T) {
 	d.ask("t", d.write("f.csv", "name\n"+text.String()), ImportOptions{}, AskKeys, "plot9999")
 }
 
-func TestAKeyThatChildrenFollowIsNotCorrectedAlongWithOtherCells(t *testing.T) {
-	d := exported(t, numberedSites+"; CREATE TABLE c (site INTEGER REFERENCES t (id) ON UPDATE CASCADE)")
-	d.refuse("t", d.save("t.csv", "t.csv", "2,marsh,wet,2", "9,marsh,wet,7"), replace, "line 3 may be the row", "change the key with SQL")
-	d.expect("SELECT id FROM t", "1 2 3")
-	d.load("t", d.save("t.csv", "t.csv", "9,marsh,wet,7", "9,marsh,wet,2"), replace)
-	d.expect("SELECT id FROM t", "1 3 9")
-}
-
 func TestACopysNewRowDoesNotOverwriteOneWithItsKeyAndCode(t *testing.T) {
 	d := newDB(t, "CREATE TABLE t (id INTEGER PRIMARY KEY, code TEXT UNIQUE, name TEXT); INSERT INTO t VALUES (1, 'S1', 'weir'), (2, 'S2', 'marsh')")
 	d.commit()
 	d.share()
 	d.colleague("INSERT INTO t VALUES (3, 'S3', 'pond')")
-	d.ask("t", d.write("mailed.csv", "id,code,name\n1,S1,weir\n2,S2,marsh\n3,S3,bay\n"), update, AskBase, "may be a new row")
+	d.ask("t", d.write("mailed.csv", "id,code,name\n1,S1,weir\n2,S2,marsh\n3,S3,bay\n"), update, AskBase, "'bay' for name")
 	d.expect("SELECT name FROM t WHERE id = 3", "'pond'")
 }

@@ -1,6 +1,7 @@
 package files
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -18,9 +19,6 @@ import (
 // sortMemory bounds the memory in which a file's rows are sorted; the rest goes to disk.
 const sortMemory = 144 << 20
 
-// mostHashes bounds the rows of a plain load that each goroutine notes, to tell whether the file was imported before.
-const mostHashes = 10_000
-
 // A sheet is a file together with the table that it is for.
 type sheet struct {
 	*grid.File
@@ -30,6 +28,11 @@ type sheet struct {
 	places []int   // for each of the file's columns, its position in the table, or ignored or unnamed
 	layout *table.Layout
 	fresh  bool // the table is being made from the file, so no key is made up
+	// labelAt is the place of the file's labels, or -1. labels is set if they name rows of this table, and went maps those
+	// rows' keys to the ones that an earlier save gave them.
+	labelAt int
+	labels  *labelling
+	went    map[string][]byte
 	reading
 	attachments *attachments
 	// tallies are those of the last scan, for refuseTotals.
@@ -49,9 +52,16 @@ func (s *sheet) at(line int64, column string, err error) error {
 	return fmt.Errorf("%s %d, column %s: %w", s.Unit, line, column, err)
 }
 
-// A rowVisitor receives a row with a value for each of the table's columns, NULL where the file has none. It may
-// change those, and the row is valid only during the call. marks is nil if no cell has one.
-type rowVisitor func(line int64, row []value.Value, marks marks) error
+// keyInBase returns the key that an exported row has in the rows that the file is laid over.
+func (s *sheet) keyInBase(exported []byte) []byte {
+	if key, ok := s.went[string(exported)]; ok {
+		return key
+	}
+	return exported
+}
+
+// A rowVisitor receives a reader that is on a row. It may change the row's values, which are valid only during the call.
+type rowVisitor func(line int64, r *rowReader) error
 
 // each passes the file's rows to visitors, as File.Scan does. It may have to start again, and calls restart first.
 func (s *sheet) each(ctx context.Context, restart func(), start func() rowVisitor) (err error) {
@@ -93,6 +103,7 @@ func (s *sheet) scan(ctx context.Context, start func() grid.Visitor) error {
 
 func (s *sheet) scanRows(ctx context.Context, start func() rowVisitor) error {
 	s.tallies = nil
+	s.labels.restart()
 	s.bad.rows, s.bad.texts = nil, nil
 	return s.scan(ctx, func() grid.Visitor {
 		tally := s.newTally()
@@ -102,7 +113,7 @@ func (s *sheet) scanRows(ctx context.Context, start func() rowVisitor) error {
 			err := r.readRow(line, cells)
 			if err == nil {
 				tally.add(line, cells, r.row)
-				err = visit(line, r.row, r.marks)
+				err = visit(line, r)
 			}
 			if err == nil {
 				return nil
@@ -148,45 +159,6 @@ func (s *sheet) describeKey(cells []grid.Cell) string {
 // errSorting marks a failure that is no fault of the file's.
 var errSorting = errors.New("can't sort the rows")
 
-// An entry is a row of the file as the sorter holds it, under its key: a uvarint of the line and two flags, then the
-// number of marks and the marks if it has any, then the cells.
-type entry struct {
-	line   int64
-	madeUp bool
-	marks  marks
-	cells  []byte
-}
-
-const (
-	madeUpFlag = 1 << iota
-	markedFlag
-	flagBits = iota
-)
-
-// appendHead appends all of an entry but its cells.
-func (e entry) appendHead(dst []byte) []byte {
-	head := uint64(e.line) << flagBits
-	if e.madeUp {
-		head |= madeUpFlag
-	}
-	if e.marks == nil {
-		return binary.AppendUvarint(dst, head)
-	}
-	dst = binary.AppendUvarint(dst, head|markedFlag)
-	return append(binary.AppendUvarint(dst, uint64(len(e.marks))), e.marks...)
-}
-
-func decodeEntry(data []byte) entry {
-	head, n := binary.Uvarint(data)
-	e := entry{line: int64(head >> flagBits), madeUp: head&madeUpFlag != 0, cells: data[n:]}
-	if head&markedFlag != 0 {
-		size, n := binary.Uvarint(e.cells)
-		e.marks = e.cells[n : n+int(size)]
-		e.cells = e.cells[n+int(size):]
-	}
-	return e
-}
-
 // A batch is a file's rows, encoded and sorted.
 type batch struct {
 	*sheet
@@ -223,7 +195,7 @@ func (s *sheet) load(ctx context.Context, env *table.Env, byContent bool) (*batc
 			b.unkeyed = extsort.New(env.TempDir(), sortMemory/2)
 		}
 	}, func() rowVisitor {
-		e := &encoder{batch: b, defaults: defaults, keyed: b.sorter.Writer(), content: s.contentColumns()}
+		e := &encoder{batch: b, defaults: defaults, keyed: b.sorter.Writer(), content: s.contentColumns(), old: s.layout.NewRow()}
 		if byContent {
 			e.waiting = b.unkeyed.Writer()
 		}
@@ -244,34 +216,34 @@ type encoder struct {
 	keyed, waiting *extsort.Writer
 	content        []int
 	key, data, sum []byte
-	// hashes has the contentHash of the rows without a key, or in a plain load of the first.
-	hashes []uint64
+	old            *table.Row
+	// hashes has the contentHash of the rows that wait, and departed the old keys of those that have moved.
+	hashes   []uint64
+	departed [][]byte
 }
 
-func (e *encoder) add(line int64, row []value.Value, marks marks) (err error) {
-	l := e.layout
+func (e *encoder) add(line int64, r *rowReader) (err error) {
+	l, row := e.layout, r.row
 	if err := e.defaults.fill(row); err != nil {
 		return fmt.Errorf("%s %d: %w", e.Unit, line, err)
 	}
-	madeUp, err := e.completeKey(line, row)
+	head := entry{line: line, marks: r.marks, isLabelled: r.exportedKey != nil}
+	if head.isLabelled {
+		err = e.placeLabelled(&head, r)
+	} else {
+		err = e.place(&head, row)
+	}
 	if err != nil {
 		return err
 	}
-	if l.Keyless() {
-		e.key = e.series.AppendHiddenKey(e.key[:0], line)
-	} else {
-		e.key, _ = l.AppendKey(e.key[:0], row) // completeKey has left no NULL
-	}
-	if madeUp {
-		e.noteUnkeyed(row)
-	}
-	e.data = entry{line: line, madeUp: madeUp, marks: marks}.appendHead(e.data[:0])
-	head := len(e.data)
+	e.data = head.appendHead(e.data[:0])
+	size := len(e.data)
 	e.data = l.AppendCells(e.data, row)
-	if err := l.CheckSize(e.key, e.data[head:]); err != nil {
+	if err := l.CheckSize(e.key, e.data[size:]); err != nil {
 		return fmt.Errorf("%s %d: %w", e.Unit, line, err)
 	}
-	if madeUp && e.waiting != nil {
+	if head.madeUp && e.waiting != nil {
+		e.hashes = append(e.hashes, contentHash(row, e.content))
 		e.sum = appendContentSum(e.sum[:0], row, e.content)
 		err = e.waiting.Add(append(binary.BigEndian.AppendUint64(e.sum, uint64(line)), e.key...), e.data)
 	} else {
@@ -283,10 +255,53 @@ func (e *encoder) add(line int64, row []value.Value, marks marks) (err error) {
 	return nil
 }
 
-func (e *encoder) noteUnkeyed(row []value.Value) {
-	if len(e.hashes) < mostHashes || e.waiting != nil {
-		e.hashes = append(e.hashes, contentHash(row, e.content))
+// place works out the key of a row that has no label.
+func (e *encoder) place(head *entry, row []value.Value) (err error) {
+	if head.madeUp, err = e.completeKey(head.line, row); err != nil {
+		return err
 	}
+	if e.layout.Keyless() {
+		e.key = e.series.AppendHiddenKey(e.key[:0], head.line)
+	} else {
+		e.key, _ = e.layout.AppendKey(e.key[:0], row) // completeKey has left no NULL
+	}
+	return nil
+}
+
+// placeLabelled works out the key of an exported row. It keeps each part that the file leaves out, or has only respelled.
+func (e *encoder) placeLabelled(head *entry, r *rowReader) error {
+	l, row := e.layout, r.row
+	home := e.keyInBase(r.exportedKey)
+	var err error
+	if e.key, err = l.AppendKey(e.key[:0], row); l.Keyless() || err == nil && bytes.Equal(e.key, home) {
+		e.key = append(e.key[:0], home...)
+		return nil
+	}
+	if err := e.old.Reset(home, nil); err != nil {
+		return err
+	}
+	for _, i := range l.KeyColumns {
+		if !slices.Contains(e.places, i) || r.marks.has(i, omitted) {
+			row[i] = e.old.Column(i)
+		}
+	}
+	written, lacksPart := l.AppendKey(nil, row)
+	for _, i := range l.KeyColumns {
+		if was := e.old.Column(i); e.shows(was, row[i], i, r.marks) {
+			row[i] = was
+		}
+	}
+	if e.key, err = l.AppendKey(e.key[:0], row); err != nil {
+		return fmt.Errorf("%s %d has the %s of %s, but no key: put that back, or empty both if the row is new", e.Unit, head.line, grid.LabelColumn, l.DescribeKey(home))
+	}
+	if lacksPart == nil && !bytes.Equal(written, e.key) {
+		head.written = written
+	}
+	if !bytes.Equal(e.key, home) {
+		head.from = slices.Clone(home)
+		e.departed = append(e.departed, head.from)
+	}
+	return nil
 }
 
 // completeKey fills in the parts of a key that the file left empty, and reports whether that makes it a new key.

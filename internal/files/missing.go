@@ -16,21 +16,18 @@ import (
 	"tabletrail/internal/files/setting"
 )
 
-// R writes NA for no value, and pandas empties words such as None. But NA is also a species' code, and people empty cells
-// too. A program treats all such cells alike, so the cells that are still as they were exported show who made the change.
+// R writes NA for no value, but NA is also a species' code. A program treats all such cells alike, so the cells that are still
+// as they were exported show who wrote it.
 
 // errFromR stops a load that has met NA in a column that takes no text.
 var errFromR = errors.New("the file may have been written by R")
 
-// missingValues is what an export that has come back means by NA, and by an emptied word.
+// missingValues is what an export that has come back means by NA.
 type missingValues struct {
 	// isTypedNull says that NA is no value in the columns that take no text, and isTextNull that it is in the others too.
 	isTypedNull, isTextNull bool
-	// isCode says that somebody typed NA in the columns that take text, and emptied has the words that somebody emptied.
-	isCode  bool
-	emptied map[word]bool
-	// isInDoubt says that a word has gone, and nothing tells who emptied it.
-	isInDoubt bool
+	// isCode says that somebody typed NA in the columns that take text.
+	isCode bool
 }
 
 // A word is a text in one of the table's columns.
@@ -54,11 +51,6 @@ func (s *sheet) readsNAAsNull(column int) bool {
 		return s.missing.isTypedNull
 	}
 	return s.missing.isTextNull && !s.layout.InKey(column)
-}
-
-// isEdit reports whether a change that a program could have made is known to be somebody's.
-func (m *missingValues) isEdit(was, is value.Value, column int) bool {
-	return m.isCode && isTextNA(is) || isEmpty(is) && m.emptied[word{column, string(was.Bytes())}]
 }
 
 // noteTypedNA is for a file that has NA where it can only mean no value. R wrote it if the export had empty cells, and it
@@ -103,7 +95,7 @@ func (s *sheet) hasCell(ctx context.Context, wanted func(*grid.Cell) bool) (bool
 	return false, err
 }
 
-// settleMissing works out what the file means by NA and by emptied words, and reports whether the draft has misread it.
+// settleMissing works out what the file means by NA, and reports whether the draft has misread it.
 func (im *importer) settleMissing(ctx context.Context, d *draft) (isMisread bool, err error) {
 	m := &d.missing
 	isNAOpen := !m.isTextNull && !m.isCode && (d.overlay.sawNA || m.isTypedNull)
@@ -112,16 +104,12 @@ func (im *importer) settleMissing(ctx context.Context, d *draft) (isMisread bool
 			return false, err
 		}
 	}
-	if !isNAOpen && len(d.overlay.lost) == 0 {
+	if !isNAOpen {
 		return false, nil
 	}
 	seen, err := d.observeWords()
-	if err != nil {
+	if err != nil || len(seen.newNA) == 0 {
 		return false, err
-	}
-	isMisread = im.settleEmptied(d, seen)
-	if !isNAOpen || len(seen.newNA) == 0 {
-		return isMisread, nil
 	}
 	return true, im.settleNA(ctx, d, seen)
 }
@@ -159,20 +147,14 @@ func (d *draft) doubtNA(column int, line int64) error {
 
 // eachCell visits the file's cells in some columns, each with the base's. was is nil if the base lacks the row.
 func (d *draft) eachCell(columns []int, visit func(column int, line int64, was *value.Value, is value.Value)) error {
-	movedFrom := map[string][]byte{}
-	for _, move := range d.moves {
-		movedFrom[string(move.To)] = move.From
-	}
 	for p, err := range d.pairs(d.base, false) {
 		if err != nil {
 			return err
 		}
-		old, oldErr := origin.Decode(d.layout, p.key, p.old)
-		if key := d.formerKey(p.key, movedFrom); old == nil && key != nil {
-			old, oldErr = origin.Row(d.layout, d.base, key)
-		}
+		key, cells, formerErr := d.formerRow(p)
+		old, oldErr := origin.Decode(d.layout, key, cells)
 		row, rowErr := origin.Decode(d.layout, p.key, p.cells)
-		if err := errors.Join(oldErr, rowErr); err != nil {
+		if err := errors.Join(formerErr, oldErr, rowErr); err != nil {
 			return err
 		}
 		for _, i := range columns {
@@ -186,18 +168,10 @@ func (d *draft) eachCell(columns []int, visit func(column int, line int64, was *
 	return nil
 }
 
-// formerKey returns the key of the base's row that an added one has been paired with, or nil.
-func (d *draft) formerKey(key []byte, movedFrom map[string][]byte) []byte {
-	if taken := d.rekeyed[string(key)]; taken != nil {
-		return taken
-	}
-	return movedFrom[string(key)]
-}
-
 // seenWords is what a file has for no value, beside its base.
 type seenWords struct {
-	// kept counts the words for no value that are as they were exported. The empty word stands for NULL.
-	kept map[word]int
+	// keptEmpty has the columns of text in which a cell was empty and still is.
+	keptEmpty map[int]bool
 	// newNA has, by column, the first line with an NA that the base lacks.
 	newNA map[int]int64
 	// hasKeptEmpty says that a cell of any column was empty and still is, as R leaves none.
@@ -205,7 +179,7 @@ type seenWords struct {
 }
 
 func (d *draft) observeWords() (seenWords, error) {
-	seen := seenWords{kept: map[word]int{}, newNA: map[int]int64{}}
+	seen := seenWords{keptEmpty: map[int]bool{}, newNA: map[int]int64{}}
 	columns := slices.DeleteFunc(d.given(), func(i int) bool { return d.layout.InKey(i) || d.readsNAAsNull(i) })
 	err := d.eachCell(columns, func(column int, line int64, was *value.Value, is value.Value) {
 		seen.add(d.layout.Columns[column].Type.Kind, column, line, is, was != nil && was.Equal(is))
@@ -218,37 +192,18 @@ func (seen *seenWords) add(kind value.Kind, column int, line int64, is value.Val
 	seen.hasKeptEmpty = seen.hasKeptEmpty || isKept && is.IsNull()
 	switch {
 	case kind != value.KindText:
-	case isKept && (is.IsNull() || respell.IsWordForMissing(is)):
-		seen.kept[word{column, string(is.Bytes())}]++
+	case isKept && is.IsNull():
+		seen.keptEmpty[column] = true
 	case !isKept && isTextNA(is):
 		seen.newNA[column] = cmp.Or(seen.newNA[column], line)
 	}
-}
-
-// settleEmptied takes a word for emptied by hand if most of its cells still have it, and reports whether it found one.
-func (im *importer) settleEmptied(d *draft, seen seenWords) (found bool) {
-	m := &d.missing
-	for w, lost := range d.overlay.lost {
-		switch kept := seen.kept[w]; {
-		case m.isTextNull, slices.Contains(im.Null, w.text):
-		case kept >= lost:
-			if m.emptied == nil {
-				m.emptied = map[word]bool{}
-			}
-			m.emptied[w] = true
-			found = true
-		case kept > 0, d.overlay.respelled == 1:
-			m.isInDoubt = true
-		}
-	}
-	return found
 }
 
 // settleNA decides whether the new NA in columns that take text is a code or no value. If it may be either, that is an error.
 func (im *importer) settleNA(ctx context.Context, d *draft, seen seenWords) (err error) {
 	m := &d.missing
 	columns := slices.Sorted(maps.Keys(seen.newNA))
-	if !m.isTypedNull && slices.ContainsFunc(columns, func(i int) bool { return seen.kept[word{column: i}] > 0 }) {
+	if !m.isTypedNull && slices.ContainsFunc(columns, func(i int) bool { return seen.keptEmpty[i] }) {
 		m.isCode = true
 		return nil
 	}

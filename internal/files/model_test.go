@@ -11,13 +11,12 @@ import (
 	"testing"
 
 	"tabletrail/internal/base/must"
-	"tabletrail/internal/data/table"
 	"tabletrail/internal/files/origin"
 )
 
 // A modelSheet is one person's copy of an export.
 type modelSheet struct {
-	export string
+	labels []string
 	// cells is what it holds, and tallied how much of that has been added since the export.
 	cells, tallied [3]int
 	// working and committed are what the database has taken of it.
@@ -31,14 +30,11 @@ type taken struct {
 }
 
 func (s *modelSheet) text() string {
-	return fmt.Sprintf("id,n,note\n1,%d,a\n2,%d,b\n3,%d,c\n", s.cells[0], s.cells[1], s.cells[2])
+	return withLabels(fmt.Sprintf("id,n,note\n1,%d,a\n2,%d,b\n3,%d,c\n", s.cells[0], s.cells[1], s.cells[2]), s.labels)
 }
 
 // truth answers a question about the sheet.
 func (s *modelSheet) truth(q *Question) Answer {
-	if q.Kind == AskBase {
-		return Answer{Base: origin.Prefix + s.export}
-	}
 	at := slices.IndexFunc(q.Choices, func(c Choice) bool {
 		id := c.Answer.SameAs[strings.LastIndex(c.Answer.SameAs, ",")+1:]
 		return id == SameAsNone || slices.Contains(s.working.ids, id)
@@ -80,7 +76,7 @@ func (m *tallyModel) step() {
 	op := m.random.IntN(12)
 	if len(m.sheets) == 0 || op == 0 {
 		m.export("t", name)
-		m.sheets = append(m.sheets, &modelSheet{export: m.lastRecord().ID, cells: m.want()})
+		m.sheets = append(m.sheets, &modelSheet{labels: m.labels(name), cells: m.want()})
 		m.story = append(m.story, "export "+name)
 		return
 	}
@@ -92,7 +88,7 @@ func (m *tallyModel) step() {
 		s.tallied[row] += m.unit
 		m.story = append(m.story, fmt.Sprint("tally ", at, row))
 	case op == 4 && s.tallied == [3]int{}:
-		m.sheets = append(m.sheets, &modelSheet{export: s.export, cells: s.cells})
+		m.sheets = append(m.sheets, &modelSheet{labels: s.labels, cells: s.cells})
 		m.story = append(m.story, fmt.Sprint("copy ", at))
 	case op == 5 && !dirty:
 		m.others[row] += m.unit
@@ -211,7 +207,7 @@ func TestImportsAndExportsAtOnce(t *testing.T) {
 		})
 		running.Go(func() {
 			var out strings.Builder
-			if _, err := Export(t.Context(), d.repo, "t", &out, ExportOptions{}); err != nil || strings.Count(out.String(), "\n")%rows != 1 {
+			if _, err := Export(t.Context(), d.repo, "t", &out, ExportOptions{Name: "t.csv"}); err != nil || strings.Count(out.String(), "\n")%rows != 1 {
 				t.Errorf("an export of %d lines: %v", strings.Count(out.String(), "\n"), err)
 			}
 		})
@@ -224,13 +220,12 @@ func TestImportsAndExportsAtOnce(t *testing.T) {
 }
 
 // Whatever happens between imports of one sheet, each of its tallies is counted exactly once. Every tally is 1 here, so
-// the sheet often equals a colleague's work by chance. An import may ask only if the answer changes its result.
+// the sheet often equals a colleague's work by chance. An import asks just if it changes a cell that it has brought before.
 func TestEqualTalliesOfOneSheetCountOnce(t *testing.T) {
-	var imports, asked, needless int
 	for seed := range uint64(20) {
 		random := rand.New(rand.NewPCG(seed, 7))
 		m := &tallyModel{db: exported(t, tallies)}
-		s := &modelSheet{export: m.lastRecord().ID, cells: m.want()}
+		s := &modelSheet{labels: m.labels("t.csv"), cells: m.want()}
 		m.sheets = append(m.sheets, s)
 		for range 30 {
 			row := random.IntN(3)
@@ -249,46 +244,13 @@ func TestEqualTalliesOfOneSheetCountOnce(t *testing.T) {
 				m.discard()
 				s.working = s.committed
 			case op > 4:
-				imports++
-				m.write("t.csv", s.text())
-				if results := m.results("t.csv", update); len(results) > 1 {
-					asked++
-					if len(slices.Compact(results)) == 1 {
-						needless++
-					}
+				isAgain := func(row int) bool { return s.working.tallied[row] != 0 && s.working.tallied[row] != s.tallied[row] }
+				_, err := ImportFile(t.Context(), m.repo, "t", m.path(m.write("t.csv", s.text())), ImportOptions{Mode: Update, DryRun: true})
+				if asks := err != nil; asks != slices.ContainsFunc([]int{0, 1, 2}, isAgain) {
+					t.Fatalf("seed %d: %v, with the tallies %d after %d", seed, err, s.tallied, s.working.tallied)
 				}
 				m.bringBack(s, "t.csv")
 			}
 		}
 	}
-	if needless > 0 || asked*6 > imports {
-		t.Errorf("%d of %d imports asked, %d of them for nothing", asked, imports, needless)
-	}
-}
-
-// results returns the rows that an import would leave, for every way of answering it that overwrites no work blindly.
-func (d *db) results(name string, o ImportOptions) (rows []string) {
-	o.DryRun = true
-	o.Preview = func(done *Imported, _, after table.Snapshot) error {
-		result := must.Get(after.Table("t")).Rows.Root().String()
-		if done.Conflicts > 0 { // whose sum depends on the base
-			result += done.Base
-		}
-		rows = append(rows, result)
-		return nil
-	}
-	_, err := ImportFile(d.Context(), d.repo, "t", d.path(name), o)
-	q, ok := errors.AsType[*Question](err)
-	if !ok {
-		d.ok(err)
-		return rows
-	}
-	for _, c := range q.Choices {
-		if c.Answer.Base != BaseNow {
-			answered := o
-			answered.Answer(c.Answer)
-			rows = append(rows, d.results(name, answered)...)
-		}
-	}
-	return rows
 }

@@ -122,7 +122,7 @@ func (r *pointReader) readExported() (map[uint64]bool, error) {
 		}
 		row = stored.AppendValues(row[:0])
 		p := placeOf(row[r.x], row[r.y])
-		places[r.hash(row, p)] = true
+		places[r.hash(cursor.Key(), p)] = true
 		places[maphash.Comparable(r.seed, p)] = true
 	}
 	return places, cursor.Err()
@@ -138,13 +138,12 @@ func placeOf(longitude, latitude value.Value) sqlitefile.Place {
 	return nowhere
 }
 
-func (r *pointReader) hash(row []value.Value, p sqlitefile.Place) uint64 {
-	key, _ := r.layout.AppendKey(nil, row) // a row without a whole key is no exported one
+func (r *pointReader) hash(key []byte, p sqlitefile.Place) uint64 {
 	return maphash.Bytes(r.seed, key) ^ maphash.Comparable(r.seed, p)
 }
 
-// settle gives a row's columns the place of its point, if that is the one that was edited.
-func (r *pointReader) settle(row []value.Value, geometry value.Value) error {
+// settle gives a row's columns the place of its point, if that is the one that was edited. key is the exported row's.
+func (r *pointReader) settle(row []value.Value, key []byte, geometry value.Value) error {
 	longitude, latitude, err := r.columnsOf(geometry)
 	point, columns := placeOf(longitude, latitude), placeOf(row[r.x], row[r.y])
 	if err != nil || point == columns {
@@ -154,7 +153,7 @@ func (r *pointReader) settle(row []value.Value, geometry value.Value) error {
 	if err != nil {
 		return err
 	}
-	keptPoint, keptColumns := exported[r.hash(row, point)], exported[r.hash(row, columns)]
+	keptPoint, keptColumns := exported[r.hash(key, point)], exported[r.hash(key, columns)]
 	if keptPoint == keptColumns { // then what is empty gives way, as in a new row
 		keptPoint, keptColumns = point == nowhere, columns == nowhere
 	}

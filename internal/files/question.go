@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"strings"
 	"time"
 )
@@ -57,6 +58,7 @@ type Answer struct {
 	Base      string `json:"base,omitempty"`
 	SameAs    string `json:"same_as,omitempty"`
 	Removed   string `json:"removed,omitempty"`
+	Respelled string `json:"respelled,omitempty"`
 	Verbatim  bool   `json:"verbatim,omitempty"`
 	ExactKeys bool   `json:"exact_keys,omitempty"`
 }
@@ -70,19 +72,17 @@ const (
 	// KeepRemoved and DeleteRemoved say what an Update does with the rows that were taken out of the file.
 	KeepRemoved   = "keep"
 	DeleteRemoved = "delete"
+	// KeepRespelled and TakeRespelled say what becomes of a text that a program may have respelled.
+	KeepRespelled = "keep"
+	TakeRespelled = "take"
 )
 
 // Answer adds an answer to the options. Earlier answers to other questions stay.
 func (o *ImportOptions) Answer(a Answer) {
-	if a.Base != "" {
-		o.Base = a.Base
-	}
-	if a.SameAs != "" {
-		o.SameAs = a.SameAs
-	}
-	if a.Removed != "" {
-		o.Removed = a.Removed
-	}
+	o.Base = cmp.Or(a.Base, o.Base)
+	o.SameAs = cmp.Or(a.SameAs, o.SameAs)
+	o.Removed = cmp.Or(a.Removed, o.Removed)
+	o.Respelled = cmp.Or(a.Respelled, o.Respelled)
 	o.Verbatim = o.Verbatim || a.Verbatim
 	o.ExactKeys = o.ExactKeys || a.ExactKeys
 }

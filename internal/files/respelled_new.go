@@ -51,7 +51,7 @@ func (im *importer) refuseRespelledNew(_ context.Context, d *draft) error {
 	lines := map[word]int64{}
 	err := d.eachCell(d.given(), func(column int, line int64, was *value.Value, is value.Value) {
 		w := word{column, string(is.Bytes())}
-		if _, isSpelling := d.overlay.spelledFrom(w); isSpelling && lines[w] == 0 && (was == nil || !d.Shows(*was, is, column)) {
+		if _, isSpelling := d.overlay.spelledFrom(w); isSpelling && lines[w] == 0 && (was == nil || !was.Equal(is) && !d.isRespelled(*was, is, column, true)) {
 			lines[w] = line
 		}
 	})

@@ -15,7 +15,6 @@ import (
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/grid"
-	"tabletrail/internal/query/syntax"
 )
 
 // A Runner runs SQL that only reads, and passes the rows of each statement that has any columns to read.
@@ -26,14 +25,20 @@ type Result struct {
 	Names []string
 	// Types are zero for the columns that come from no table.
 	Types []value.Type
+	// Sources name the table's column that each shows, as far as SQLite can tell.
+	Sources []Source
 	// Next returns the next row, which is valid until the next call, or nil.
 	Next func() ([]value.Value, error)
 }
+
+// A Source is a column of a table. It is zero for a computed one.
+type Source struct{ Table, Column string }
 
 // A spool holds a result in a temporary file. Some formats must know its size and its types before they write a row.
 type spool struct {
 	file    *os.File
 	names   []string
+	sources []Source
 	columns []resultColumn
 	count   int64
 }
@@ -92,7 +97,16 @@ func (e *exporter) withResult(ctx context.Context, name, sql string, use func(gr
 	for _, c := range s.columns {
 		t.Types = append(t.Types, c.typeOf())
 	}
-	t.Rows = func(visit func([]value.Value) error) error { return s.rows(ctx, t.Types, visit) }
+	types := t.Types
+	t.Rows = func(visit func([]value.Value) error) error { return s.rows(ctx, types, visit) }
+	if !e.All {
+		e.noteComputed(t.Names, s.sources)
+	}
+	if !e.All && e.takesLabels(name, slices.ContainsFunc(t.Names, isLabelColumn)) {
+		if err := e.labelResult(ctx, &t, s.sources); err != nil {
+			return err
+		}
+	}
 	t.Print = func(w io.Writer, appendRow func([]byte, []value.Value) []byte) error {
 		out := bufio.NewWriterSize(w, spoolBuffer)
 		err := t.Rows(func(row []value.Value) error {
@@ -102,6 +116,15 @@ func (e *exporter) withResult(ctx context.Context, name, sql string, use func(gr
 		return cmp.Or(err, out.Flush())
 	}
 	return use(t)
+}
+
+func (e *exporter) noteComputed(headings []string, sources []Source) {
+	e.record.Headings = headings
+	for at, heading := range headings {
+		if table.Fold(sources[at].Column) != table.Fold(heading) {
+			e.record.Computed = append(e.record.Computed, heading)
+		}
+	}
 }
 
 // distinct numbers the names that come again, as id does in a join.
@@ -125,6 +148,7 @@ func (s *spool) fill(result Result) error {
 		return errors.New("a file takes the rows of one statement, and the SQL has several")
 	}
 	s.names = result.Names
+	s.sources = result.Sources
 	for _, t := range result.Types {
 		s.columns = append(s.columns, resultColumn{declared: t})
 	}
@@ -185,26 +209,4 @@ func widen(v value.Value, class value.Class) value.Value {
 		return value.Real(float64(v.Int()))
 	}
 	return value.TextBytes(v.AppendText(nil))
-}
-
-// noteCopied records which of a query's columns are a table's own, so that a file with only those is not taken for computed.
-func (e *exporter) noteCopied(headings []string) {
-	q, err := syntax.ParseQuery(e.Query)
-	if err != nil || q.With != nil || len(q.Cores) > 1 || len(q.Cores[0].Sources) != 1 || q.Cores[0].GroupBy != nil {
-		return
-	}
-	l := e.data.Catalog.Table(q.Cores[0].Sources[0].Name)
-	if l == nil {
-		return
-	}
-	e.record.Source = l.ID
-	for _, heading := range headings {
-		isColumn := slices.ContainsFunc(l.Columns, func(c table.Column) bool { return syntax.SameName(c.Name, heading) })
-		isComputed := slices.ContainsFunc(q.Cores[0].Results, func(r *syntax.Result) bool {
-			return r.Expr != nil && syntax.SameName(r.Name(), heading) && (r.Expr.Kind != syntax.Column || !syntax.SameName(r.Expr.Name(), heading))
-		})
-		if isColumn && !isComputed {
-			e.record.Copied = append(e.record.Copied, heading)
-		}
-	}
 }

@@ -30,6 +30,8 @@ type reading struct {
 	exported tree.Tree
 	// respells says that a program may have respelled the cells that nobody touched.
 	respells bool
+	// takesTexts says that a text which looks respelled is an edit all the same.
+	takesTexts bool
 	// isExport says that it is known what the file began as, so that NA may be how R wrote no value.
 	isExport bool
 	missing  missingValues
@@ -44,9 +46,13 @@ type reading struct {
 // A rowReader types one goroutine's rows.
 type rowReader struct {
 	*sheet
-	row   []value.Value
-	marks marks // nil, or else spare
-	spare marks
+	// row has a value for each of the table's columns, NULL where the file has none.
+	row []value.Value
+	// exportedKey is that of the row which its label names, if it has one. locator is nil unless the sheet has labels.
+	exportedKey []byte
+	locator     *locator
+	marks       marks // nil, or else spare
+	spare       marks
 	// points is nil unless the file has any.
 	points    *pointReader
 	blobNamed func(placeholder []byte) (value.Value, error)
@@ -54,7 +60,8 @@ type rowReader struct {
 
 func (s *sheet) newRowReader() *rowReader {
 	n := len(s.layout.Columns)
-	return &rowReader{sheet: s, row: make([]value.Value, n), spare: make(marks, n), points: s.newPointReader(), blobNamed: s.placeholders()}
+	return &rowReader{sheet: s, row: make([]value.Value, n), spare: make(marks, n), locator: s.labels.newLocator(),
+		points: s.newPointReader(), blobNamed: s.placeholders()}
 }
 
 func (r *rowReader) mark(column int, mark byte) {
@@ -69,6 +76,13 @@ func (r *rowReader) mark(column int, mark byte) {
 func (r *rowReader) readRow(line int64, cells []grid.Cell) (err error) {
 	clear(r.row)
 	r.marks = nil
+	if r.exportedKey, err = r.readLabel(line, cells); err != nil {
+		return err
+	}
+	return r.readCells(line, cells)
+}
+
+func (r *rowReader) readCells(line int64, cells []grid.Cell) (err error) {
 	var unread []int
 	for at, i := range r.places {
 		cell := &cells[at]
@@ -114,7 +128,7 @@ func (r *rowReader) complete(line int64, cells []grid.Cell, unread []int) error 
 		return nil
 	}
 	last := len(cells) - 1
-	if err := r.points.settle(r.row, cells[last].Value); err != nil {
+	if err := r.points.settle(r.row, r.keyWhenExported(), cells[last].Value); err != nil {
 		return r.at(line, r.Names[last], err)
 	}
 	return nil
@@ -183,18 +197,33 @@ func (r *rowReader) restore(line int64, cells []grid.Cell, at int) error {
 
 // exportedValue returns what the row had in one column when it was exported, or NULL if that isn't known.
 func (r *rowReader) exportedValue(column int) (value.Value, error) {
-	if !r.respells || r.layout.Keyless() {
+	key := r.keyWhenExported()
+	if !r.respells || key == nil {
 		return value.Value{}, nil
-	}
-	key, err := r.layout.AppendKey(nil, r.row)
-	if err != nil {
-		return value.Value{}, nil // part of the key is missing or unread
 	}
 	row, err := origin.Row(r.layout, r.exported, key)
 	if row == nil {
 		return value.Value{}, err
 	}
 	return row[column], nil
+}
+
+// keyWhenExported goes by the row's label, or in a file without labels by its key. It is nil if there is neither.
+func (r *rowReader) keyWhenExported() []byte {
+	if r.labels != nil || r.layout.Keyless() {
+		return r.exportedKey
+	}
+	key, err := r.layout.AppendKey(nil, r.row)
+	if err != nil {
+		return nil // part of the key is missing or unread
+	}
+	return key
+}
+
+// isText reports whether a cell that has been respelled held something that a person may have retyped.
+func (s *sheet) isText(was value.Value, column int) bool {
+	isFromR := isTextNA(was) && s.missing.isTextNull
+	return was.Class() >= value.ClassText && !isEmpty(was) && !isDated(s.layout.Columns[column].Type.Kind) && !isFromR
 }
 
 func (s *sheet) medium() respell.Medium {
@@ -228,7 +257,7 @@ func (s *sheet) shows(was, is value.Value, column int, m marks) bool {
 
 // isRespelled is respell's Is.
 func (s *sheet) isRespelled(was, is value.Value, column int, retyped bool) bool {
-	if s.missing.isEdit(was, is, column) || respell.IsRoundedByHand(was, is, s.keptDecimals) {
+	if s.missing.isCode && isTextNA(is) || s.takesTexts && s.isText(was, column) || respell.IsRoundedByHand(was, is, s.keptDecimals) {
 		return false
 	}
 	kind := s.layout.Columns[column].Type.Kind

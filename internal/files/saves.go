@@ -1,241 +1,391 @@
 package files
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"maps"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/origin"
+	"tabletrail/internal/files/setting"
 	"tabletrail/internal/repo"
-	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
 )
 
-// An earlierSave is an import of which the file may be a later save.
-type earlierSave struct {
-	repo.Import
-	// record is set if this laptop imported it, and knows all its edits. Otherwise only its new rows are known.
+// One export may come back several times: as later saves of one file, or as several people's copies. The history says
+// which imports were of the file's export. If the file has all the edits of one, those are in its base, and so count
+// once. If it lacks any, they may have been taken back or be somebody else's, and only the user knows.
+
+// A save is an earlier import of the file's export, together with those that it was a later save of.
+type save struct {
+	// imports are in order.
+	imports []repo.Import
+	// record is the last one's, if this laptop made it.
 	record *origin.Record
-	// before and after differ by those edits and the edits of the imports that it continues, in the table's present layout.
-	before, after tree.Tree
-	patches       []patch
-	overlap
-
-	// Once it is known to be one, previous is the one that was found before, if any, and rows is the file's base with
-	// the edits of them all. There are several if it was imported elsewhere, or taken for another file, in between.
-	previous *earlierSave
-	rows     tree.Tree
+	// rows are the file's base with their edits.
+	rows tree.Tree
+	// repeated counts the edits that the file has too, and unkeyed those of them that are new rows without a key.
+	repeated, unkeyed int
+	// lacked counts the edits that the file would take back, and losses describes the first.
+	lacked int64
+	losses []string
+	// unadded counts those of them that are new rows.
+	unadded int64
 }
 
-// all yields the save and those that were found before it. s may be nil.
-func (s *earlierSave) all() iter.Seq[*earlierSave] {
-	return func(yield func(*earlierSave) bool) {
-		for save := s; save != nil && yield(save); {
-			save = save.previous
+// earlierSaves are what the file is known to be a later save of.
+type earlierSaves struct {
+	ids []string
+	// rows are the file's base with their edits.
+	rows tree.Tree
+	// went maps the exported keys that they changed to the new ones.
+	went map[string][]byte
+	// added has the keys of their new rows. It is true for those that go if the file lacks them.
+	added map[string]bool
+}
+
+func (e *earlierSaves) hasAdded(key []byte) bool {
+	if e == nil {
+		return false
+	}
+	_, found := e.added[string(key)]
+	return found
+}
+
+func (e *earlierSaves) takesBack(key []byte) bool { return e != nil && e.added[string(key)] }
+
+func splitSaves(sameAs string) []string {
+	return strings.FieldsFunc(sameAs, func(r rune) bool { return r == ',' })
+}
+
+// draftOfNewEdits returns a draft whose base has the edits of the file's earlier saves. The caller closes it.
+func (im *importer) draftOfNewEdits(ctx context.Context) (*draft, error) {
+	d, err := im.draft(ctx, nil)
+	if err != nil || d.bad.any() {
+		return d, err
+	}
+	earlier, err := im.findEarlierSaves(ctx, d)
+	if err == nil && earlier == nil {
+		return d, nil
+	}
+	d.close()
+	if err != nil {
+		return nil, err
+	}
+	return im.draft(ctx, earlier)
+}
+
+// findEarlierSaves returns nil if the file is a later save of no import. If only the user knows, the error is a Question.
+func (im *importer) findEarlierSaves(ctx context.Context, d *draft) (*earlierSaves, error) {
+	saves, err := im.savesOfBase()
+	if err != nil {
+		return nil, err
+	}
+	named := splitSaves(im.SameAs)
+	for _, id := range named {
+		if id != SameAsNone && !slices.ContainsFunc(saves, func(s *save) bool { return s.has(id) }) {
+			return nil, fmt.Errorf("the file can't be a later save of %s: no import of that name began as the same export of %s", id, im.table.Name)
 		}
 	}
-}
-
-// ids returns the IDs of the saves, in the order in which they were found.
-func (s *earlierSave) ids() (ids []string) {
-	for save := range s.all() {
-		ids = slices.Insert(ids, 0, save.ID)
+	if saves, err = im.compareSaves(ctx, d, saves); err != nil {
+		return nil, err
 	}
-	return ids
-}
-
-// has reports whether the edits of an import are among those of the saves.
-func (s *earlierSave) has(id string) bool {
-	for save := range s.all() {
-		if save.ID == id || slices.ContainsFunc(save.patches, func(p patch) bool { return p.id == id }) {
-			return true
+	var found, doubtful []*save
+	for _, s := range saves {
+		isNamed := slices.ContainsFunc(named, s.has)
+		if !isNamed && im.isInDoubt(d, s) {
+			doubtful = append(doubtful, s)
+		} else if isNamed || s.repeated > 0 {
+			found = append(found, s)
 		}
 	}
-	return false
+	if doubtful != nil {
+		return nil, im.askRepeat(found, doubtful)
+	}
+	return im.joinSaves(ctx, d, found)
 }
 
-// A patch is the edits of one import.
-type patch struct {
-	id            string
-	before, after tree.Tree
-}
-
-// ownSaves returns the last save of each file that this laptop has imported, and that may have begun as this one did.
-// imports has the latest first.
-func (im *importer) ownSaves(ctx context.Context, d *draft, imports []repo.Import) (saves []*earlierSave, err error) {
-	kept := im.records.ByEdits()
-	imports = slices.DeleteFunc(slices.Clone(imports), func(i repo.Import) bool { return i.Undone || kept[i.ID] == nil })
-	continued := map[string]bool{}
-	for _, i := range imports {
-		if continued[i.ID] {
-			continue
-		}
-		lineage := im.records.Lineage(i.ID)
-		maps.Copy(continued, lineage)
-		var records origin.Records
-		for _, member := range slices.Backward(imports) {
-			if lineage[member.ID] {
-				records = append(records, kept[member.ID])
-			}
-		}
-		s := &earlierSave{Import: i, record: kept[i.ID]}
-		s.Unkeyed = slices.ContainsFunc(records, func(r *origin.Record) bool { return r.Unkeyed })
-		if im.base.record == nil && !s.Unkeyed {
-			continue
-		}
-		if s.patches, err = im.loadPatches(ctx, d, records); len(s.patches) > 0 {
-			saves = append(saves, s)
-			err = s.join(ctx, d)
-		}
-		if err != nil && !errors.Is(err, table.ErrRekey) {
+// compareSaves compares the file with those of some saves that it may continue, and returns them. Once it is known to be one
+// of this laptop's, that has settled the earlier ones, and every other one here was imported as another file.
+func (im *importer) compareSaves(ctx context.Context, d *draft, saves []*save) ([]*save, error) {
+	named := splitSaves(im.SameAs)
+	if slices.Contains(named, SameAsNone) {
+		saves = slices.DeleteFunc(saves, func(s *save) bool { return !slices.ContainsFunc(named, s.has) })
+	}
+	for _, s := range saves {
+		if err := im.compareSave(ctx, d, s); err != nil {
 			return nil, err
+		}
+	}
+	for at, own := range slices.Backward(saves) {
+		if own.record != nil && (slices.ContainsFunc(named, own.has) || im.isSameFile(own) && own.repeated > 0 && !im.isInDoubt(d, own)) {
+			return slices.DeleteFunc(saves[at:], func(s *save) bool { return s != own && s.record != nil }), nil
 		}
 	}
 	return saves, nil
 }
 
-// loadPatches returns the edits of those imports that follow on from the draft's base, and from each other.
-func (im *importer) loadPatches(ctx context.Context, d *draft, records origin.Records) (patches []patch, err error) {
-	rows := d.base
-	for _, r := range records {
-		p := patch{id: r.Edits}
-		if p.before, err = origin.LoadIn(ctx, im.work, r.EditedIn, r.Before, d.layout); err != nil {
-			return nil, err
-		}
-		if p.after, err = origin.LoadIn(ctx, im.work, r.EditedIn, r.After, d.layout); err != nil {
-			return nil, err
-		}
-		fits := !d.isKnown // the table as it is has them all
-		if !fits {
-			fits, err = p.startsFrom(d.layout, rows)
-		}
-		if fits && d.isKnown && len(records) > 1 {
-			rows, err = withEdits(ctx, d.layout, rows, tree.Diff(p.before, p.after))
-		}
-		if err != nil {
-			return nil, err
-		}
-		if fits {
-			patches = append(patches, p)
-		}
-	}
-	return patches, nil
+func (s *save) has(id string) bool {
+	return slices.ContainsFunc(s.imports, func(i repo.Import) bool { return i.ID == id })
 }
 
-// join gives the save the edits of its patches, one after another.
-func (s *earlierSave) join(ctx context.Context, d *draft) (err error) {
-	patches := s.patches
-	if len(patches) == 1 {
-		s.before, s.after = patches[0].before, patches[0].after
-		return nil
+func (s *save) last() repo.Import { return s.imports[len(s.imports)-1] }
+
+// isInDoubt reports whether the result depends on something that the file doesn't say. New rows without a key may be
+// equal by chance, unless they are in the same file. A script that names a revision may add its rows in batches.
+func (im *importer) isInDoubt(d *draft, s *save) bool {
+	isBatch := im.base.export == "" && !d.deletes && s.unkeyed == 0
+	return s.lacked > s.unadded || s.lacked > 0 && !isBatch || s.unkeyed > 0 && !im.isSameFile(s)
+}
+
+// isSameFile reports whether this laptop has taken the file at this path for a save.
+func (im *importer) isSameFile(s *save) bool {
+	return slices.ContainsFunc(im.records, func(r *origin.Record) bool {
+		return r.Path == im.path && (r.Edits == s.last().ID || r.Edits == "" && slices.Contains(r.Earlier, s.last().ID))
+	})
+}
+
+// savesOfBase returns the imports in effect that began as the file did: as its export or, on this laptop, as the revision
+// that it names.
+func (im *importer) savesOfBase() (saves []*save, err error) {
+	r := im.base.record
+	if r == nil {
+		return nil, nil
 	}
-	s.before = d.env.Trees.Open(chunk.Hash{})
-	s.after = s.before
-	for i, p := range patches {
-		if s.after, err = withEdits(ctx, d.layout, s.after, tree.Diff(p.before, p.after)); err != nil {
+	since, err := im.work.Repo.Graph.Load(r.Commit)
+	if err != nil {
+		return nil, err
+	}
+	imports, err := im.work.ImportsInto(im.table.Layout, since)
+	own, export := im.records.ByEdits(), cmp.Or(im.base.export, r.Export)
+	imports = slices.DeleteFunc(imports, func(i repo.Import) bool {
+		began := own[i.ID]
+		return i.Undone || i.Export != export || export == "" && (began == nil || began.Overwrote || began.Commit != r.Commit)
+	})
+	continued := map[string]bool{}
+	for _, i := range slices.Backward(imports) {
+		if continued[i.ID] {
+			continue
+		}
+		lineage := im.records.Lineage(i.ID)
+		maps.Copy(continued, lineage)
+		members := slices.DeleteFunc(slices.Clone(imports), func(other repo.Import) bool { return !lineage[other.ID] })
+		saves = slices.Insert(saves, 0, &save{imports: members, record: own[i.ID]})
+	}
+	return saves, err
+}
+
+// withImport returns some rows with an import's edits. If another laptop made it, those are all that its commit changed.
+func (im *importer) withImport(ctx context.Context, rows tree.Tree, i repo.Import) (tree.Tree, error) {
+	l := im.table.Layout
+	r := im.records.ByEdits()[i.ID]
+	if r == nil {
+		changes, err := im.work.ChangesBeside(ctx, i, l)
+		if err != nil {
+			return rows, err
+		}
+		return withEdits(ctx, l, rows, changes)
+	}
+	before, beforeErr := origin.LoadIn(ctx, im.work, r.EditedIn, r.Before, l)
+	after, afterErr := origin.LoadIn(ctx, im.work, r.EditedIn, r.After, l)
+	if err := errors.Join(beforeErr, afterErr); err != nil {
+		return rows, err
+	}
+	return withEdits(ctx, l, rows, tree.Diff(before, after))
+}
+
+// compareSave fills in what the file does with the edits of a save.
+func (im *importer) compareSave(ctx context.Context, d *draft, s *save) (err error) {
+	s.rows = d.base
+	for _, i := range s.imports {
+		if s.rows, err = im.withImport(ctx, s.rows, i); errors.Is(err, table.ErrRekey) {
+			why := fmt.Sprintf("the file may repeat %s, but the two can't be compared, since the table has got another key", s.describe())
+			return &Question{Kind: AskRepeat, Why: why, Choices: []Choice{separateFile(nil)}}
+		} else if err != nil {
 			return err
 		}
-		back := patches[len(patches)-1-i]
-		if s.before, err = withEdits(ctx, d.layout, s.before, tree.Diff(back.after, back.before)); err != nil {
+	}
+	unkeyed := map[uint64]int{}
+	for _, e := range d.encoders {
+		for _, hash := range e.hashes {
+			unkeyed[hash]++
+		}
+	}
+	for change, err := range tree.Diff(d.base, s.rows) {
+		before, after, row, decodeErr := decodeChange(d.layout, change, d.rows)
+		if err := cmp.Or(err, decodeErr, d.err, ctx.Err()); err != nil {
 			return err
+		}
+		if d.holds(change.Key) {
+			s.compareRow(d, change.Key, before, after, row)
+		} else {
+			s.compareAbsent(d, change.Key, before, after, unkeyed)
+		}
+	}
+	return d.err
+}
+
+// compareAbsent is for an edit under a key that the file lacks. unkeyed counts the file's rows that have no key, by content.
+func (s *save) compareAbsent(d *draft, key []byte, before, after []value.Value, unkeyed map[uint64]int) {
+	switch {
+	case after == nil:
+		s.repeated++
+	case before != nil:
+		if d.drops(key) || d.departed[string(key)] {
+			s.lose("replaces " + origin.Describe(d.layout, after) + ", which that import edited")
+		}
+	case unkeyed[contentHash(after, d.contentColumns())] > 0:
+		unkeyed[contentHash(after, d.contentColumns())]--
+		s.repeated++
+		s.unkeyed++
+	default:
+		s.unadded++
+		s.lose("takes back " + origin.Describe(d.layout, after) + ", which that import added")
+	}
+}
+
+// compareRow is for an edit of a row that the file has.
+func (s *save) compareRow(d *draft, key []byte, before, after, row []value.Value) {
+	if after == nil {
+		s.lose("brings back " + origin.Describe(d.layout, row) + ", which that import deleted")
+		return
+	}
+	for _, i := range d.overlay.columns {
+		switch {
+		case before != nil && before[i].Equal(after[i]), d.omits(key, i):
+		case after[i].Equal(row[i]):
+			s.repeated++
+		default:
+			s.lose(fmt.Sprintf("has %s for %s in %s, as that import left it", origin.Show(row[i]), d.layout.Columns[i].Name, origin.Describe(d.layout, after)))
+		}
+	}
+}
+
+func (s *save) lose(what string) {
+	s.lacked++
+	if len(s.losses) < mostShown {
+		s.losses = append(s.losses, what)
+	}
+}
+
+// joinSaves lays the edits of some saves on the file's base. It returns nil if there are none.
+func (im *importer) joinSaves(ctx context.Context, d *draft, saves []*save) (_ *earlierSaves, err error) {
+	if saves == nil {
+		return nil, nil
+	}
+	e := &earlierSaves{rows: d.base, went: map[string][]byte{}, added: map[string]bool{}}
+	for _, s := range saves {
+		for _, i := range s.imports {
+			if err := e.addImport(ctx, im, d, i); err != nil {
+				return nil, err
+			}
+		}
+		isNamed := slices.ContainsFunc(splitSaves(im.SameAs), s.has)
+		for change, err := range tree.Diff(d.base, s.rows) {
+			if err != nil {
+				return nil, err
+			}
+			if change.Old == nil {
+				e.added[string(change.Key)] = isNamed
+			}
+		}
+		im.sheet.Notes = append(im.sheet.Notes, setting.Messagef("took only what was edited since %s", s.describe()))
+	}
+	for _, key := range e.went {
+		delete(e.added, string(key))
+	}
+	return e, nil
+}
+
+func (e *earlierSaves) addImport(ctx context.Context, im *importer, d *draft, i repo.Import) (err error) {
+	if slices.Contains(e.ids, i.ID) {
+		return nil
+	}
+	e.ids = append(e.ids, i.ID)
+	before := e.rows
+	if e.rows, err = im.withImport(ctx, before, i); err != nil {
+		return err
+	}
+	if r := im.records.ByEdits()[i.ID]; r != nil {
+		return e.addMoves(d.env.Trees.Open(r.Moves))
+	}
+	for _, move := range d.moves { // the commit has those of the file's moves of which it changed both ends
+		left, leftErr := differs(before, e.rows, move.From)
+		came, cameErr := differs(before, e.rows, move.To)
+		if err := errors.Join(leftErr, cameErr); err != nil {
+			return err
+		}
+		if left && came {
+			e.went[string(move.From)] = move.To
 		}
 	}
 	return nil
 }
 
-// startsFrom reports whether some rows are as the import found them, wherever it edited. Its file may have been taken for
-// another version then, with the same result.
-func (s patch) startsFrom(l *table.Layout, rows tree.Tree) (bool, error) {
-	for change, err := range tree.Diff(s.before, s.after) {
-		before, after, row, decodeErr := decodeChange(l, change, rows)
-		if err := errors.Join(err, decodeErr); err != nil || (row == nil) != (before == nil) {
-			return false, err
-		}
-		for i := range min(len(before), len(after)) {
-			if !before[i].Equal(after[i]) && !before[i].Equal(row[i]) {
-				return false, nil
-			}
-		}
-	}
-	return true, nil
+func differs(a, b tree.Tree, key []byte) (bool, error) {
+	first, _, firstErr := a.Get(key)
+	second, _, secondErr := b.Get(key)
+	return (first == nil) != (second == nil) || !bytes.Equal(first, second), errors.Join(firstErr, secondErr)
 }
 
-// isRepeatedIn reports whether some rows have all those edits of the import that the file still has.
-func (s *earlierSave) isRepeatedIn(d *draft, rows tree.Tree) (bool, error) {
-	for change, err := range tree.Diff(s.before, s.after) {
-		before, after, other, decodeErr := decodeChange(d.layout, change, rows)
-		row, rowErr := origin.Row(d.layout, d.rows, change.Key)
-		if err := errors.Join(err, decodeErr, rowErr); err != nil {
-			return false, err
-		}
-		if after != nil && row != nil && other == nil {
-			return false, nil
-		}
-		for i := range min(len(before), len(after), len(row)) {
-			if !before[i].Equal(after[i]) && row[i].Equal(after[i]) && !other[i].Equal(after[i]) {
-				return false, nil
-			}
-		}
+// addMoves follows the exported keys through one import's moves.
+func (e *earlierSaves) addMoves(moves tree.Tree) error {
+	exported := map[string]string{}
+	for from, to := range e.went {
+		exported[string(to)] = from
 	}
-	return true, nil
+	cursor := moves.Cursor()
+	for cursor.Next() {
+		from := string(cursor.Key())
+		e.went[cmp.Or(exported[from], from)] = slices.Clone(cursor.Value())
+	}
+	return cursor.Err()
 }
 
-// decodeChange returns both sides of a change, and the row with its key among some others. Each is nil for no row.
-func decodeChange(l *table.Layout, change tree.Change, rows tree.Tree) (before, after, row []value.Value, err error) {
-	var errs [3]error
-	before, errs[0] = origin.Decode(l, change.Key, change.Old)
-	after, errs[1] = origin.Decode(l, change.Key, change.New)
-	row, errs[2] = origin.Row(l, rows, change.Key)
-	return before, after, row, errors.Join(errs[:]...)
+// askRepeat asks which of some imports the file is a later save of, besides those that it is known to be.
+func (im *importer) askRepeat(found, doubtful []*save) error {
+	var known []string
+	for _, s := range found {
+		known = append(known, s.last().ID)
+	}
+	slices.Reverse(doubtful)
+	q := &Question{Kind: AskRepeat, Why: "the file began as the same rows as " + doubtful[0].describe() + ", and may be a later save of that one or a separate copy"}
+	for _, s := range doubtful[:min(len(doubtful), mostShown)] {
+		c := Choice{Text: "It is that file again, or a later save: take only what was edited since " + s.describe(),
+			Answer: Answer{SameAs: strings.Join(append(known, s.last().ID), ",")}, Who: im.who.Author, What: s.name(), Overwrites: s.lacked, Losses: s.losses}
+		if commit := s.last().Commit; commit != nil {
+			c.Who = commit.Author
+			c.When = commit.Time
+		}
+		q.Choices = append(q.Choices, c)
+	}
+	q.Choices = append(q.Choices, separateFile(known))
+	return q
 }
 
-// withEdits returns some rows with the cells and rows that the changes lead to, whatever they had before.
-func withEdits(ctx context.Context, l *table.Layout, rows tree.Tree, changes tree.Changes) (tree.Tree, error) {
-	return rows.Apply(ctx, func(yield func(tree.Edit, error) bool) {
-		for change, err := range changes {
-			cells := change.New
-			if err == nil && change.Old != nil && change.New != nil && !rows.Root().IsZero() {
-				cells, err = withChangedCells(l, change, rows)
-			}
-			if !yield(tree.Edit{Key: change.Key, Value: cells, Delete: cells == nil}, err) {
-				return
-			}
-		}
-	})
-}
-
-func withChangedCells(l *table.Layout, change tree.Change, rows tree.Tree) ([]byte, error) {
-	before, after, row, err := decodeChange(l, change, rows)
-	if err != nil || row == nil {
-		return change.New, err
-	}
-	for i := range row {
-		if !before[i].Equal(after[i]) {
-			row[i] = after[i]
-		}
-	}
-	return l.AppendCells(nil, row), nil
+func separateFile(known []string) Choice {
+	return Choice{Text: "It is a separate file, and all its edits count", Answer: Answer{SameAs: strings.Join(append(known, SameAsNone), ",")}}
 }
 
 // name is what the file was called, if this laptop knows.
-func (s *earlierSave) name() string {
+func (s *save) name() string {
 	if s.record == nil || s.record.Path == "" {
 		return ""
 	}
 	return filepath.Base(s.record.Path)
 }
 
-func (s *earlierSave) describe() string {
+func (s *save) describe() string {
 	what := "the import of " + cmp.Or(s.name(), "a file")
-	if s.Commit == nil {
+	if s.last().Commit == nil {
 		return what + ", which is not committed yet"
 	}
-	return fmt.Sprintf("%s by %s on %s, in %s", what, s.Commit.Author, origin.When(s.Commit.Time), origin.Subject(s.Commit))
+	return what + " " + origin.Credit(s.last().Commit)
 }

@@ -14,6 +14,7 @@ import (
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/grid"
+	"tabletrail/internal/files/origin"
 )
 
 // A tableScan reads a table's rows for an export.
@@ -22,10 +23,12 @@ type tableScan struct {
 	ctx   context.Context
 	task  *progress.Task
 	count int64
+	// labels is nil if the rows get none.
+	labels *origin.Labeller
 }
 
-// gridOf returns a table as the formats take it.
-func gridOf(ctx context.Context, t table.Table) (g grid.Table, err error) {
+// gridOf returns a table as the formats take it. labels may be nil.
+func gridOf(ctx context.Context, t table.Table, labels *origin.Labeller) (g grid.Table, err error) {
 	g = grid.Table{Name: t.Name, Key: t.Names(t.KeyColumns), Schema: &t.Schema}
 	if g.Count, err = t.Rows.Count(); err != nil {
 		return g, err
@@ -34,8 +37,11 @@ func gridOf(ctx context.Context, t table.Table) (g grid.Table, err error) {
 		g.Names = append(g.Names, c.Name)
 		g.Types = append(g.Types, c.Type)
 	}
+	if labels != nil {
+		addLabelColumn(&g)
+	}
 	start := func() *tableScan {
-		return &tableScan{Table: t, ctx: ctx, count: g.Count, task: progress.Start(ctx, "exporting "+t.Name, progress.Rows, g.Count)}
+		return &tableScan{Table: t, ctx: ctx, count: g.Count, labels: labels, task: progress.Start(ctx, "exporting "+t.Name, progress.Rows, g.Count)}
 	}
 	g.Rows = func(visit func([]value.Value) error) error {
 		s := start()
@@ -50,17 +56,38 @@ func gridOf(ctx context.Context, t table.Table) (g grid.Table, err error) {
 	return g, nil
 }
 
+// addLabelColumn gives a table one more column, which its rows must then have.
+func addLabelColumn(g *grid.Table) {
+	text := value.Type{Kind: value.KindText}
+	g.HasLabels = true
+	g.Names = append(g.Names, grid.LabelColumn)
+	g.Types = append(g.Types, text)
+	if g.Schema != nil {
+		g.Schema = new(g.Schema.Clone())
+		g.Schema.Columns = append(g.Schema.Columns, table.Column{Name: grid.LabelColumn, Type: text})
+	}
+}
+
 // between visits the rows from one key up to another. A nil key is no bound.
 func (s *tableScan) between(ctx context.Context, from, to []byte, visit func([]value.Value) error) error {
 	var values []value.Value
+	var label []byte
+	first, err := s.Rows.Rank(append([]byte{}, from...))
+	if err != nil {
+		return err
+	}
 	row := s.NewRow()
 	cursor := s.Rows.Cursor()
-	n := 0
+	n := int64(0)
 	for ok := cursor.Seek(from); ok && (to == nil || bytes.Compare(cursor.Key(), to) < 0); ok = cursor.Next() {
 		if err := row.Reset(cursor.Key(), cursor.Value()); err != nil {
 			return err
 		}
 		values = row.AppendValues(values[:0])
+		if s.labels != nil {
+			label = s.labels.Append(label[:0], origin.Place{Row: first + n})
+			values = append(values, value.TextBytes(label))
+		}
 		if err := visit(values); err != nil {
 			return err
 		}

@@ -55,7 +55,7 @@ func (s *sheet) noteDecimals(ctx context.Context) error {
 
 // draftKeepingDecimals is draftOnce, for a file in which noteDecimals may have found a number. That is proof only in the
 // row that had it, since a new row may have been given a copy.
-func (im *importer) draftKeepingDecimals(ctx context.Context, earlier *earlierSave) (*draft, error) {
+func (im *importer) draftKeepingDecimals(ctx context.Context, earlier *earlierSaves) (*draft, error) {
 	s := im.sheet
 	d, err := im.draftOnce(ctx, earlier)
 	if err != nil || s.keptDecimals == 0 || d.bad.any() {
@@ -160,7 +160,7 @@ func (s *shortening) example() (was, is value.Value, found bool) {
 
 // refuseShortened refuses an export that has come back with a whole column cut short.
 func (im *importer) refuseShortened(_ context.Context, d *draft) error {
-	if !d.respells || d.Separator == 0 || d.Changed+d.lacking < 2 {
+	if !d.respells || d.Separator == 0 || d.Changed+d.Deleted < 2 {
 		return nil
 	}
 	suspects, err := d.shortenings()

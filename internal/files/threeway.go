@@ -123,19 +123,23 @@ func (g group) onto(ctx context.Context, data table.Snapshot) (_ table.Snapshot,
 	for i := 0; i < len(g) && err == nil; i++ {
 		data, err = g[i].laid.onto(ctx, data)
 	}
-	return data, err
+	if err != nil {
+		return data, err
+	}
+	return g.cascade(ctx, data)
 }
 
 // onto returns some tables with the draft's rows in place of its base.
 func (d *draft) onto(ctx context.Context, data table.Snapshot) (table.Snapshot, error) {
 	data, err := data.With(table.Table{Layout: d.layout, Rows: d.rows})
-	if err == nil {
-		data, err = d.recordGuesses(ctx, data)
+	changes := slices.Clone(d.moves)
+	for _, key := range d.replaced {
+		changes = append(changes, table.Replacement(key))
 	}
-	if err != nil || len(d.moves) == 0 || !d.deletes {
+	if err != nil || changes == nil {
 		return data, err
 	}
-	return data.WithMoves(ctx, d.layout.Name, d.moves)
+	return data.WithMoves(ctx, d.layout.Name, changes)
 }
 
 // tablesThen returns the tables as they were when the file began, with the drafts' bases among them, and the commit

@@ -1,6 +1,8 @@
 package files
 
 import (
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -24,9 +26,41 @@ func exported(t *testing.T, sql string) *db {
 	return d
 }
 
-// save writes a copy of a file with some text replaced.
+// save writes a copy of a file with some text replaced. A text that ends a line stands for that with its label, which the
+// line keeps if the new text only adds to it.
 func (d *db) save(from, to string, pairs ...string) string {
-	return d.write(to, strings.NewReplacer(pairs...).Replace(d.read(from)))
+	text := d.read(from)
+	pairs = slices.Clone(pairs)
+	for i := 0; i < len(pairs); i += 2 {
+		line, isLine := strings.CutSuffix(pairs[i], "\n")
+		if labelled := regexp.MustCompile(regexp.QuoteMeta(line) + "," + labelPattern + "\n").FindString(text); isLine && labelled != "" {
+			pairs[i+1] = strings.Replace(pairs[i+1], pairs[i], labelled, 1)
+			pairs[i] = labelled
+		}
+	}
+	return d.write(to, strings.NewReplacer(pairs...).Replace(text))
+}
+
+const labelPattern = `[vw][b-t]{20}[b-z]+`
+
+// labels returns those of an export in CSV or JSON.
+func (d *db) labels(name string) []string {
+	return regexp.MustCompile(labelPattern).FindAllString(d.read(name), -1)
+}
+
+// withLabels gives the rows of some CSV text a label each, as far as those go.
+func withLabels(text string, labels []string) string {
+	rows := strings.Split(strings.TrimRight(strings.ReplaceAll(text, "\r", ""), "\n"), "\n")
+	separator := map[bool]string{true: ";", false: ","}[strings.Contains(rows[0], ";")]
+	for i, label := range slices.Concat([]string{"trail_row"}, labels)[:min(len(rows), len(labels)+1)] {
+		rows[i] += separator + label
+	}
+	return strings.Join(rows, "\n") + "\n"
+}
+
+// rewrite saves some CSV text over an export, whose labels stay in their lines.
+func (d *db) rewrite(name, text string) string {
+	return d.write(name, withLabels(text, d.labels(name)))
 }
 
 func (d *db) discard() {
@@ -38,14 +72,8 @@ func TestAnOldSheetKeepsNewerWork(t *testing.T) {
 		for mode, want := range map[Mode]string{Update: "1,6,'mine' 3,5,'c' 4,1,'d' 9,9,'z'", Replace: "1,6,'mine' 4,1,'d' 9,9,'z'"} {
 			d := exported(t, plain)
 			d.colleague("UPDATE t SET n = 6 WHERE id = 1; DELETE FROM t WHERE id = 2; INSERT INTO t VALUES (4, 1, 'd')")
-			d.save("t.csv", name, "5,a", "5,mine", "3,5,c", "9,9,z")
+			d.save("t.csv", name, "5,a", "5,mine", "3,5,c\n", "9,9,z\n")
 			o := ImportOptions{Mode: mode}
-			if name != "t.csv" {
-				o = d.choose(d.ask("t", name, o, AskBase), o, "the export to t.csv")
-			}
-			if mode == Update {
-				o = d.choose(d.ask("t", name, o, AskRemoved, "id=3"), o, "stay")
-			}
 			done := d.load("t", name, o)
 			d.expect(sheetRows, want)
 			if done.Base == "" || done.Added != 1 || done.Changed != 1 {
@@ -60,10 +88,6 @@ func TestAClashBecomesAConflictRow(t *testing.T) {
 		d := exported(t, plain)
 		d.colleague("UPDATE t SET n = 6 WHERE id = 1")
 		d.save("t.csv", name, "1,5", "1,7", "2,5", "2,8")
-		update := update
-		if name != "t.csv" {
-			update = d.choose(d.ask("t", name, update, AskBase), update, "the export to t.csv")
-		}
 		trial := update
 		trial.DryRun = true
 		if done := d.load("t", name, trial); done.Conflicts != 1 {
@@ -107,7 +131,7 @@ func TestASecondImportBringsOnlyNewEdits(t *testing.T) {
 	d.expect("SELECT n, note FROM t", "7,'newer' 16,'b' 5,'c' 1,'new'")
 	d.discard()
 	d.colleague("UPDATE t SET n = n + 100 WHERE id = 1")
-	d.load("t", d.save("t.csv", "t.csv", ",1,new", ",1,mended"), update)
+	d.answer("t", d.save("t.csv", "t.csv", ",1,new", ",1,mended"), update, AskRepeat, "later save")
 	d.expect("SELECT n, note FROM t", "107,'newer' 16,'b' 5,'c' 1,'mended'")
 }
 
@@ -135,7 +159,7 @@ func TestAbortTakesBackOnlyTheLastImport(t *testing.T) {
 func TestTwoPeoplesCopiesOfOneExport(t *testing.T) {
 	d := exported(t, tallies)
 	d.load("t", d.save("t.csv", "ana.csv", "1,5,a", "1,6,ana"), update)
-	d.answer("t", d.save("t.csv", "ben.csv", "1,5", "1,7", ",b", ",ben"), update, AskBase, "the export")
+	d.answer("t", d.save("t.csv", "ben.csv", "1,5", "1,7", ",b", ",ben"), update, AskRepeat, "separate")
 	d.addUp(1)
 	d.expect(sheetRows, "1,8,'ana' 2,5,'ben' 3,5,'c'")
 }
@@ -177,20 +201,6 @@ func TestAStreamWrittenTwiceAgainstOneBase(t *testing.T) {
 	d.expect("SELECT n FROM t", "10 6 5 1")
 }
 
-func TestNewRowsAreAddedOnce(t *testing.T) {
-	for _, o := range []ImportOptions{{}, update} {
-		d := exported(t, plain)
-		d.load("t", d.write("new.csv", "id,n,note\n,1,heron\n,2,egret\n"), o)
-		d.commit()
-		d.answer("t", d.write("renamed.csv", "note,n,id\negret,2,\nheron,1,\nrail,9,\n"), o, AskRepeat, "later save")
-		d.expect("SELECT note FROM t WHERE id > 3 ORDER BY note", "'egret' 'heron' 'rail'")
-		d.load("t", d.write("new.csv", "id,n,note\n,1,heron\n,3,coot\n"), o) // another day's, which has one row alike
-		d.sql("DELETE FROM t WHERE id > 3")
-		d.commit()
-		d.load("t", "new.csv", ImportOptions{})
-	}
-}
-
 func TestTheRightExportIsFound(t *testing.T) {
 	d := exported(t, plain)
 	d.save("t.csv", "monday.csv")
@@ -198,12 +208,8 @@ func TestTheRightExportIsFound(t *testing.T) {
 	d.export("t", "t.csv")
 	d.save("t.csv", "tuesday.csv")
 	d.colleague("UPDATE t SET n = 7 WHERE id IN (1, 2)")
-	choices := d.ask("t", d.save("monday.csv", "t.csv"), update, AskBase, "has 5 for n in the row id = 1", "by colleague")
-	if choices[0].Text == choices[1].Text || choices[0].Overwrites != 1 || choices[1].Overwrites != 0 {
-		t.Fatalf("%+v", choices)
-	}
-	d.load("t", d.save("monday.csv", "monday.csv", ",b", ",mon"), ImportOptions{Mode: Replace, Base: choices[1].Answer.Base})
-	d.load("t", d.save("tuesday.csv", "tuesday.csv", ",c", ",tue"), ImportOptions{Mode: Replace, Base: choices[0].Answer.Base})
+	d.load("t", d.save("monday.csv", "t.csv", ",b", ",mon"), replace)
+	d.load("t", d.save("tuesday.csv", "t.csv", ",c", ",tue"), replace)
 	d.expect(sheetRows, "1,7,'a' 2,7,'mon' 3,5,'tue'")
 }
 

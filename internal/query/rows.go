@@ -26,6 +26,8 @@ type Column struct {
 	Name string
 	// Type is that of the table's column that it shows, and the zero Type for any other expression.
 	Type value.Type
+	// Table and Source name that column.
+	Table, Source string
 }
 
 // read starts a query.
@@ -64,6 +66,8 @@ func (e *engine) columns(stmt *sqlite3.Stmt) []Column {
 		if l := e.catalog.Table(stmt.ColumnTableName(n)); l != nil {
 			if i := l.Position(stmt.ColumnOriginName(n)); i >= 0 {
 				columns[n].Type = l.Columns[i].Type
+				columns[n].Table = l.Name
+				columns[n].Source = l.Columns[i].Name
 			}
 		}
 	}

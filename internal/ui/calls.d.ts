@@ -121,7 +121,7 @@ interface Imported {
   table: string; rows: number; added: number; changed: number; deleted: number; conflicts: number;
   created_columns?: string[]; notes?: string[]; kept?: number; kept_rows?: string[]; like: string; preview: TableChanges[] | null; seen: string;
 }
-interface ImportChoice { text: string; answer: { base?: string; same_as?: string; removed?: string; verbatim?: boolean }; overwrites?: number; losses?: string[] }
+interface ImportChoice { text: string; answer: { base?: string; same_as?: string; removed?: string; respelled?: string; verbatim?: boolean }; overwrites?: number; losses?: string[] }
 interface Question { kind: string; why: string; rows?: string[]; choices: ImportChoice[] }
 interface SQLResult { columns: Column[] | null; rows: Cell[][]; more: boolean; results: number; effects: Effects | null }
 

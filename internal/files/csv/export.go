@@ -27,13 +27,14 @@ type exporter struct {
 	types     []value.Type
 	separator byte
 	verbatim  bool
+	hasLabels bool
 	guarded   atomic.Int64
 }
 
 // Write writes a whole table. Unless verbatim is set, it puts an apostrophe before text that a spreadsheet would run
 // as a formula, which Open takes off again, and returns how often it did.
 func Write(w io.Writer, t grid.Table, separator byte, verbatim bool) (guarded int64, err error) {
-	e := &exporter{types: t.Types, separator: separator, verbatim: verbatim}
+	e := &exporter{types: t.Types, separator: separator, verbatim: verbatim, hasLabels: t.HasLabels}
 	var header []byte
 	for i, name := range t.Names {
 		if i > 0 {
@@ -57,6 +58,8 @@ func (e *exporter) appendRow(dst []byte, row []value.Value) []byte {
 		case v.IsNull():
 		case v.Class() == value.ClassInt:
 			dst = strconv.AppendInt(dst, v.Int(), 10)
+		case e.hasLabels && i == len(row)-1:
+			dst = append(dst, v.Bytes()...)
 		case v.Class() == value.ClassText && (kind == value.KindText || kind == value.KindJSON):
 			dst = e.appendText(dst, v.Bytes(), false)
 		default:

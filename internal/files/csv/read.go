@@ -32,7 +32,7 @@ type reader struct {
 	start     int64 // the offset of the first row
 	line      int64 // and its line
 	width     int
-	named     int // the fields up to the header's last name
+	named     int // the fields up to the header's last name, other than that of the labels
 	blockSize int
 }
 
@@ -171,7 +171,7 @@ func (r *reader) visitRow(p *parser, line int64, visit grid.Visitor) error {
 	return visit(line, p.cells)
 }
 
-// fitWidth forgives only the empty, unnamed columns at the header's end. Any other difference may mean that
+// fitWidth forgives only the unnamed columns at the header's end, and the labels. Any other difference may mean that
 // values have slipped into the wrong columns.
 func (r *reader) fitWidth(p *parser, line int64) error {
 	if n := len(p.cells); r.named <= n && n < r.width {

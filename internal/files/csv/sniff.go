@@ -49,7 +49,7 @@ func (t *trial) open(in grid.Input, head []byte) (*grid.File, error) {
 	r := &reader{dialect: t.dialect, data: in.Data, label: "reading " + in.Table, start: int64(end.at), line: end.line, width: len(names), blockSize: blockSize}
 	r.refuse = in.Refuse
 	for i, name := range names {
-		if name != "" {
+		if name != "" && name != grid.LabelColumn {
 			r.named = i + 1
 		}
 	}

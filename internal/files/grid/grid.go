@@ -57,6 +57,9 @@ func BlankRow(cells []Cell) bool {
 // NullRow stands for a row of NULLs, alone in its first cell, in the formats where an empty row is no row.
 const NullRow = `\N`
 
+// LabelColumn is the heading of the last column of an export, in which each row says where it came from.
+const LabelColumn = "trail_row"
+
 // A Visitor receives rows with one cell for each of the file's columns. They are valid only during the call.
 // Lines rise through the file, and no two rows share one.
 type Visitor func(line int64, cells []Cell) error
@@ -157,6 +160,8 @@ type Table struct {
 	Count int64
 	// Origin is for the formats that can carry it.
 	Origin Origin
+	// HasLabels says that the last column is LabelColumn.
+	HasLabels bool
 	// Schema is nil for the result of a query. Point is set if the rows are to be points on a map.
 	Schema *table.Schema
 	Point  *Point

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
-	"tabletrail/internal/data/table"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
 )
@@ -17,11 +16,11 @@ import (
 const (
 	// NoteName is the name of the note in which a database keeps its records.
 	NoteName   = "exports"
-	noteFormat = 3
+	noteFormat = 4
 	// mostRecords is how many files a database remembers.
 	mostRecords = 1000
-	// mostHeld is how many of the imported ones keep their rows from cleanup.
-	mostHeld = 8
+	// mostWhole is how many imports keep whole versions of a table from cleanup.
+	mostWhole = 8
 )
 
 // Records are in the order in which they were made.
@@ -43,31 +42,6 @@ func Recall(notes *repo.Metadata) (Records, error) {
 		return nil, fmt.Errorf("the database's list of exports: %w", err)
 	}
 	return n.Records, nil
-}
-
-// Of returns the records of a table. A table that was made again, and is still empty, has none.
-func Of(w *repo.Work, t table.Table) (Records, error) {
-	all, err := Recall(w.Metadata)
-	if err != nil {
-		return nil, err
-	}
-	var records Records
-	for _, r := range all {
-		catalog, err := w.Repo.Env.LoadCatalog(r.Catalog)
-		if err != nil {
-			return nil, err
-		}
-		then := counterpart(catalog, w, t.Layout)
-		if then == nil {
-			continue
-		}
-		r = r.Only(then)
-		r.Layout = then
-		if then.Name == r.Table && (then.ID == t.ID || !t.Rows.Root().IsZero()) {
-			records = append(records, r)
-		}
-	}
-	return records, nil
 }
 
 // Last returns the newest record that is wanted, or nil.
@@ -124,56 +98,24 @@ func (r *Record) Remember(notes *repo.Metadata) error {
 	if err != nil {
 		return err
 	}
-	all := slices.Clone(records)
 	records = slices.DeleteFunc(records, func(old *Record) bool {
-		if !r.Imported || !old.Imported || old.Table != r.Table || old.Path != r.Path && !samePath(old.Path, r.Path) {
-			return false
-		}
-		if slices.Contains(r.Earlier, old.Edits) {
-			old.Held, old.HeldIn = chunk.Hash{}, chunk.Hash{}
-		}
-		isNeedless := old.Edits == "" || old.Edits == r.Edits
-		if isNeedless {
-			all.noteReturn(old.Export)
-		}
-		return isNeedless
+		return r.Imported && old.Imported && old.Table == r.Table && old.Path == r.Path && old.EditedIn.IsZero()
 	})
 	return append(records, r).save(notes)
-}
-
-func (records Records) noteReturn(id string) {
-	if export := records.Export(id); export != nil {
-		export.CameBack = true
-	}
-}
-
-// Rename notes that the file at one FullPath has gone to another.
-func Rename(notes *repo.Metadata, from, to string) error {
-	records, err := Recall(notes)
-	if err != nil {
-		return err
-	}
-	for _, r := range records.AtPath(from) {
-		r.Path = to
-	}
-	return records.save(notes)
 }
 
 func (records Records) save(notes *repo.Metadata) error {
 	records = records[max(len(records)-mostRecords, 0):]
 	var keep []chunk.Hash
-	held := 0
+	whole := 0
 	for _, r := range slices.Backward(records) {
-		if !r.HeldIn.IsZero() {
-			held++
+		if r.IsWhole {
+			whole++
 		}
-		if held > mostHeld && r.IsWhole {
+		if whole > mostWhole && r.IsWhole {
 			r.Save = Save{Edits: r.Edits, Earlier: r.Earlier}
 		}
-		if held > mostHeld {
-			r.Held, r.HeldIn = chunk.Hash{}, chunk.Hash{}
-		}
-		keep = append(keep, r.Catalog, r.Commit, r.Held, r.HeldIn, r.Before, r.After, r.EditedIn)
+		keep = append(keep, r.Catalog, r.Commit, r.Members, r.Before, r.After, r.EditedIn, r.Moves)
 		if !r.Committed {
 			keep = append(keep, r.Rows)
 		}
@@ -216,31 +158,4 @@ func samePath(a, b string) bool {
 	}
 	second, err := os.Stat(b)
 	return err == nil && os.SameFile(first, second)
-}
-
-// isInEffect reports whether the working set has the edits of an import, or of a later save of its file.
-func (records Records) isInEffect(r *Record, w *repo.Work) (bool, error) {
-	for _, save := range records {
-		if save != r && !slices.Contains(save.Earlier, r.Edits) {
-			continue
-		}
-		if inEffect, err := save.IsInEffect(w); inEffect || err != nil {
-			return inEffect, err
-		}
-	}
-	return false, nil
-}
-
-// isAway reports whether an export of the table's own rows has yet to come back, and may do so in the place of base.
-func (records Records) isAway(export, base *Record) bool {
-	return export.Result == "" && !export.CameBack && export.mayBeSavedOver(base) &&
-		!slices.ContainsFunc(records, func(r *Record) bool { return !r.IsExport() && r.Export == export.Export })
-}
-
-// mayBeSavedOver reports whether an export may have taken the place of another's file. A spreadsheet saves a workbook as
-// CSV, but a map, a database or a Parquet file keeps its format.
-func (r *Record) mayBeSavedOver(other *Record) bool {
-	ending := strings.ToLower(filepath.Ext(r.Path))
-	keepsFormat := slices.Contains([]string{".gpkg", ".sqlite", ".sqlite3", ".db", ".parquet"}, ending)
-	return !keepsFormat || other == nil || strings.EqualFold(ending, filepath.Ext(other.Path))
 }

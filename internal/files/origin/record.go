@@ -1,8 +1,7 @@
 // Package origin answers one question: which version of a table did a file begin as?
 //
-// A label or the user says so for certain. Otherwise there is only a presumption: the export that was last written to
-// the file's path (record.go), or else the table as it is now. [Check] then searches the table's history for another
-// version that the file could have begun as, and that would give another result. If it finds one, the import must ask.
+// Nothing is inferred. An export says so in a label on each row (label.go), which any laptop can read that has that version
+// (find.go). A laptop also keeps a Record of each file that it writes or reads (memory.go), for what no commit says.
 package origin
 
 import (
@@ -44,23 +43,22 @@ type Record struct {
 	Committed bool       `json:"committed,omitempty"`
 	// Parts are set, in place of Table and Rows, for an export that drew on every table.
 	Parts []Part `json:"parts,omitempty"`
-	// Result names the view or the query whose rows the file has in place of a table's, and Headings are its columns.
-	Result   string   `json:"result,omitempty"`
+	// Result names the view or the query whose rows the file has in place of a table's. If those are some of Table's rows,
+	// Members is a chunk with a bit for each of them.
+	Result  string     `json:"result,omitempty"`
+	Members chunk.Hash `json:"members,omitzero"`
+	// Headings are the result's, and Computed those of them that are not simply a table's column of that name.
 	Headings []string `json:"headings,omitempty"`
-	// Source is the only table that a query read, and Copied are the headings under which it showed that table's columns as they are.
-	Source table.ID `json:"source,omitempty"`
-	Copied []string `json:"copied,omitempty"`
+	Computed []string `json:"computed,omitempty"`
 	// Guarded says that an export put an apostrophe wherever an import takes one off. Those of 0.3.0 did not.
 	Guarded bool `json:"guarded,omitempty"`
-	// CameBack says that an export has been imported, though the record of that import is gone.
-	CameBack bool `json:"came_back,omitempty"`
+
 	// Imported marks the record of an import. Overwrote says that the file was not merged, so that Rows say nothing.
 	Imported  bool `json:"imported,omitempty"`
 	Overwrote bool `json:"overwrote,omitempty"`
 	Save
-	// Held are the rows that the file stood for when it was imported, in the layout of HeldIn.
-	Held   chunk.Hash `json:"held,omitzero"`
-	HeldIn chunk.Hash `json:"held_in,omitzero"`
+	// Held names the table's rows just after an import. They are not kept.
+	Held chunk.Hash `json:"held,omitzero"`
 	// Format1 is set in the record of an import in format 1. Rows are then those that the file stood for.
 	Format1 *struct{} `json:"import,omitempty"`
 
@@ -72,14 +70,14 @@ type Save struct {
 	// Edits is the ID of its history.Import, and Earlier has those of the imports that it continues.
 	Edits   string   `json:"edits,omitempty"`
 	Earlier []string `json:"earlier,omitempty"`
-	// Before and After are trees that differ by its edits, in the layout of EditedIn. That is zero if
-	// they are not kept. IsWhole says that they are whole versions of the table, and Unkeyed that some of the new rows got
-	// their keys from an import.
+	// Before and After are trees that differ by its edits, in the layout of EditedIn. That is zero if they are not kept.
+	// IsWhole says that they are whole versions of the table.
 	Before   chunk.Hash `json:"before,omitzero"`
 	After    chunk.Hash `json:"after,omitzero"`
 	EditedIn chunk.Hash `json:"edited_in,omitzero"`
 	IsWhole  bool       `json:"is_whole,omitempty"`
-	Unkeyed  bool       `json:"unkeyed,omitempty"`
+	// Moves is a tree that maps the keys which it changed to the new ones.
+	Moves chunk.Hash `json:"moves,omitzero"`
 }
 
 // NewID returns a short name that no other laptop will make.
@@ -94,7 +92,7 @@ type Part struct {
 
 // NewExport describes all of data, which is a commit's or the working set on top of it.
 func NewExport(ctx context.Context, w *repo.Work, c *history.Commit, data table.Snapshot) (*Record, error) {
-	id := NewID()
+	id := newExportID()
 	r := &Record{ID: id, Export: id, Time: time.Now().Truncate(time.Second), Catalog: data.Catalog.Hash(), Commit: c.Hash}
 	committed, err := w.Repo.Graph.Snapshot(ctx, c)
 	if err != nil {
@@ -124,11 +122,16 @@ func (r *Record) Only(l *table.Layout) *Record {
 
 // At describes a table as it was at a commit. It returns nil if the table was not there.
 func At(ctx context.Context, w *repo.Work, c *history.Commit, now *table.Layout) (*Record, error) {
+	return In(ctx, w, c, func(then *table.Catalog) *table.Layout { return Counterpart(then, w, now) })
+}
+
+// In describes the table that pick finds at a commit. It returns nil if there is none.
+func In(ctx context.Context, w *repo.Work, c *history.Commit, pick func(*table.Catalog) *table.Layout) (*Record, error) {
 	data, err := w.Repo.Graph.Snapshot(ctx, c)
 	if err != nil {
 		return nil, err
 	}
-	was := counterpart(data.Catalog, w, now)
+	was := pick(data.Catalog)
 	if was == nil {
 		return nil, nil
 	}
@@ -136,8 +139,23 @@ func At(ctx context.Context, w *repo.Work, c *history.Commit, now *table.Layout)
 	return &Record{Table: was.Name, Catalog: c.Catalog, Rows: rows.Root(), Commit: c.Hash, Committed: true, Layout: was}, nil
 }
 
-// counterpart returns the table of an earlier catalog that has become now, or nil.
-func counterpart(earlier *table.Catalog, w *repo.Work, now *table.Layout) *table.Layout {
+// For returns the record of the one table that pick finds among those that the file has, with its Layout, or else nil.
+func (r *Record) For(w *repo.Work, pick func(*table.Catalog) *table.Layout) (*Record, error) {
+	catalog, err := w.Repo.Env.LoadCatalog(r.Catalog)
+	if err != nil {
+		return nil, err
+	}
+	then := pick(catalog)
+	if then == nil || r.Only(then).Table != then.Name {
+		return nil, nil
+	}
+	r = r.Only(then)
+	r.Layout = then
+	return r, nil
+}
+
+// Counterpart returns the table of an earlier catalog that has become now, or nil.
+func Counterpart(earlier *table.Catalog, w *repo.Work, now *table.Layout) *table.Layout {
 	if i := table.MatchTables(earlier, w.Data.Catalog)[w.Data.Catalog.Position(now.Name)]; i >= 0 {
 		return earlier.Tables[i]
 	}
@@ -173,6 +191,8 @@ func (r *Record) String() string {
 		file = filepath.Base(r.Path)
 	}
 	switch {
+	case r.ID == "" && r.Export != "":
+		return "the export of revision " + r.Commit.Short()
 	case r.ID == "":
 		return "revision " + r.Commit.Short()
 	case r.Format1 != nil:
@@ -201,16 +221,6 @@ func (r *Record) Load(ctx context.Context, w *repo.Work, now table.Table) (tree.
 	return env.CarryWithDefaults(ctx, table.Table{Layout: r.Layout, Rows: env.Trees.Open(r.Rows)}, now.Layout)
 }
 
-// IsInEffect reports whether the working set has the edits that an import brought.
-func (r *Record) IsInEffect(w *repo.Work) (bool, error) {
-	since, err := w.Repo.Graph.Load(r.Commit)
-	if err != nil {
-		return false, err
-	}
-	imports, err := w.Imports(since)
-	return r.Edits == "" || slices.ContainsFunc(imports, func(i repo.Import) bool { return i.ID == r.Edits && !i.Undone }), err
-}
-
 // LoadIn returns rows that were written under some catalog, in the layout that the table has now. The error wraps
 // table.ErrRekey if they don't fit its key.
 func LoadIn(ctx context.Context, w *repo.Work, catalog, rows chunk.Hash, now *table.Layout) (tree.Tree, error) {
@@ -219,9 +229,23 @@ func LoadIn(ctx context.Context, w *repo.Work, catalog, rows chunk.Hash, now *ta
 	if err != nil {
 		return tree.Tree{}, err
 	}
-	then := counterpart(tables, w, now)
+	then := Counterpart(tables, w, now)
 	if then == nil {
 		return tree.Tree{}, table.ErrRekey
 	}
 	return env.CarryWithDefaults(ctx, table.Table{Layout: then, Rows: env.Trees.Open(rows)}, now)
+}
+
+// KeepMembers stores a bit for each row of the table that a query's export has.
+func (r *Record) KeepMembers(store chunk.Store, bits []byte) (err error) {
+	r.Members, err = store.Put(append(chunk.AppendHeader(nil, chunk.KindRecord), bits...))
+	return err
+}
+
+// LoadMembers returns what KeepMembers stored, or nil.
+func (r *Record) LoadMembers(store chunk.Store) (bits []byte, err error) {
+	if !r.Members.IsZero() {
+		_, bits, err = chunk.Load(store, r.Members, chunk.KindRecord)
+	}
+	return bits, err
 }

@@ -90,19 +90,6 @@ func (m Medium) withoutOddForm(text string) string {
 	return strconv.FormatFloat(n[0]+n[1]/n[2], 'f', -1, 64)
 }
 
-// oddNumber matches the texts that only an eager program takes for numbers: 10L, 12e, 1 1/2, and 1,2 with its comma for thousands.
-var oddNumber = regexp.MustCompile(`^(\d+[LeE]|\d+ \d+/\d+)$|,(\d\d?|\d{4,})(,|$)`)
-
-// MayBeTyped reports whether a respelling is as likely to be a person's correction.
-func MayBeTyped(was, is value.Value) bool {
-	if was.Class() != value.ClassText || !oddNumber.Match(was.Bytes()) {
-		return false
-	}
-	before, after := string(was.Bytes()), string(is.Bytes())
-	_, err := strconv.ParseFloat(after, 64)
-	return err == nil && (!strings.Contains(before, ",") || after == strings.ReplaceAll(before, ",", ""))
-}
-
 func (m Medium) isSameNumber(was, is string) bool {
 	was = m.withoutOddForm(was)
 	if m == Typed && unitOf(was) != "" && unitOf(is) == "" {

@@ -20,6 +20,7 @@ var (
 	Dates      = Setting{Name: "dates"}
 	Decimal    = Setting{Name: "decimal"}
 	Encoding   = Setting{Name: "encoding"}
+	ExactKeys  = Setting{Name: "exact-keys"}
 	Files      = Setting{Name: "files"}
 	Format     = Setting{Name: "format"}
 	HeaderLine = Setting{Name: "header-line"}
@@ -30,6 +31,7 @@ var (
 	Quotes     = Setting{Name: "quotes"}
 	Removed    = Setting{Name: "removed"}
 	Replace    = Setting{Name: "replace"}
+	Respelled  = Setting{Name: "respelled"}
 	SameAs     = Setting{Name: "same-as"}
 	Separator  = Setting{Name: "separator"}
 	Sheet      = Setting{Name: "sheet"}

@@ -47,19 +47,28 @@ func (w *writer) createViews() error {
 
 // plainName returns the quoted name under which a table or a view is as the database has it.
 func (w *writer) plainName(name string) string {
-	if w.IsGeo {
+	if w.hasPlainTwin(name) {
 		name = plainPrefix + name
 	}
 	return sqltext.Quote(name)
 }
 
+// hasPlainTwin is true of everything in a GeoPackage, and otherwise of the tables whose rows have labels.
+func (w *writer) hasPlainTwin(name string) bool {
+	return w.IsGeo || slices.ContainsFunc(w.layers, func(l *layer) bool { return l.Name == name && l.HasLabels })
+}
+
 // createPlainTables makes a view without the added columns for each table that some view may read.
 func (w *writer) createPlainTables() error {
 	for _, l := range w.layers {
-		if !w.IsGeo || !slices.ContainsFunc(w.Views, func(v table.View) bool { return mentions(v.SQL, l.Name) }) {
+		if !w.hasPlainTwin(l.Name) || !slices.ContainsFunc(w.Views, func(v table.View) bool { return mentions(v.SQL, l.Name) }) {
 			continue
 		}
-		if err := run(w.conn, fmt.Sprintf("CREATE VIEW %s AS SELECT %s FROM %s", w.plainName(l.Name), quoted(l.Names), sqltext.Quote(l.Name))); err != nil {
+		names := l.Names
+		if l.HasLabels {
+			names = names[:len(names)-1]
+		}
+		if err := run(w.conn, fmt.Sprintf("CREATE VIEW %s AS SELECT %s FROM %s", w.plainName(l.Name), quoted(names), sqltext.Quote(l.Name))); err != nil {
 			return err
 		}
 	}
@@ -82,12 +91,9 @@ func (w *writer) definition(v table.View) string {
 		head += v.SQL[tokens[open].Pos:tokens[as].Pos]
 	}
 	body := v.SQL[tokens[as].End():]
-	if !w.IsGeo {
-		return head + "AS" + body
-	}
 	var sources []string
 	for _, name := range w.names() {
-		if name != v.Name && mentions(body, name) {
+		if name != v.Name && w.hasPlainTwin(name) && mentions(body, name) {
 			sources = append(sources, fmt.Sprintf("%s AS (SELECT * FROM %s)", sqltext.Quote(name), w.plainName(name)))
 		}
 	}

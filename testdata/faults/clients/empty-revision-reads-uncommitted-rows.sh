@@ -4,5 +4,5 @@
 . "$(dirname "$0")/lib.sh"
 q "$T" init a && q A sql "CREATE TABLE t (n INTEGER); INSERT INTO t VALUES (1)" && q A commit -m start && q A tag season || exit 2
 q A sql "UPDATE t SET n = 999" || exit 2
-try a export t out.csv --at "${CONTROL:+season}"
+try a export --plain t out.csv --at "${CONTROL:+season}"
 want "the exported value" "$(tail -1 out.csv)" 1

@@ -3,6 +3,7 @@
 # The office converts its old file to milligrams, corrects J1 in it, and imports it. Both have written that cell.
 # Right: a conflict row, or the import asks. In the control Ana writes another number, which clashes.
 . "$(dirname "$0")/lib.sh"
+control_may_ask=1
 start "CREATE TABLE catches (jar TEXT PRIMARY KEY, mass_g REAL); INSERT INTO catches VALUES ('J1', 0.5), ('J2', 0.25)" ana
 must on office export catches catches.csv
 edit office "ALTER TABLE catches ADD COLUMN mass_mg REAL; UPDATE catches SET mass_mg = mass_g * 1000; ALTER TABLE catches DROP COLUMN mass_g"

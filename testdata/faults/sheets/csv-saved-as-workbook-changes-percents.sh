@@ -3,6 +3,7 @@
 # as a workbook. The cells here are those that LibreOffice wrote, with "detect special numbers".
 # Expected: the texts stay, or the import asks. CONTROL=1 saves it as CSV.
 . "$(dirname "$0")/lib.sh"
+respelled=keep
 alone "CREATE TABLE t (id INTEGER PRIMARY KEY, cover TEXT, fee TEXT, began TEXT, n INTEGER);
   INSERT INTO t VALUES (1, '5%', '\$7', '10:30', 1), (2, 'trace', 'free', 'dawn', 2)"
 must on office export t t.csv

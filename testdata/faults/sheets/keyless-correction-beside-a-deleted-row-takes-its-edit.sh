@@ -6,7 +6,7 @@
 alone "CREATE TABLE t (species TEXT, plot INTEGER, stake INTEGER, n INTEGER, note TEXT);
   INSERT INTO t (species, plot, stake, n) VALUES ('a', 2, 11, 9), ('b', 1, 21, 3), ('b', 1, 31, 1), ('c', 3, 41, 7), ('d', 4, 51, 8)"
 must on office export t t.csv
-printf '%s\n' species,plot,stake,n,note a,2,11,9, "b,1,31,$(pick 3 4)," c,3,41,7, d,4,51,8, >t.csv
+printf '%s\n' species,plot,stake,n,note a,2,11,9, "b,1,31,$(pick 3 4)," c,3,41,7, d,4,51,8, | saves t.csv 1 3 4 5
 must on office sql "UPDATE t SET note = 'dug up' WHERE stake = 21"
 must on office commit -m Ben
 doubtful "version" office t t.csv --replace

@@ -7,6 +7,6 @@ alone "CREATE TABLE t (species TEXT, lat REAL, lon REAL, n INTEGER);
     ('toad', 51.86188221, -2.37053362, 5), ('newt', 51.18671252, -2.80544379, 3), ('toad', 51.77145895, -2.76970259, 5)"
 must on office export t t.jsonl
 printf "{\"species\":\"%s\",\"lat\":%.$(pick 5 8)f,\"lon\":%.$(pick 5 8)f,\"n\":%s}\n" eel 51.23461595 -2.57737829 7 toad 51.77145895 -2.76970259 6 \
-  toad 51.86188221 -2.37053362 5 newt 51.18671252 -2.80544379 3 toad 51.77145895 -2.76970259 15 >t.jsonl
+  toad 51.86188221 -2.37053362 5 newt 51.18671252 -2.80544379 3 toad 51.77145895 -2.76970259 15 | saves t.jsonl 1 3 4 5 6
 imports "round" office t t.jsonl --replace
 want "the corrected row" "$(ask office "SELECT lat, lon FROM t WHERE n = 15")" "51.77145895,-2.76970259"

@@ -6,7 +6,7 @@ columns="species TEXT, plot INTEGER, stake INTEGER, flag TEXT"
 start "CREATE TABLE colonies ($columns);
   INSERT INTO colonies (species, plot, stake) VALUES ('ant', 1, 21), ('ant', 1, 31), ('bee', 2, 5)" ana ben
 must on ana export colonies colonies.csv
-printf '%s\n' species,plot,stake,flag ant,1,31, ant,1,21, bee,2,5, > colonies.csv
+printf '%s\n' species,plot,stake,flag ant,1,31, ant,1,21, bee,2,5, | saves colonies.csv
 must on ana import colonies colonies.csv --replace
 control || must on ana sql "CREATE TABLE wider ($columns, soil TEXT); INSERT INTO wider SELECT *, NULL FROM colonies;
   DROP TABLE colonies; ALTER TABLE wider RENAME TO colonies"

@@ -7,7 +7,7 @@ control_may_ask=1
 start "CREATE TABLE colonies (species TEXT, plot INTEGER, stake INTEGER, flag TEXT);
   INSERT INTO colonies (species, plot, stake) VALUES ('ant', 1, 21), ('ant', 1, 31), ('bee', 2, 5)" ana ben
 must on ana export colonies colonies.csv
-printf '%s\n' species,plot,stake,flag $(pick 'ant,1,31, ant,1,21, bee,2,5,' 'ant,1,77, ant,1,21, bee,2,5,') > colonies.csv
+printf '%s\n' species,plot,stake,flag $(pick 'ant,1,31, ant,1,21, bee,2,5,' 'ant,1,77, ant,1,21, bee,2,5,') | saves colonies.csv
 doubtful stake ana colonies colonies.csv --replace
 must on ana sync -m "The stakes were wrong"
 must on ben sql "UPDATE colonies SET flag = 'dead' WHERE stake = 31"

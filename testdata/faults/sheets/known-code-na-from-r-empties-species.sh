@@ -6,6 +6,6 @@
 alone "CREATE TABLE catches (id INTEGER PRIMARY KEY, species TEXT, grams INTEGER); INSERT INTO catches VALUES (1, 'DM', NULL), (2, 'DM', 170), (3, 'NA', 150)"
 must on office export catches catches.csv
 rat=$(pick NA NL)
-printf '%s\n' id,species,grams 1,DM,NA "2,$rat,170" 3,NA,150 "4,$rat,180" > catches.csv
+printf '%s\n' id,species,grams 1,DM,NA "2,$rat,170" 3,NA,150 "4,$rat,180" | saves catches.csv
 doubtful '\bNA\b' office catches catches.csv --update
 want species "$(ask office "SELECT coalesce(species, 'NULL') FROM catches")" "DM $rat NA $rat"

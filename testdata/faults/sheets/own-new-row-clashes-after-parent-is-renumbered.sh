@@ -12,6 +12,6 @@ must on office import counts counts.csv --update
 must on office commit -m newts
 must on office sql "UPDATE sites SET id = 9 WHERE id = $(pick 1 2)"
 must on office commit -m renumber
-printf '%s\n' site,taxon,n 1,eel,1 2,eel,2 1,newt,44 >counts.csv
-works on office import counts counts.csv --update
+sed -i s/newt,4/newt,44/ counts.csv
+later_save office counts counts.csv --update
 want "the newts" "$(ask office "SELECT name, n FROM counts JOIN sites ON id = site WHERE taxon = 'newt'")" Weir,44

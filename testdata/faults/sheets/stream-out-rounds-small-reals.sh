@@ -7,6 +7,6 @@ lat=$(pick 51.12345 51.1234)
 alone "CREATE TABLE t (id INTEGER PRIMARY KEY, lat REAL, mol REAL, note TEXT);
   INSERT INTO t VALUES (1, $lat, 7.539678e-9, 'a'), (2, $lat, 4.393576e-8, 'b')"
 must on office export t t.jsonl
-printf '{"id":%s,"lat":%s,"mol":%s,"note":"%s"}\n' 1 "$lat" 7.53968e-09 a 2 "$lat" 4.39358e-08 z >t.jsonl
+printf '{"id":%s,"lat":%s,"mol":%s,"note":"%s"}\n' 1 "$lat" 7.53968e-09 a 2 "$lat" 4.39358e-08 z | saves t.jsonl
 imports "round" office t t.jsonl --update
 want "the rows" "$(ask office "SELECT mol IN (7.539678e-9, 4.393576e-8), note FROM t")" "1,a 1,z"

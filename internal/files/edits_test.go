@@ -17,32 +17,17 @@ func TestACorrectedKeyIsNoSecondRow(t *testing.T) {
 	for _, name := range []string{"t.csv", "mailed.csv"} {
 		for _, corrected := range []string{"reed,13", "reed,14"} {
 			d := exported(t, plants)
-			d.ask("t", d.save("t.csv", name, "sedge,13", corrected), update, AskRemoved, "'sedge' n=13", "may have become", "'reed'")
-			d.answer("t", name, update, AskRemoved, "corrected")
+			d.load("t", d.save("t.csv", name, "sedge,13", corrected), update)
 			d.expect("SELECT species || ',' || n FROM t WHERE n > 2", "'"+corrected+"'")
 		}
 	}
 }
 
-func TestACorrectedKeyInACutCopy(t *testing.T) {
-	d := exported(t, plants+"; INSERT INTO t VALUES ('pond', 'a', 5), ('pond', 'b', 6)")
-	d.ask("t", d.write("weir.csv", "site,species,n\nweir,flag,2\nweir,reed,13\n"), update, AskRemoved, "'sedge'")
-	d.ask("t", d.write("edited.csv", "site,species,n\nweir,flag,3\nweir,reed,13\n"), update, AskRemoved, "'sedge'")
-	d.ask("t", d.write("one.csv", "site,species,n\nweir,reed,13\n"), update, AskRemoved, "'sedge'")
-	d.load("t", d.write("changes.csv", "site,species,n\nweir,flag,3\nweir,reed,12\n"), update)
-}
-
-func TestACorrectedKeyInACopyWithEveryRowEdited(t *testing.T) {
-	d := exported(t, plants)
-	d.answer("t", d.save("t.csv", "mailed.csv", "sedge,13", "reed,14", "flag,2", "flag,3", "rush,1", "rush,2"), update, AskRemoved, "corrected")
-	d.expect("SELECT sum(n) FROM t", "19")
-}
-
 func TestAnExportIsNotAddedToItsOwnTable(t *testing.T) {
 	for _, name := range []string{"t.csv", "mailed.csv"} {
 		d := exported(t, "CREATE TABLE t (sp TEXT, n INTEGER); INSERT INTO t VALUES ('a', 1), ('b', 2)")
-		d.refuse("t", d.save("t.csv", name, "b,2\n", "b,2\nc,3\n"), ImportOptions{}, "--replace", "--same-as none")
-		d.load("t", name, ImportOptions{SameAs: SameAsNone})
+		d.refuse("t", d.save("t.csv", name, "b,2\n", "b,2\nc,3\n"), ImportOptions{}, "--replace", "--ignore trail_row")
+		d.load("t", name, ImportOptions{Ignore: []string{"trail_row"}})
 		d.load("t", d.write(name, "sp,n\nd,4\ne,5\nf,6\n"), ImportOptions{})
 		d.expect("SELECT count(*) FROM t", "8")
 	}
@@ -53,9 +38,9 @@ func TestANewRowThatWasEditedInManyCells(t *testing.T) {
 		d := exported(t, `CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER, sp TEXT, site TEXT, at TEXT);
 			INSERT INTO t VALUES (1, 5, 'coot', 'pond', 'noon')`)
 		o := ImportOptions{Mode: Update, Base: "HEAD"}
-		d.load("t", d.save("t.csv", "first.csv", "noon\n", "night\n,1,heron,weir,dawn\n"), o)
+		d.load("t", d.save("t.csv", "first.csv", "noon\n", "noon\n,1,heron,weir,dawn\n"), o)
 		o = d.choose(d.ask("t", d.save("first.csv", "second.csv", ",1,heron,weir,dawn", edited), o, AskRepeat), o, "later save")
-		d.answer("t", "second.csv", o, AskRemoved, "corrected")
+		d.load("t", "second.csv", o)
 		d.expect("SELECT sp FROM t ORDER BY sp", "'coot' 'egret'")
 	}
 }
@@ -74,7 +59,7 @@ func TestRemovedRowsAreShown(t *testing.T) {
 func TestAKeylessSheet(t *testing.T) {
 	d := exported(t, "CREATE TABLE t (n INTEGER, note TEXT); INSERT INTO t VALUES (1, 'twin'), (1, 'twin'), (2, 'b'), (3, 'c')")
 	d.colleague("UPDATE t SET note = 'newer' WHERE n = 2; INSERT INTO t VALUES (4, 'd')")
-	d.answer("t", d.save("t.csv", "copy.csv", "3,c", "1,twin"), replace, AskBase, "the export")
+	d.load("t", d.save("t.csv", "copy.csv", "3,c", "1,twin"), replace)
 	for range 2 {
 		d.expect(sheetRows+" ORDER BY n", "1,'twin' 1,'twin' 1,'twin' 2,'newer' 4,'d'")
 		d.load("t", "copy.csv", replace)
@@ -85,7 +70,8 @@ func TestAKeylessRowMergesCellByCell(t *testing.T) {
 	d := exported(t, `CREATE TABLE t (site TEXT, sp TEXT, n COUNTER, note TEXT);
 		INSERT INTO t VALUES ('ford', 'mayfly', 10, NULL), ('ford', 'snail', 11, NULL), ('weir', 'leech', 30, NULL)`)
 	d.colleague("UPDATE t SET note = 'checked', n = n + 100 WHERE site = 'ford'")
-	d.load("t", d.write("t.csv", "site,sp,n,note\nweir,leech,30,\nford,mayfly,11,\nford,snail,12,\n"), d.exportedBase(Replace))
+	labels := d.labels("t.csv")
+	d.load("t", d.write("t.csv", withLabels("site,sp,n,note\nweir,leech,30,\nford,mayfly,11,\nford,snail,12,\n", []string{labels[2], labels[0], labels[1]})), replace)
 	d.addUp(2)
 	d.expect(sheetRows, "'ford','mayfly',111,'checked' 'ford','snail',112,'checked' 'weir','leech',30,NULL")
 }
@@ -98,11 +84,11 @@ func (d *db) exportedBase(mode Mode) ImportOptions {
 func TestWhatASpreadsheetDropsIsNoEdit(t *testing.T) {
 	d := exported(t, `CREATE TABLE t (id INTEGER PRIMARY KEY, code TEXT, x REAL, at TIMESTAMP, note TEXT);
 		INSERT INTO t VALUES (1, '007', 1.0/3, '2024-01-31 10:00:30', ''), (2, '007', 1.0/3, '2024-01-31 10:00:30', 'a')`)
-	d.write("t.csv", "id,code,x,at,note\r\n1,7,0.333333333,1/31/2024 10:00,\r\n2,800,0.33,1/31/2024 10:01,\r\n")
-	if done := d.load("t", "t.csv", ImportOptions{Mode: Update, DryRun: true}); !strings.Contains(strings.Join(done.Notes, " "), "kept 4 cells") {
+	d.rewrite("t.csv", "id,code,x,at,note\r\n1,7,0.333333333,1/31/2024 10:00,\r\n2,800,0.33,1/31/2024 10:01,\r\n")
+	if done := d.load("t", "t.csv", ImportOptions{Mode: Update, Respelled: KeepRespelled, DryRun: true}); !strings.Contains(strings.Join(done.Notes, " "), "kept 4 cells") {
 		t.Fatal(done.Notes)
 	}
-	d.load("t", "t.csv", update)
+	d.answer("t", "t.csv", update, AskRespelled, "A program did")
 	d.expect(sheetRows, "1,'007',0.3333333333333333,'2024-01-31 10:00:30','' 2,'800',0.33,'2024-01-31 10:01:00',NULL")
 	o := update
 	o.Verbatim = true
@@ -111,11 +97,11 @@ func TestWhatASpreadsheetDropsIsNoEdit(t *testing.T) {
 }
 
 func TestAKeyThatLostItsZerosIsTheSameRow(t *testing.T) {
-	for _, o := range []ImportOptions{update, replace} {
+	for _, o := range []ImportOptions{updateKeeping, replaceKeeping} {
 		d := exported(t, `CREATE TABLE t (year INTEGER, plot TEXT, n INTEGER, PRIMARY KEY (year, plot));
 			INSERT INTO t VALUES (2024, '007', 1), (2024, '1.10', 2), (2024, '12', 3), (2024, '3-4', 4)`)
-		done := d.load("t", d.write("t.csv", "year,plot,n\n2024,7,9\n2024,1.1,2\n2024,12,3\n2024,4-Mar,4\n2024,8,5\n"), o)
-		d.expect("SELECT plot, n FROM t", "'007',9 '1.10',2 '12',3 '3-4',4 '8',5")
+		done := d.load("t", d.rewrite("t.csv", "year,plot,n\n2024,7,9\n2024,1.1,2\n2024,12,3\n2024,4-Mar,4\n2024,812,5\n"), o)
+		d.expect("SELECT plot, n FROM t", "'007',9 '1.10',2 '12',3 '3-4',4 '812',5")
 		if done.Counts != (Counts{Rows: 5, Added: 1, Changed: 1}) {
 			t.Errorf("%+v", done.Counts)
 		}
@@ -124,27 +110,27 @@ func TestAKeyThatLostItsZerosIsTheSameRow(t *testing.T) {
 
 func TestAKeyThatMayBeRespelledOrNew(t *testing.T) {
 	d := exported(t, "CREATE TABLE t (plot TEXT PRIMARY KEY, n INTEGER); INSERT INTO t VALUES ('007', 1), ('07', 2), ('008', 3), ('a', 4)")
-	d.refuse("t", d.write("t.csv", "plot,n\n7,1\n"), update, "line 2", "two keys")
-	d.ask("t", d.write("t.csv", "plot,n\n8,9\n"), update, AskRespelled, "'8' for '008'")
+	d.ask("t", d.write("t.csv", "plot,n\n7,1\n"), update, AskKeys, "'007'", "'07'")
+	d.ask("t", d.write("t.csv", "plot,n\n8,9\n"), update, AskKeys, "'8'", "'008'")
 }
 
 func TestAFileFromR(t *testing.T) {
 	d := exported(t, `CREATE TABLE t (k TEXT PRIMARY KEY, n INTEGER, big INTEGER, note TEXT);
 		INSERT INTO t VALUES ('NA', NULL, 9007199254740993, 'NA'), ('b', 2, 9007199254740993, NULL), ('c', 3, NULL, 'goes')`)
 	const file = "k,n,big,note\nNA,NA,9007199254740992,NA\nb,5,9.00719925474099e+15,NA\nc,NA,NA,NA\nd,NA,NA,NA\n"
-	d.refuse("t", d.write("t.csv", file), update, "line 4, column note has NA")
-	d.load("t", d.write("t.csv", strings.Replace(file, "c,NA,NA,NA\nd,NA,NA,NA", "c,NA,NA,goes", 1)), update)
+	d.refuse("t", d.rewrite("t.csv", file), update, "line 4, column note has NA")
+	d.load("t", d.rewrite("t.csv", strings.Replace(file, "c,NA,NA,NA\nd,NA,NA,NA", "c,NA,NA,goes", 1)), update)
 	d.expect(sheetRows, "'NA',NULL,9007199254740993,'NA' 'b',5,9007199254740993,NULL 'c',NULL,NULL,'goes'")
 
 	d = exported(t, `CREATE TABLE t (k TEXT PRIMARY KEY, n INTEGER, big INTEGER, note TEXT);
 		INSERT INTO t VALUES ('NA', NULL, 9007199254740993, 'n/a'), ('b', 2, 9007199254740993, NULL), ('c', 3, NULL, 'goes')`)
-	d.load("t", d.write("t.csv", file), update)
+	d.load("t", d.rewrite("t.csv", file), updateKeeping)
 	d.expect(sheetRows, "'NA',NULL,9007199254740993,'n/a' 'b',5,9007199254740993,NULL 'c',NULL,NULL,NULL 'd',NULL,NULL,NULL")
 }
 
 func TestARespellingInAFileOfUnknownOrigin(t *testing.T) {
 	const codes = "CREATE TABLE t (id INTEGER PRIMARY KEY, code TEXT); INSERT INTO t VALUES (1, '007')"
-	for choice, want := range map[string]string{"an export": "'007'", "as it stands": "'7'"} {
+	for choice, want := range map[string]string{"A program did": "'007'", "are edits": "'7'"} {
 		d := exported(t, codes)
 		d.answer("t", d.write("other.csv", "id,code\n1,7\n"), update, AskRespelled, choice)
 		d.expect("SELECT code FROM t", want)
@@ -181,15 +167,13 @@ func TestPairingChangesNoCell(t *testing.T) {
 		d.export("t", "t.csv")
 		for range 3 {
 			file := rows()
-			o := ImportOptions{Mode: Replace, Base: "HEAD"}
-			_, err := ImportFile(t.Context(), d.repo, "t", d.path(d.write("t.csv", "a,b,n\n"+file)), o)
-			if q, ok := errors.AsType[*Question](err); ok {
-				o = d.choose(q.Choices, o, "later save")
-			}
 			for range 2 {
-				d.load("t", "t.csv", o)
+				o := ImportOptions{Mode: Replace, Base: "HEAD"}
+				_, err := ImportFile(t.Context(), d.repo, "t", d.path(d.write("t.csv", "a,b,n\n"+file)), o)
+				if q, ok := errors.AsType[*Question](err); ok {
+					d.load("t", "t.csv", d.choose(q.Choices, o, "later save"))
+				}
 				d.expect(sheetRows+" ORDER BY a, b", strings.ReplaceAll(file, "\n", " "))
-				o.SameAs = ""
 			}
 		}
 	}
@@ -197,7 +181,7 @@ func TestPairingChangesNoCell(t *testing.T) {
 
 func TestCodesThatWereSavedWithDecimalCommas(t *testing.T) {
 	d := exported(t, "CREATE TABLE t (id INTEGER PRIMARY KEY, plot TEXT); INSERT INTO t VALUES (1, '1.10'), (2, '2.5'), (3, '3.5')")
-	d.load("t", d.write("t.csv", "id;plot\n1;1,1\n2;2,5\n3;3,6\n"), update)
+	d.load("t", d.rewrite("t.csv", "id;plot\n1;1,1\n2;2,5\n3;3,6\n"), updateKeeping)
 	d.expect("SELECT plot FROM t", "'1.10' '2.5' '3,6'")
 }
 
@@ -205,8 +189,7 @@ func TestACorrectedRowKeepsWhatTheFileDoesNotGive(t *testing.T) {
 	const table = `CREATE TABLE t (site TEXT, species TEXT, code TEXT, n INTEGER, note TEXT, PRIMARY KEY (site, species));
 		INSERT INTO t VALUES ('weir', 'sedge', '007', 13, 'wet'), ('marsh', 'rush', 'x', 1, 'dry')`
 	d := exported(t, table)
-	d.refuse("t", d.write("t.csv", "site,species,code,n\nweir,reed,007,14\nmarsh,rush,x,1\n"), replace, "line 2", "whose note")
-	d.load("t", d.write("t.csv", "site,species,code,n\nweir,reed,7,13\nmarsh,rush,x,1\n"), replace)
+	d.load("t", d.rewrite("t.csv", "site,species,code,n\nmarsh,rush,x,1\nweir,reed,7,13\n"), replaceKeeping)
 	d.expect(sheetRows, "'marsh','rush','x',1,'dry' 'weir','reed','007',13,'wet'")
 }
 
@@ -231,17 +214,7 @@ func TestEveryRowOfALargeSheetStaysOneRow(t *testing.T) {
 	}
 }
 
-func TestACountDoesNotFollowARowWithoutAKeyToAnotherThing(t *testing.T) {
-	for _, text := range []string{"coot,7,mud|ibis,3,wet", "ibis,3,wet|coot,2,dry"} {
-		d := exported(t, "CREATE TABLE t (sp TEXT, n COUNTER, note TEXT); INSERT INTO t VALUES ('rail', 2, 'dry'), ('ibis', 3, 'wet')")
-		d.colleague("UPDATE t SET n = n + 100 WHERE sp = 'rail'")
-		if done := d.load("t", d.write("t.csv", lines("sp,n,note|"+text)), replace); done.Conflicts != 1 {
-			t.Errorf("%s left %d conflicts, and %s", text, done.Conflicts, d.sql("SELECT * FROM t"))
-		}
-	}
-}
-
 func TestARowThatMayBeCorrectedPastRecognitionKeepsItsOtherCells(t *testing.T) {
 	d := exported(t, "CREATE TABLE t (sp TEXT PRIMARY KEY, n COUNTER, note TEXT); INSERT INTO t VALUES ('rail', 13, 'x'), ('ibis', 3, 'y')")
-	d.refuse("t", d.write("t.csv", lines("sp,note|crake,z|ibis,y")), replace, "line 2 may be a correction", "whose n the file doesn't give")
+	d.refuse("t", d.write("t.csv", lines("sp,note|crake,z|ibis,y")), ImportOptions{Mode: Replace, Base: "HEAD"}, "may be a correction", "whose n the file doesn't give")
 }

@@ -1,0 +1,92 @@
+package files
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/files/grid"
+	"tabletrail/internal/files/origin"
+	"tabletrail/internal/files/respell"
+)
+
+// askRespelled returns a Question if cells were kept as respelled that somebody may have edited. Any text may have been.
+// A number or a time has only lost digits, which is no edit if the file is known to be an export.
+func (im *importer) askRespelled(_ context.Context, d *draft) error {
+	o := d.overlay
+	q := &Question{Kind: AskRespelled, Why: o.example + ", which may be an edit, or only how a spreadsheet, R or pandas saved it"}
+	keep := Choice{Text: "A program did that, so the table keeps such values", Answer: Answer{Respelled: KeepRespelled}}
+	switch {
+	case im.Respelled != "" || o.respelled == 0:
+		return nil
+	case o.texts != nil:
+		q.Rows = o.texts[1:]
+		q.Choices = []Choice{keep, {Text: "They are edits", Answer: Answer{Respelled: TakeRespelled}}}
+	case !d.isExport || o.isRounded && o.respelled == 1:
+		q.Choices = []Choice{keep, {Text: "It means every cell as it stands", Answer: Answer{Verbatim: true}}}
+	default:
+		return nil
+	}
+	return q
+}
+
+// askRespelledRows returns a Question if a program may have made a new row of one that the file lacks, by respelling its
+// key or, in a table without a key, its cells.
+func (im *importer) askRespelledRows(_ context.Context, d *draft) error {
+	count, err := d.base.Count()
+	isCopy := count > d.matched && count-d.matched <= max(history.Bulk, d.Rows) // a short list is no copy of a large table
+	isSettled := im.ExactKeys || im.Verbatim || d.takesTexts || !im.hasLeft() && im.base.record == nil
+	if err != nil || !isCopy || isSettled || len(d.newRows) == 0 {
+		return err
+	}
+	columns, remedy := d.layout.KeyColumns, "put the right keys back"
+	if d.layout.Keyless() {
+		columns, remedy = d.given(), "make its edits in an export that has "+grid.LabelColumn
+	}
+	pairs, err := d.describeRespelledRows(columns)
+	if err != nil || pairs == nil {
+		return err
+	}
+	why := fmt.Sprintf("the file has new rows that a spreadsheet, R or pandas may have made of rows in %s: %s", im.table.Name, remedy)
+	return &Question{Kind: AskKeys, Why: why, Rows: pairs, Choices: []Choice{differentThings}}
+}
+
+// describeRespelledRows describes the first new rows that differ from old ones, in some columns, only by respelling.
+func (d *draft) describeRespelledRows(columns []int) (pairs []string, err error) {
+	const mostTwins = 16
+	added := map[string][][]value.Value{}
+	for _, stored := range d.newRows {
+		row, err := origin.Decode(d.layout, stored.Key, stored.Data)
+		if err != nil {
+			return nil, err
+		}
+		if form := d.blur(row, columns); len(added[form]) < mostTwins {
+			added[form] = append(added[form], row)
+		}
+	}
+	err = d.eachRemoved(func(_ []byte, was []value.Value) bool {
+		for _, row := range added[d.blur(was, columns)] {
+			differs := func(i int) bool { return !was[i].Equal(row[i]) }
+			isEdited := func(i int) bool { return differs(i) && !d.isRespelled(was[i], row[i], i, true) }
+			if slices.ContainsFunc(columns, differs) && !slices.ContainsFunc(columns, isEdited) {
+				pairs = append(pairs, origin.Describe(d.layout, row)+" may stand for "+origin.Describe(d.layout, was))
+				break
+			}
+		}
+		return len(pairs) < mostShown
+	})
+	return pairs, err
+}
+
+// blur returns what a row's values in some columns have in common with their respellings. A real may have lost any digits.
+func (d *draft) blur(row []value.Value, columns []int) string {
+	var form []byte
+	for _, i := range columns {
+		if row[i].Class() != value.ClassReal {
+			form = respell.BlurAs(form, row[i], d.layout.Columns[i].Type.Kind)
+		}
+	}
+	return string(form)
+}
