@@ -224,7 +224,7 @@ func (e *exporter) withAllTables(ctx context.Context, then func() error) error {
 func (e *exporter) addTable(ctx context.Context, t table.Table) error {
 	record := e.record.Only(t.Layout)
 	var labels *origin.Labeller
-	// Scripts add rows to a whole SQLite file without naming their columns, so a table with a key has only its own there.
+	// A whole SQLite file notes changes of keys by itself.
 	if e.takesLabels(t.Name, t.Position(grid.LabelColumn) >= 0) && (!e.All || e.format == GeoPackage || t.Keyless()) {
 		labels = origin.NewLabeller(record.Version(t.Layout))
 	}

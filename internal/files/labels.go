@@ -13,6 +13,7 @@ import (
 
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/grid"
 	"tabletrail/internal/files/origin"
 	"tabletrail/internal/files/setting"
@@ -122,6 +123,41 @@ func (s *sheet) refuseSlipped(line int64, cells []grid.Cell) error {
 		return fmt.Errorf("%s %d lacks a cell, since it has its %s under %s", s.Unit, line, grid.LabelColumn, s.Names[s.labelAt-1])
 	}
 	return nil
+}
+
+// followMoves fills in came. It passes over values that are no key of the table as it is now.
+func (s *sheet) followMoves() {
+	encode := func(values []value.Value) []byte {
+		row := make([]value.Value, len(s.layout.Columns))
+		for n, heading := range s.Key {
+			if at := slices.Index(s.Names, heading); at >= 0 && s.places[at] >= 0 && n < len(values) {
+				row[s.places[at]], _ = s.layout.Columns[s.places[at]].Type.Coerce(values[n]) // a misfit is NULL
+			}
+		}
+		if key, err := s.layout.AppendKey(nil, row); err == nil {
+			return key
+		}
+		return nil
+	}
+	// A row may pass through such values, as when two swap their keys, so it is followed by how they are written.
+	first := map[string][]value.Value{}
+	left := map[string]bool{}
+	for _, move := range s.Moves {
+		from := fmt.Sprint(move.From)
+		exported, hasMoved := first[from]
+		if !hasMoved && !left[from] { // otherwise it was added under a key that an exported row had left
+			exported = move.From
+		}
+		left[from] = true
+		delete(first, from)
+		first[fmt.Sprint(move.To)] = exported
+	}
+	s.came = map[string][]byte{}
+	for _, move := range s.Moves {
+		if now, was := encode(move.To), encode(first[fmt.Sprint(move.To)]); now != nil && was != nil {
+			s.came[string(now)] = was
+		}
+	}
 }
 
 // A labelling leads from the labels of a file to the rows that were exported.

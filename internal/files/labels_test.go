@@ -224,3 +224,14 @@ func TestAnotherAuthorsLargeLoadIsNotOverwrittenUnasked(t *testing.T) {
 	d.ask("t", d.write("fix.csv", "id,n\n7,2\n"), update, AskBase, "2 for n", "by colleague")
 	d.load("t", d.write("notes.csv", "id,note\n7,wet\n25001,new\n"), update)
 }
+
+func TestAWholeFileSaysWhichKeysWereChanged(t *testing.T) {
+	inBothFormats(t, survey, func(w whole) {
+		w.colleague("INSERT INTO counts VALUES (2, 'teal', 1)")
+		w.inFile("UPDATE sites SET id = -id; UPDATE sites SET id = 3 + id; INSERT INTO sites (id, name) VALUES (7, 'bay'); UPDATE sites SET id = 8 WHERE id = 7")
+		for range 2 {
+			w.importAll(ImportOptions{})
+			w.expect("SELECT id, name, group_concat(sp) FROM sites LEFT JOIN counts ON site = id GROUP BY id", "1,'mill','coot,teal' 2,'ford','ibis,rail' 8,'bay',NULL")
+		}
+	})
+}

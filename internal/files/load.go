@@ -33,6 +33,8 @@ type sheet struct {
 	labelAt int
 	labels  *labelling
 	went    map[string][]byte
+	// came maps keys to those that their rows were exported with, in a file that notes its Moves and has no labels.
+	came map[string][]byte
 	reading
 	attachments *attachments
 	// tallies are those of the last scan, for refuseTotals.

@@ -79,7 +79,11 @@ func (r *rowReader) readRow(line int64, cells []grid.Cell) (err error) {
 	if r.exportedKey, err = r.readLabel(line, cells); err != nil {
 		return err
 	}
-	return r.readCells(line, cells)
+	if err := r.readCells(line, cells); err != nil || len(r.came) == 0 {
+		return err
+	}
+	r.exportedKey = r.came[string(r.keyWhenExported())]
+	return nil
 }
 
 func (r *rowReader) readCells(line int64, cells []grid.Cell) (err error) {

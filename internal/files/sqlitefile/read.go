@@ -1,6 +1,7 @@
 package sqlitefile
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -57,7 +58,7 @@ func (r *Reader) listTables() error {
 		name := s.ColumnText(0)
 		if s.ColumnBool(1) {
 			prefixes = append(prefixes, name+"_node", name+"_rowid", name+"_parent")
-		} else if name != labelTable {
+		} else if name != labelTable && name != moveTable {
 			all = append(all, name)
 		}
 		return nil
@@ -135,7 +136,7 @@ func (r *Reader) Table(name string) (*grid.File, error) {
 	}
 	l := r.labelOf(name)
 	if err = r.describeLayer(f, name, l); err == nil && l != nil {
-		err = l.apply(f)
+		err = cmp.Or(l.apply(f), r.readMoves(f, name))
 	}
 	f.Scan = func(ctx context.Context, start func() grid.Visitor) error {
 		task := progress.Start(ctx, "reading "+name, progress.Rows, 0)

@@ -50,7 +50,7 @@ func (all Whole) Write(ctx context.Context, path string) (err error) {
 	}
 	nameParentColumns(w.layers)
 	steps := []func() error{
-		w.begin, w.surveyTables, w.createTables, w.fillTables, w.createIndexes, w.scatterKeys, w.createViews, w.commit,
+		w.begin, w.surveyTables, w.createTables, w.fillTables, w.createIndexes, w.scatterKeys, w.watchKeys, w.createViews, w.commit,
 		func() error { return w.writeLabels(path) },
 	}
 	for _, step := range steps {

@@ -76,7 +76,7 @@ func (c *commands) files() {
 	exported := crc32.NewIEEE()
 	c.pour(imported, file)
 	c.remove(file)
-	c.note("export", c.run(c.db, "export", "t", file))
+	c.note("export", c.run(c.db, "export", "t", file, "--plain"))
 	c.pour(exported, file)
 	c.same("the export's checksum", exported.Sum32(), imported.Sum32())
 	c.remove(file)
