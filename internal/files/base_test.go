@@ -44,7 +44,7 @@ func TestAnUnknownOldCopyIsRefused(t *testing.T) {
 			d.colleague(c.newer)
 			d.colleague("CREATE TABLE later (a INTEGER)")
 			choices := d.ask("sites", d.write("mailed.csv", c.file), c.mode, AskBase, c.words, "by colleague")
-			if len(choices) != 1 || choices[0].Overwrites == 0 {
+			if last := choices[len(choices)-1]; last.Overwrites == 0 || len(last.Losses) == 0 {
 				t.Errorf("%+v", choices)
 			}
 			d.load("sites", "mailed.csv", d.choose(choices, c.mode, "overwrites"))
@@ -84,12 +84,11 @@ func TestOneLaptopsDailyRoundNeedsNoAnswer(t *testing.T) {
 	}
 }
 
-func TestANamedBaseKeepsBothSides(t *testing.T) {
+func TestTheBaseThatARefusalNamesKeepsBothSides(t *testing.T) {
 	d := sharedSites(t, "PRIMARY KEY")
 	d.colleague("UPDATE sites SET n = n + 1 WHERE id = 1")
 	d.colleague("INSERT INTO sites VALUES (4,'pond',1); UPDATE sites SET n = n + 1 WHERE id = 1")
-	d.ask("sites", d.write("mailed.csv", strings.Replace(sitesCSV, "ford", "Ford", 1)), replace, AskBase, "5 for n", "deletes (id=4")
-	d.load("sites", "mailed.csv", ImportOptions{Mode: Replace, Base: "HEAD~2"})
+	d.answer("sites", d.write("mailed.csv", strings.Replace(sitesCSV, "ford", "Ford", 1)), replace, AskBase, "just before")
 	d.expect("SELECT * FROM sites", "1,'weir',7 2,'marsh',6 3,'Ford',7 4,'pond',1")
 }
 

@@ -15,6 +15,7 @@ import (
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/origin"
 	"tabletrail/internal/files/setting"
+	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
 )
 
@@ -46,6 +47,8 @@ type overwriting struct {
 	// written has the keys under which a commit that was read has put a row.
 	written map[uint64]bool
 	losses  []loss
+	// oldest is the first step of which the draft puts something back. If the file began just before, it undoes no correction.
+	oldest *step
 }
 
 // A loss is some work that an import would undo.
@@ -58,6 +61,8 @@ type loss struct {
 // A step is one commit, or the uncommitted work.
 type step struct {
 	when string
+	// from is the commit that it started from.
+	from chunk.Hash
 	// isOthers says that the user's file may not know of it, and isByHand that it is no import.
 	isOthers, isByHand, isInExport bool
 }
@@ -79,6 +84,9 @@ func (im *importer) askOverwrites(ctx context.Context, d *draft) error {
 		c := beganAs(r)
 		c.Overwrites, c.Losses = listLosses(slices.DeleteFunc(slices.Clone(o.losses), func(l loss) bool { return !l.isOlder }))
 		q.Choices = append(q.Choices, c)
+	}
+	if s := o.oldest; s != nil && o.export == nil {
+		q.Choices = append(q.Choices, Choice{Text: "It began as the table just before the change " + s.when, Answer: Answer{Base: s.from.Short()}})
 	}
 	q.Choices = append(q.Choices, overwrite(listLosses(o.losses)))
 	return q
@@ -134,7 +142,8 @@ func (o *overwriting) search(ctx context.Context) error {
 	if err := o.searchLoads(head, committed); err != nil {
 		return err
 	}
-	uncommitted := step{when: "in uncommitted work", isByHand: !o.importsInto(w.Facts), isOthers: o.export != nil && o.export.Rows != o.current.Root()}
+	uncommitted := step{when: "in uncommitted work", from: w.Head.Hash, isByHand: !o.importsInto(w.Facts)}
+	uncommitted.isOthers = o.export != nil && o.export.Rows != o.current.Root()
 	for change, err := range tree.Diff(committed, o.current) {
 		if err == nil && o.mayUndo(change) {
 			before, after, _, decodeErr := decodeChange(o.layout, change, o.current)
@@ -209,7 +218,7 @@ func (o *overwriting) importsInto(fields history.Fields) bool {
 }
 
 func (o *overwriting) stepOf(c *history.Commit) (s step, err error) {
-	s = step{when: origin.Credit(c), isOthers: c.Author != o.im.who.Author, isByHand: !o.importsInto(c.Fields)}
+	s = step{when: origin.Credit(c), from: c.Against(), isOthers: c.Author != o.im.who.Author, isByHand: !o.importsInto(c.Fields)}
 	if o.export != nil {
 		s.isInExport, err = o.inExport.Contains(c)
 		s.isOthers = s.isOthers || !s.isInExport && o.export.Rows != o.current.Root()
@@ -344,6 +353,9 @@ func (o *overwriting) weighCells(s step, before, after, now, row []value.Value) 
 func (o *overwriting) note(s step, isPutBack bool, what string) error {
 	if !s.isOthers && !isPutBack {
 		return nil
+	}
+	if isPutBack && o.oldest == nil {
+		o.oldest = &s
 	}
 	at := slices.IndexFunc(o.losses, func(l loss) bool { return l.what == what })
 	if at < 0 {

@@ -137,9 +137,8 @@ test("a table with a photo and no key goes out and comes back under the choices 
   assert.doesNotMatch(await page.locator("body").innerText(), /--\w/);
   await go("Import");
   await page.getByLabel("File to import").setInputFiles({ name: "visits.xlsx", mimeType: "application/octet-stream", buffer: readFileSync(await file.path()) });
-  await page.getByRole("button", { name: /^It is the whole table/ }).click();
-  assert.doesNotMatch(await page.locator("main").innerText(), /--\w/);
   await see("It would change nothing");
+  assert.doesNotMatch(await page.locator("main").innerText(), /--\w/);
 });
 
 test("a search that ignores accents gives its total, and its rows are exported by themselves", async (t) => {

@@ -37,20 +37,17 @@ async function answer({ page, type }, name) {
   await type("{Enter}");
 }
 
-test("a row that was deleted and a key that was corrected are shown, with a choice", async (t) => {
+test("a row that was deleted is shown with a choice, and a key that was corrected stays one row", async (t) => {
   const { database, open } = await rig(t);
   const dir = database("ana", plants);
   const ana = await open(dir);
   await choose(ana, (await exported(ana)).replace("sedge", "reed").replace(/marsh.*\r?\n/, ""));
-  await ana.see("sedge", ana.page.getByRole("alert"));
-  await ana.see("rush", ana.page.getByRole("alert"));
-  await ana.shot("import-removed");
-  assert.equal(await ana.page.getByRole("button", { name: /^Import/ }).count(), 0);
-  await answer(ana, /so the others stay/);
-  await ana.see("This leaves 2 rows in the table");
+  await ana.see("This leaves 1 row in the table");
+  await ana.see("rush");
   await ana.shot("import-kept");
+  await answer(ana, /^Delete the rows/);
   await answer(ana, "Take it back");
-  await answer(ana, /so they go/);
+  await answer(ana, /^Delete the rows/);
   await ana.see("Nothing is saved yet");
   await ana.shot("import-deleting");
   await answer(ana, /^Import, and delete/);
@@ -88,18 +85,18 @@ test("overwriting a colleague's work first says what is lost", async (t) => {
 
   // What was agreed to doesn't cover work that comes later.
   await answer(ana, /overwrites the table as it is/);
-  await ana.confirm("Overwrite 1 earlier change");
+  await ana.confirm("Overwrite 2 earlier changes");
   await ana.see("Nothing is saved yet");
   commit(dir, "UPDATE plants SET n = 88 WHERE site = 'mill'");
   await ana.press("Import");
   await ana.see("changed since the preview");
   assert.deepEqual(query(dir, "SELECT n FROM plants"), ["2", "77", "1", "88", "13"]);
   await answer(ana, /overwrites the table as it is/);
-  await ana.see("Overwrite 2 earlier changes");
+  await ana.see("Overwrite 3 earlier changes");
   commit(dir, "UPDATE plants SET n = 99 WHERE site = 'bend'");
-  await ana.confirm("Overwrite 2 earlier changes");
-  await answer(ana, /overwrites 3 earlier changes/);
   await ana.confirm("Overwrite 3 earlier changes");
+  await answer(ana, /overwrites 4 earlier changes/);
+  await ana.confirm("Overwrite 4 earlier changes");
   await ana.press("Import");
   await ana.see("Imported:");
   assert.deepEqual(query(dir, "SELECT n FROM plants"), ["2", "4", "1", "6", "14"]);

@@ -156,7 +156,7 @@ test("a file that would undo a colleague's work asks what it began as", async (t
   await ana.see("Overwrite", ana.page.getByRole("alert"));
   await ana.shot("import-base");
   assert.doesNotMatch(await ana.page.locator("body").innerText(), /export:|--/);
-  await ana.page.getByRole("button", { name: /^It began as.*before "Rename" by Ben/ }).first().click();
+  await ana.page.getByRole("button", { name: /^It began as.*before the change by Ben.*"Rename"/ }).first().click();
   await ana.press("Import");
   await ana.safety("Not committed");
   assert.deepEqual(query(dir, "SELECT name FROM sites"), ["Upper weir", "Old ford", "Mill"]);
