@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"tabletrail/internal/base/userdir"
+
 	"tabletrail"
 	"tabletrail/internal/base/userdir"
 	"tabletrail/internal/data/split"
