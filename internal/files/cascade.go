@@ -1,7 +1,6 @@
 package files
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -121,7 +120,6 @@ func writeAtOnce(editor *table.Editor, l *table.Layout, changes []rowops.Change)
 	if err != nil {
 		return err
 	}
-	var moves []table.KeyChange
 	for _, c := range changes {
 		taken, err := rows.Get(c.Now.Key)
 		if taken != nil {
@@ -133,9 +131,6 @@ func writeAtOnce(editor *table.Editor, l *table.Layout, changes []rowops.Change)
 		if err != nil {
 			return err
 		}
-		if !bytes.Equal(c.Was.Key, c.Now.Key) {
-			moves = append(moves, table.KeyChange{From: c.Was.Key, To: c.Now.Key})
-		}
 	}
-	return editor.RecordMoves(l, moves...)
+	return nil
 }

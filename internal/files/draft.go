@@ -8,6 +8,7 @@ import (
 
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/tree"
 )
 
@@ -23,11 +24,11 @@ type draft struct {
 	// inserts says that a key which the base has is an error, and deletes that the rows which the file lacks go.
 	inserts, deletes bool
 	overlay          *overlay
-	// moves are the rows whose keys the file changes, and departed has their old keys. replaced are the keys of the new
-	// rows that take the place of old ones.
+	// moves are the rows whose keys the file changes, and departed has their old keys.
 	moves    []table.KeyChange
 	departed map[string]bool
-	replaced [][]byte
+	// newcomers gives the new rows their IDs.
+	newcomers *repo.Newcomers
 	// slipped describes the first rows that have taken both another's key and other cells.
 	slipped []string
 	// removed is set for a query's export. It has the keys of the rows that were taken out of it.
@@ -89,6 +90,9 @@ func (im *importer) draftOnce(ctx context.Context, earlier *earlierSaves) (d *dr
 		d.base = earlier.rows
 		s.went = earlier.went
 	}
+	if d.newcomers, err = im.newcomers(ctx); err != nil {
+		return nil, err
+	}
 	d.odd = newOddKeys(im.table.Layout)
 	isKnown := im.base.record != nil || s.labels != nil
 	d.overlay = newOverlay(s, im.Mode != Replace || isKnown) // an export may be older than a column
@@ -106,6 +110,21 @@ func (im *importer) draftOnce(ctx context.Context, earlier *earlierSaves) (d *dr
 		return nil, err
 	}
 	return d, nil
+}
+
+func (im *importer) newcomers(ctx context.Context) (*repo.Newcomers, error) {
+	data := im.work.Data
+	var err error
+	if im.sheet.fresh {
+		if data, err = data.With(im.table); err != nil {
+			return nil, err
+		}
+	}
+	rows, err := data.Edit().Table(im.table.Name)
+	if err != nil {
+		return nil, err
+	}
+	return im.work.Newcomers(ctx, rows, repo.FromFile, nil)
 }
 
 // noteDepartures finds the rows that have left their keys, or a query's export.

@@ -72,15 +72,7 @@ func (im *importer) keepEdits(ctx context.Context, d *draft, r *origin.Record) (
 	}
 	r.Before = before.Root()
 	r.After = after.Root()
-	editor := d.env.Trees.Open(chunk.Hash{}).Edit()
-	for _, move := range d.moves {
-		if err := editor.Put(move.From, move.To); err != nil {
-			return err
-		}
-	}
-	moves, err := editor.Flush(ctx)
-	r.Moves = moves.Root()
-	return err
+	return nil
 }
 
 // editedRows returns the rows in which the draft differs from its base, as they were and as they are.

@@ -1,7 +1,6 @@
 package files
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -282,71 +281,33 @@ func (im *importer) joinSaves(ctx context.Context, d *draft, saves []*save) (_ *
 	}
 	e := &earlierSaves{rows: d.base, went: map[string][]byte{}, added: map[string]bool{}}
 	for _, s := range saves {
-		for _, i := range s.imports {
-			if err := e.addImport(ctx, im, d, i); err != nil {
+		for _, i := range slices.DeleteFunc(slices.Clone(s.imports), func(i repo.Import) bool { return slices.Contains(e.ids, i.ID) }) {
+			e.ids = append(e.ids, i.ID)
+			if e.rows, err = im.withImport(ctx, e.rows, i); err != nil {
 				return nil, err
 			}
 		}
-		isNamed := slices.ContainsFunc(splitSaves(im.SameAs), s.has)
-		for change, err := range tree.Diff(d.base, s.rows) {
-			if err != nil {
-				return nil, err
-			}
-			if change.Old == nil {
-				e.added[string(change.Key)] = isNamed
-			}
+		if err := e.noteRows(tree.Diff(d.base, s.rows), slices.ContainsFunc(splitSaves(im.SameAs), s.has)); err != nil {
+			return nil, err
 		}
 		im.sheet.Notes = append(im.sheet.Notes, setting.Messagef("took only what was edited since %s", s.describe()))
-	}
-	for _, key := range e.went {
-		delete(e.added, string(key))
 	}
 	return e, nil
 }
 
-func (e *earlierSaves) addImport(ctx context.Context, im *importer, d *draft, i repo.Import) (err error) {
-	if slices.Contains(e.ids, i.ID) {
-		return nil
-	}
-	e.ids = append(e.ids, i.ID)
-	before := e.rows
-	if e.rows, err = im.withImport(ctx, before, i); err != nil {
-		return err
-	}
-	if r := im.records.ByEdits()[i.ID]; r != nil {
-		return e.addMoves(d.env.Trees.Open(r.Moves))
-	}
-	for _, move := range d.moves { // the commit has those of the file's moves of which it changed both ends
-		left, leftErr := differs(before, e.rows, move.From)
-		came, cameErr := differs(before, e.rows, move.To)
-		if err := errors.Join(leftErr, cameErr); err != nil {
+// noteRows notes the rows that a save has added or moved. isNamed says that the user has agreed to take back its new ones.
+func (e *earlierSaves) noteRows(changes tree.Changes, isNamed bool) error {
+	for change, err := range table.DiffByID(changes) {
+		switch {
+		case err != nil:
 			return err
-		}
-		if left && came {
-			e.went[string(move.From)] = move.To
+		case change.Old == nil:
+			e.added[string(change.NewKey)] = isNamed
+		case change.Moved():
+			e.went[string(change.OldKey)] = slices.Clone(change.NewKey)
 		}
 	}
 	return nil
-}
-
-func differs(a, b tree.Tree, key []byte) (bool, error) {
-	first, _, firstErr := a.Get(key)
-	second, _, secondErr := b.Get(key)
-	return (first == nil) != (second == nil) || !bytes.Equal(first, second), errors.Join(firstErr, secondErr)
-}
-
-// addMoves follows the exported keys through one import's moves.
-func (e *earlierSaves) addMoves(moves tree.Tree) error {
-	exported := map[string]string{}
-	for from, to := range e.went {
-		exported[string(to)] = from
-	}
-	cursor := moves.Cursor()
-	for cursor.Next() {
-		from := string(cursor.Key())
-		e.went[cmp.Or(exported[from], from)] = slices.Clone(cursor.Value())
-	}
-	return cursor.Err()
 }
 
 // askRepeat asks which of some imports the file is a later save of, besides those that it is known to be.

@@ -121,25 +121,12 @@ func (g group) hasBadRows() bool {
 
 func (g group) onto(ctx context.Context, data table.Snapshot) (_ table.Snapshot, err error) {
 	for i := 0; i < len(g) && err == nil; i++ {
-		data, err = g[i].laid.onto(ctx, data)
+		data, err = data.With(table.Table{Layout: g[i].laid.layout, Rows: g[i].laid.rows})
 	}
 	if err != nil {
 		return data, err
 	}
 	return g.cascade(ctx, data)
-}
-
-// onto returns some tables with the draft's rows in place of its base.
-func (d *draft) onto(ctx context.Context, data table.Snapshot) (table.Snapshot, error) {
-	data, err := data.With(table.Table{Layout: d.layout, Rows: d.rows})
-	changes := slices.Clone(d.moves)
-	for _, key := range d.replaced {
-		changes = append(changes, table.Replacement(key))
-	}
-	if err != nil || changes == nil {
-		return data, err
-	}
-	return data.WithMoves(ctx, d.layout.Name, changes)
 }
 
 // tablesThen returns the tables as they were when the file began, with the drafts' bases among them, and the commit
@@ -208,11 +195,13 @@ func (im *importer) describeMerge() error {
 		return err
 	}
 	n := Counts{}
-	for change, err := range tree.Diff(im.table.Rows, merged.Rows) {
+	for change, err := range table.DiffByID(tree.Diff(im.table.Rows, merged.Rows)) {
 		if err != nil {
 			return err
 		}
-		n.countChange(change.Old, change.New)
+		if !n.countChange(change.Old, change.New) && change.Moved() {
+			n.Changed++
+		}
 	}
 	im.result.Added = n.Added
 	im.result.Changed = n.Changed

@@ -96,39 +96,9 @@ func (w *Work) withSamplesChecked(ctx context.Context, fields history.Fields) (h
 		if at := slices.IndexFunc(all, func(s sample) bool { return s.ID == i.ID }); at >= 0 {
 			i.Rewritten = rewritten(all[at], now)
 		}
-		if i.Rekeyed, err = w.hasMovedNewRow(ctx, i.Table); err != nil {
-			return nil, err
-		}
 		fields = fields.With(i.Field())
 	}
 	return fields, nil
-}
-
-// hasMovedNewRow reports whether the working set has changed the key of a row that is not committed yet.
-func (w *Work) hasMovedNewRow(ctx context.Context, id table.ID) (bool, error) {
-	at := slices.IndexFunc(w.Data.Catalog.Tables, func(l *table.Layout) bool { return l.ID == id })
-	if at < 0 || w.Data.Moves.IsZero() {
-		return false, nil
-	}
-	head, err := w.Repo.Graph.Snapshot(ctx, w.Head)
-	if err != nil {
-		return false, err
-	}
-	source := table.MatchTables(head.Catalog, w.Data.Catalog)[at]
-	if source < 0 {
-		return false, nil
-	}
-	committed := head.At(source).Rows.Edit().Finder()
-	for move, err := range w.Repo.Env.OpenMoves(w.Data.Moves, w.Data.Catalog.Tables[at].KeySpace()).All() {
-		had := true
-		if err == nil && move.Went != nil {
-			_, had, err = committed.Get(move.Key)
-		}
-		if !had || err != nil {
-			return err == nil, err
-		}
-	}
-	return false, nil
 }
 
 // rewritten returns the columns that differ in at least half of the rows that are left, or that are new.

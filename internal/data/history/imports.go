@@ -30,8 +30,6 @@ type Import struct {
 	Sample  [][]byte
 	// Rewritten are the columns in which those rows no longer had the file's values when they were committed.
 	Rewritten []table.ID
-	// Rekeyed says that a new row got another key before the commit, which may then not have the file's.
-	Rekeyed bool
 }
 
 // Samples reports whether a row that the import's commit adds is among those that stand for the file.
@@ -52,7 +50,7 @@ func (i Import) Field() Field {
 	w.Text(i.Export)
 	w.Bool(i.IsCopy)
 	w.Bool(i.Unkeyed)
-	w.Bool(i.Rekeyed)
+	w.Bool(false) // format 4 said here that a new row had got another key
 	w.Count(len(i.Rewritten))
 	for _, column := range i.Rewritten {
 		w.Text(string(column))
@@ -91,7 +89,8 @@ func (fields Fields) Imports() (imports []Import, err error) {
 
 func appendImport(imports []Import, f Field) ([]Import, error) {
 	r := wire.NewReader(f.Bytes)
-	i := Import{Table: f.Table, ID: r.Text(), Export: r.Text(), IsCopy: r.Bool(), Unkeyed: r.Bool(), Rekeyed: r.Bool()}
+	i := Import{Table: f.Table, ID: r.Text(), Export: r.Text(), IsCopy: r.Bool(), Unkeyed: r.Bool()}
+	r.Bool()
 	for range r.Count() {
 		i.Rewritten = append(i.Rewritten, table.ID(r.Text()))
 	}

@@ -76,8 +76,6 @@ type Save struct {
 	After    chunk.Hash `json:"after,omitzero"`
 	EditedIn chunk.Hash `json:"edited_in,omitzero"`
 	IsWhole  bool       `json:"is_whole,omitempty"`
-	// Moves is a tree that maps the keys which it changed to the new ones.
-	Moves chunk.Hash `json:"moves,omitzero"`
 }
 
 // NewID returns a short name that no other laptop will make.
