@@ -8,11 +8,12 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/tree"
 )
 
-// A ShiftLog knows which keys some commits may have shifted, so that a merge need not read the changes of a large side. It
+// A Log knows which keys some commits may have shifted, so that a merge need not read the changes of a large side. It
 // only grows, and so a merge of many sources reads each commit once. Forks of a merge share it.
-type ShiftLog struct {
+type Log struct {
 	graph *history.Graph
 	// floor is a commit below which nothing has been read. It is nil until Reach is called.
 	floor   *history.Commit
@@ -24,31 +25,41 @@ type ShiftLog struct {
 	tables  map[table.KeySpace]*tableLog
 }
 
-// A tableLog is what a ShiftLog's commits did to one table.
+// A tableLog is what a Log's commits did to one table.
 type tableLog struct {
 	layout *table.Layout
 	// shifted has the commits that shifted a key, by its digest, and anyKey those that may have shifted any.
 	shifted map[uint32][]*history.Commit
 	anyKey  []*history.Commit
-	read    int
+	// large are the commits with so many edits that keys are looked up in those.
+	large []largeEdits
+	read  int
 
 	oldTable
 }
 
-// Logged passes the commits that a ShiftLog needs.
+type largeEdits struct {
+	by    *history.Commit
+	edits *tree.Finder
+}
+
+// mostRead is the most edits to one table that are read of a commit which lists none of its shifts.
+const mostRead = 2000
+
+// Logged passes the commits that a Log needs.
 func Logged() history.Filter {
 	return history.Shifting().Or(history.Reshaping(), history.Unmarked(), history.Deciding(), history.Tagged(history.TagHolding))
 }
 
 // NewLog returns the log of some commits.
-func NewLog(g *history.Graph, commits ...*history.Commit) *ShiftLog {
-	log := &ShiftLog{graph: g, entered: map[chunk.Hash]bool{}, tables: map[table.KeySpace]*tableLog{}}
+func NewLog(g *history.Graph, commits ...*history.Commit) *Log {
+	log := &Log{graph: g, entered: map[chunk.Hash]bool{}, tables: map[table.KeySpace]*tableLog{}}
 	log.Add(commits)
 	return log
 }
 
 // Add enters more commits.
-func (log *ShiftLog) Add(commits []*history.Commit) {
+func (log *Log) Add(commits []*history.Commit) {
 	for _, c := range commits {
 		if log.isWanted(c) && !log.entered[c.Hash] {
 			log.entered[c.Hash] = true
@@ -57,7 +68,7 @@ func (log *ShiftLog) Add(commits []*history.Commit) {
 	}
 }
 
-func (log *ShiftLog) isWanted(c *history.Commit) bool {
+func (log *Log) isWanted(c *history.Commit) bool {
 	if c.Shifts() || !c.KeepsIDs() || judges(c) {
 		return true
 	}
@@ -66,7 +77,7 @@ func (log *ShiftLog) isWanted(c *history.Commit) bool {
 }
 
 // Reach makes the log have all that is behind heads and not behind base. It may have more.
-func (log *ShiftLog) Reach(base *history.Commit, heads func() []*history.Commit) (err error) {
+func (log *Log) Reach(base *history.Commit, heads func() []*history.Commit) (err error) {
 	g := log.graph
 	if log.floor != nil {
 		if base, err = g.Ancestry(log.floor).FirstBase(base); err != nil || base != nil && base.Hash == log.floor.Hash {
@@ -86,11 +97,11 @@ func (log *ShiftLog) Reach(base *history.Commit, heads func() []*history.Commit)
 }
 
 // Note enters keys that were shifted while a commit was merged, as its rows followed their parents.
-func (log *ShiftLog) Note(l *table.Layout, merged *history.Commit, digests []uint32) {
+func (log *Log) Note(l *table.Layout, merged *history.Commit, digests []uint32) {
 	log.table(l).enter(merged, digests)
 }
 
-func (log *ShiftLog) table(l *table.Layout) *tableLog {
+func (log *Log) table(l *table.Layout) *tableLog {
 	if log.tables[l.KeySpace()] == nil {
 		log.tables[l.KeySpace()] = &tableLog{layout: l, shifted: map[uint32][]*history.Commit{}}
 	}
@@ -104,7 +115,7 @@ func (t *tableLog) enter(c *history.Commit, digests []uint32) {
 }
 
 // readShifts brings a table's log up to date.
-func (log *ShiftLog) readShifts(ctx context.Context, t *tableLog) error {
+func (log *Log) readShifts(ctx context.Context, t *tableLog) error {
 	versions := newVersions(log.graph, t.layout)
 	for ; t.read < len(log.commits); t.read++ {
 		c := log.commits[t.read]
@@ -136,12 +147,34 @@ func (t *tableLog) readCommit(ctx context.Context, g *history.Graph, c *history.
 	case !own.SameKeyColumns() || len(c.Parents) > 1 && !c.IsOld():
 		t.anyKey = append(t.anyKey, c)
 	default:
-		for edit, err := range convertedEdits(ctx, g, c, own) {
-			if err != nil {
-				return err
-			}
-			t.enter(c, history.AppendShifted(nil, edit))
+		return t.readEdits(ctx, g, c, own)
+	}
+	return nil
+}
+
+func (t *tableLog) readEdits(ctx context.Context, g *history.Graph, c *history.Commit, own *table.Converter) error {
+	catalog, err := g.Catalog(c)
+	if err != nil {
+		return err
+	}
+	stored := c.ChangeAt(catalog.Position(own.From.Name))
+	edits := g.Env.Trees.Open(stored.Root)
+	count, err := edits.Count()
+	switch {
+	case err != nil:
+		return err
+	case stored.Whole:
+		t.anyKey = append(t.anyKey, c)
+		return nil
+	case count > mostRead && own.SameKeys() && len(c.Parents) == 1:
+		t.large = append(t.large, largeEdits{c, edits.Edit().Finder()})
+		return nil
+	}
+	for edit, err := range convertedEdits(ctx, g, c, own) {
+		if err != nil {
+			return err
 		}
+		t.enter(c, history.AppendShifted(nil, edit))
 	}
 	return nil
 }
@@ -149,7 +182,7 @@ func (t *tableLog) readCommit(ctx context.Context, g *history.Graph, c *history.
 // A Past is the commits that one side has made since the base.
 type Past struct {
 	// Log has at least those.
-	Log *ShiftLog
+	Log *Log
 	// Has reports whether a commit of the log is one of them. If it is nil, all are.
 	Has func(*history.Commit) (bool, error)
 	// Partial says that the side has changes which are in none of them.
@@ -175,8 +208,9 @@ type tablePast struct {
 
 	Past
 	*tableLog
-	// shiftsAny is known once the shifts have been read.
+	// shiftsAny and ownLarge are known once the shifts have been read.
 	shiftsAny, hasShifts bool
+	ownLarge             []*tree.Finder
 }
 
 func (p *tablePast) open() (err error) {
@@ -191,25 +225,48 @@ func (p *tablePast) open() (err error) {
 // openShifts reports whether the side may have shifted any key at all.
 func (p *tablePast) openShifts(ctx context.Context) (some bool, err error) {
 	if !p.hasShifts {
-		if err = p.open(); err == nil {
-			err = p.Log.readShifts(ctx, p.tableLog)
-		}
-		if err != nil {
+		if err := p.readOwnShifts(ctx); err != nil {
 			return false, err
 		}
-		p.shiftsAny, err = p.hasAny(p.anyKey...)
-		p.shiftsAny = cmp.Or(p.shiftsAny, p.Partial)
-		p.hasShifts = err == nil
+		p.hasShifts = true
 	}
-	return p.shiftsAny || len(p.shifted) > 0, err
+	return p.shiftsAny || len(p.shifted)+len(p.ownLarge) > 0, nil
 }
 
-// mayShift reports whether the side may have shifted a key with some digest.
-func (p *tablePast) mayShift(ctx context.Context, digest uint32) (bool, error) {
+func (p *tablePast) readOwnShifts(ctx context.Context) (err error) {
+	if err = p.open(); err == nil {
+		err = p.Log.readShifts(ctx, p.tableLog)
+	}
+	for i := 0; err == nil && i < len(p.large); i++ {
+		var has bool
+		if has, err = p.hasAny(p.large[i].by); has {
+			p.ownLarge = append(p.ownLarge, p.large[i].edits)
+		}
+	}
+	if err == nil {
+		p.shiftsAny, err = p.hasAny(p.anyKey...)
+	}
+	p.shiftsAny = p.shiftsAny || p.Partial
+	return err
+}
+
+// mayShift reports whether the side may have shifted a key. Of a large commit it misses the first keys of rows that came back.
+func (p *tablePast) mayShift(ctx context.Context, key []byte) (bool, error) {
 	if some, err := p.openShifts(ctx); !some || p.shiftsAny {
 		return some, err
 	}
-	return p.hasAny(p.shifted[digest]...)
+	for _, edits := range p.ownLarge {
+		stored, found, err := edits.Get(key)
+		if found {
+			var edit tree.Change
+			edit, err = history.DecodeEdit(key, stored)
+			found = len(history.AppendShifted(nil, edit)) > 0
+		}
+		if found || err != nil {
+			return err == nil, err
+		}
+	}
+	return p.hasAny(p.shifted[history.KeyDigest(key)]...)
 }
 
 // DeletedBesideHeld reports whether the work behind a held commit may have ended the row under a key of a table, and so
@@ -227,6 +284,9 @@ func DeletedBesideHeld(ctx context.Context, g *history.Graph, held *history.Comm
 	first := NewLog(g, own...)
 	second := NewLog(g, slices.DeleteFunc(others, func(c *history.Commit) bool { return len(c.Parents) > 1 || c.Holding() != nil })...)
 	err = cmp.Or(first.readShifts(ctx, first.table(l)), second.readShifts(ctx, second.table(l)))
+	if a, b := first.table(l), second.table(l); len(a.large)+len(a.anyKey) > 0 && len(b.large)+len(b.anyKey)+len(b.shifted) > 0 {
+		return err == nil, err
+	}
 	for digest := range first.table(l).shifted {
 		if second.table(l).shifted[digest] != nil {
 			return true, nil
