@@ -73,11 +73,10 @@ func (r listedRow) entry(i int) []byte {
 
 // noteEdits enters what some plain SQL wrote.
 func (o *Open) noteEdits(ctx context.Context, delta table.Delta) error {
-	o.Edited = o.Edited || len(delta.ChangedViews()) > 0
+	o.Edited = o.Edited || len(delta.ChangedViews())+len(delta.Tables) > 0
 	merged, err := o.mergedReader(ctx)
 	for i := 0; i < len(delta.Tables) && err == nil; i++ {
 		if t := delta.Tables[i]; t.To != nil {
-			o.Edited = true
 			err = o.noteEditedTable(merged, t)
 		}
 	}

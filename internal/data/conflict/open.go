@@ -133,6 +133,9 @@ func (o *Open) Facts() (facts history.Fields) {
 	if len(o.Parents) > 1 && !o.Counted {
 		facts = append(facts, history.Field{Tag: history.TagOnlyDecided})
 	}
+	if len(o.Parents) > 1 && !o.Edited {
+		facts = append(facts, history.Field{Tag: history.TagOnlyAnswered})
+	}
 	return facts
 }
 

@@ -103,13 +103,15 @@ func (r *rescue) childrenOf(ctx context.Context, link *table.Link, parent rowops
 }
 
 // placementOf returns what gives one of the keeper's children back to its parent, or nil if that is not needed. A child
-// that has a conflict row of its own, or has had one, is left to that. So is one that was changed in this merge.
+// that has a conflict row of its own, or has had one, is left to that. So is one that is new, or has come or gone in
+// this merge.
 func (r *rescue) placementOf(ctx context.Context, parent reference, child rowops.Row) (*placement, error) {
 	l := parent.link.Child
 	now, errNow := r.rowNow(ctx, r.sides[r.keeper], l, child)
 	opened, errOpened := r.rowThen(ctx, r.opened, l, child)
 	lost, errLost := r.rowThen(ctx, r.sides[r.deleter], l, child)
-	if err := errors.Join(errNow, errOpened, errLost); err != nil || !rowops.Same(now.Data, opened.Data) && (now.Data == nil || opened.Data == nil) {
+	old, errOld := r.rowThen(ctx, r.sides[Base], l, child)
+	if err := errors.Join(errNow, errOpened, errLost, errOld); err != nil || old.Data == nil || (now.Data == nil) != (opened.Data == nil) {
 		return nil, err
 	}
 	if now.Data != nil {

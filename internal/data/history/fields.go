@@ -37,6 +37,8 @@ const (
 	TagFromCarrier Tag = 37 // this merge by hand named a carrier's branch
 	TagHadOnMain   Tag = 38 // this merge by hand brought a commit that its author's main had, and the survey's lacked
 
+	TagOnlyAnswered Tag = 84 // nothing was edited by hand while this merge was open
+
 	TagTookWhole Tag = 60 // this merge took one side's table, and none of the other's changes to it
 
 	TagFounds  Tag = 50 // it is the first commit of a survey whose first invitation has names proved
@@ -216,3 +218,8 @@ const ownCopy = "own"
 
 // IsOwnCopy reports whether a field has those bytes.
 func (f Field) IsOwnCopy() bool { return f.Tag == TagRefilled && string(f.Bytes) == ownCopy }
+
+// MayBeEditedMerge reports whether a merge may have edits that were made by hand while it was open.
+func (c *Commit) MayBeEditedMerge() bool {
+	return !c.Resolutions.IsZero() && !c.TurnsDown() && len(c.Fields.Tagged(TagOnlyAnswered)) == 0
+}

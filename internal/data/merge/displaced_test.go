@@ -37,8 +37,7 @@ func TestChildOfAParentWhoseKeyWasTakenClashes(t *testing.T) {
 				l.on("ben").exec("DELETE FROM sites WHERE id = 3; UPDATE sites SET id = 3 WHERE id = 1").commit()
 				for _, pair := range [][2]string{{"ana", "ben"}, {"ben", "ana"}} {
 					for i, side := range []merge.Side{merge.Ours, merge.Theirs} {
-						// Nobody objects to the deletion of a sample that ana left alone.
-						want := l.fork("curator", pair[i]).exec("DELETE FROM samples WHERE id = 3 AND n = 0").dump()
+						want := l.fork("curator", pair[i]).dump()
 						if l.fork("curator", pair[0]).merge(pair[1]) == 0 {
 							t.Fatal("nothing clashes")
 						}

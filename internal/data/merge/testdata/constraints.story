@@ -86,7 +86,7 @@ theirs: INSERT INTO samples VALUES ('S', 'V'), ('T', 'V')
 conflicts: foreign_key,samples,["S"],visit / foreign_key,samples,["T"],visit
 do: UPDATE trail_conflicts_samples SET take = '{theirs}' WHERE code = 'S'
 done:
-want: SELECT * FROM visits, sites => V,fen,fen
+want: SELECT * FROM visits, sites => V,fen,fen / W,fen,fen
 
 == the new children of a row in a delete conflict are asked about once it goes
 main: CREATE TABLE p (code TEXT PRIMARY KEY, n INT); INSERT INTO p VALUES ('V', 1);
@@ -100,7 +100,7 @@ do: UPDATE trail_conflicts SET take = '{ours}'
 want: SELECT (SELECT count(*) FROM trail_conflicts), count(*) FROM c => 0,0
 do: ROLLBACK TO a; UPDATE trail_conflicts SET take = '{theirs}' WHERE kind = 'delete'; RELEASE a
 done:
-want: SELECT * FROM c => new,V
+want: SELECT * FROM c => new,V / old,V
 
 == a parent's key is corrected while a child is added
 main: CREATE TABLE p (code TEXT PRIMARY KEY, n INT); INSERT INTO p VALUES ('V', 1);
