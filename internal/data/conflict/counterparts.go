@@ -100,6 +100,9 @@ func (o *Open) rowNow(ctx context.Context, from *versionReader, l *table.Layout,
 	if then.Data == nil {
 		return rowops.Row{}, nil
 	}
+	if copied, err := o.copyOf(l, then); copied.Data != nil || err != nil {
+		return copied, err
+	}
 	now, err := o.seek(ctx, from, l, then, func(key []byte) (rowops.Row, error) { return o.rowAt(l, key) })
 	if now.Data != nil || err != nil {
 		return now, err
@@ -124,9 +127,18 @@ func (o *Open) rowThen(ctx context.Context, from *versionReader, l *table.Layout
 	if rows, _ := from.table(l); rows == nil || now.Data == nil {
 		return rowops.Row{}, nil
 	}
-	return o.seek(ctx, from, l, now, func(key []byte) (rowops.Row, error) {
-		return from.find(l, rowops.Row{Key: key, Data: now.Data}) // the version's key may be made of cells
-	})
+	get := func(key []byte) (rowops.Row, error) {
+		then, err := from.find(l, rowops.Row{Key: key, Data: now.Data}) // the version's key may be made of cells
+		if err != nil {
+			return then, err
+		}
+		copied, err := o.copyOf(l, then)
+		if copied.Data != nil {
+			then = asCopy(then)
+		}
+		return then, err
+	}
+	return o.seek(ctx, from, l, now, get)
 }
 
 // counterpart returns a version's row for the working set's with a key. If that has none, it goes by the key alone.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"tabletrail/internal/data/merge/rowops"
@@ -12,7 +13,7 @@ import (
 )
 
 // An open merge lists the tables, rows and cells that were written by hand, and the cells that answers have decided. A row
-// goes by its first key, and a table or a column by what it was when the merge opened, so a new key or name doesn't lose it.
+// goes by its ID, and a table or a column by what it was when the merge opened, so a new key or name doesn't lose it.
 
 // A writer says how a place came by its value. The numbers are stored.
 type writer byte
@@ -38,16 +39,16 @@ type listedRow struct {
 func (o *Open) listed(ctx context.Context, l *table.Layout, key []byte) (listedRow, error) {
 	merged, err := o.mergedReader(ctx)
 	if err != nil || key == nil || bytes.Equal(key, definitionKey) {
-		return listedAs(merged, l, string(key)), err
+		return listedAs(merged, l, table.RowID{First: string(key)}), err
 	}
 	row, err := o.rowAt(l, key)
 	if row.Data == nil && err == nil {
 		row, err = merged.row(l, key)
 	}
-	return listedAs(merged, l, table.IDOf(key, row.Data).First), err
+	return listedAs(merged, l, table.IDOf(key, row.Data)), err
 }
 
-func listedAs(merged *versionReader, l *table.Layout, first string) listedRow {
+func listedAs(merged *versionReader, l *table.Layout, row table.RowID) listedRow {
 	if merged == nil {
 		return listedRow{}
 	}
@@ -55,7 +56,7 @@ func listedAs(merged *versionReader, l *table.Layout, first string) listedRow {
 	if rows, _ := merged.table(l); rows != nil {
 		id = rows.ID
 	}
-	sum := chunk.Sum([]byte(string(id) + "\x00" + first))
+	sum := chunk.Sum(fmt.Appendln(nil, id, row.Birth, row.First))
 	return listedRow{rowID(sum[:]), l, merged}
 }
 
@@ -84,16 +85,16 @@ func (o *Open) noteEdits(ctx context.Context, delta table.Delta) error {
 }
 
 func (o *Open) noteEditedTable(merged *versionReader, t table.TableDelta) error {
-	err := o.note(listedAs(merged, t.To, ""), -1, byHand)
+	err := o.note(listedAs(merged, t.To, table.RowID{}), -1, byHand)
 	if err == nil && !table.SameSchema(t.From, t.To) {
-		err = o.note(listedAs(merged, t.To, string(definitionKey)), -1, byHand)
+		err = o.note(listedAs(merged, t.To, table.RowID{First: string(definitionKey)}), -1, byHand)
 	}
 	if err != nil {
 		return err
 	}
 	for change, err := range table.DiffByID(t.Rows) {
 		if err == nil {
-			err = o.noteEditedRow(listedAs(merged, t.To, change.ID().First), change)
+			err = o.noteEditedRow(listedAs(merged, t.To, change.ID()), change)
 		}
 		if err != nil {
 			return err

@@ -46,8 +46,8 @@ func (o *Open) keepBoth(ctx context.Context, stored *record.Conflict) error {
 	}
 	if c.Kind == record.Delete { // theirs is another row
 		p := placements[0]
-		if id := p.Now.ID(); p.Was.Is(id) {
-			p.Now.Data = table.DerivedBirth([]byte(id.String()), p.Now.Key).Mark(p.Now.Data)
+		if p.Was.Is(p.Now.ID()) {
+			p.Now = asCopy(p.Now)
 		}
 		p.Was = rowops.Row{Key: p.Now.Key}
 	}
@@ -59,6 +59,21 @@ func (o *Open) keepBoth(ctx context.Context, stored *record.Conflict) error {
 		return fmt.Errorf("%s: theirs has deleted the parent of our rows in %s: take a side", c, placed[i].table.Name)
 	}
 	return err
+}
+
+// asCopy returns their version of a row as it is kept beside ours. It is then another row, and the same on every laptop.
+func asCopy(row rowops.Row) rowops.Row {
+	row.Data = table.DerivedBirth([]byte(row.ID().String()), row.Key).Mark(row.Data)
+	return row
+}
+
+// copyOf returns the copy that the working set has of a version's row, or nothing.
+func (o *Open) copyOf(l *table.Layout, then rowops.Row) (rowops.Row, error) {
+	now, err := o.rowAt(l, then.Key)
+	if err != nil || then.Data == nil || now.Data == nil || now.Is(then.ID()) || !now.Is(asCopy(then).ID()) {
+		return rowops.Row{}, err
+	}
+	return now, nil
 }
 
 // theirPart returns the rows of a conflict that theirs changed. Where those refer to the others, they do so as ours has them.

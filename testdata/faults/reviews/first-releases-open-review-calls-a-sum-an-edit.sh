@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # 0.1.0 has left a review of two branches open, in which Ana's 1 and Ben's 2 have added up to 3. Nobody has edited anything.
-# Right: after the upgrade, `resolve --theirs` is not refused for an edit by hand. Today it is. Control: only Ana added.
+# Right: after the upgrade the sum is asked about, and no answer is refused for an edit by hand. Control: only Ana added.
 . "$(dirname "$0")/lib.sh"
 [ -x "$OLD" ] || broke "OLD must name a build of 0.1.0"
 new=$T; T=$OLD
@@ -12,5 +12,6 @@ waits ben "UPDATE t SET n = 13 WHERE id = 2; UPDATE t SET c = c + $added WHERE i
 gives 3 office review
 T=$new
 conflicts office
+must office sql "UPDATE trail_conflicts SET value = ours + theirs - base WHERE column_name = 'c'"
 must office resolve --theirs
 want "the rows" "$(ask office "SELECT * FROM t")" "1,12,$((1 + added)) 2,13,0"

@@ -1,6 +1,6 @@
 # Ana moves a sample from the weir to the mill, which the office has deleted. With 0.1.0 the curator opens the review and renumbers
-# the weir. She upgrades, and takes ours. Right: there is one weir, and the sample is there. Today the weir comes back under its
-# old key too, which resolve says. Control: she upgrades before she renumbers it.
+# the weir. She upgrades, and takes ours. Right: there is one weir, and the sample is there.
+# Control: she upgrades before she renumbers it.
 . "$(dirname "$0")/lib.sh"
 [ -x "$OLD" ] || broke "OLD must name a build of 0.1.0"
 new=$T; T=$OLD

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Two additions take a count past its CHECK. With 0.3.0 the curator opens the review and takes 5 off. She upgrades, and takes ours.
-# Right: the 5 count, or resolve names the row whose edit it undid. Today they are gone without a word. Control: she upgrades first.
+# Right: the 5 count, or she is told of a branch that has her edit. Control: she upgrades first.
 . "$(dirname "$0")/lib.sh"
 [ -x "$UNFIXED" ] || broke "UNFIXED must name a build of 0.3.0"
 new=$T; T=$UNFIXED
@@ -12,4 +12,5 @@ trigger || T=$new
 step office sql "UPDATE traps SET n = n - 5"
 T=$new
 must office resolve --ours
+kept_aside office "SELECT n FROM traps" 115
 [[ $(ask office "SELECT n FROM traps") == 85 || $out == *undid* ]] || wrong "the count is $(ask office "SELECT n FROM traps"), and no undone edit is named"

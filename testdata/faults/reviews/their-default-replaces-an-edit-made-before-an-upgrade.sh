@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Both add `depth`, with the defaults 0 and 5. With 0.2.0 the curator opens the review, and corrects a depth from 3 to 0. She upgrades, and
-# takes their default. Right: her 0 stays, or the answer is refused. Today it becomes 5. Control: she upgrades before the correction.
+# takes their default. Right: her 0 stays, the answer is refused, or she is told of a branch that has it. Control: she upgrades before the correction.
 . "$(dirname "$0")/lib.sh"
 [ -x "$OLD2" ] || broke "OLD2 must name a build of 0.2.0"
 new=$T; T=$OLD2
@@ -12,4 +12,5 @@ trigger || T=$new
 gives 0 office sql "UPDATE t SET depth = 0 WHERE id = 1"
 T=$new
 refused 'by hand' office resolve --theirs && right "the answer is refused"
+kept_aside office "SELECT depth FROM t WHERE id = 1" 0
 want "the depth" "$(ask office "SELECT depth FROM t WHERE id = 1")" 0
