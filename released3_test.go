@@ -10,8 +10,9 @@ import (
 	"strings"
 	"testing"
 
-	"tabletrail"
 	"tabletrail/internal/base/userdir"
+
+	"tabletrail"
 	"tabletrail/internal/data/split"
 )
 
