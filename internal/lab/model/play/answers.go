@@ -54,6 +54,7 @@ func (l *laptop) answerAll(ours tables, sides ...side) (answers []model.Answer) 
 		for _, c := range conflicts {
 			l.say("conflict: %s", describe(c))
 			places[question(c)] = d.rowsOf(c)
+			places[c.Table+c.RowKey] = d.rowsOf(c)
 		}
 		word := inBulk + "ours"
 		if len(l.answers) > 0 && round < mostAnswers {
@@ -96,7 +97,7 @@ type desk struct {
 	ours, now tables
 	sides     []side
 	open      []tabletrail.Conflict
-	// places has the rows that each [question] was last known to be about.
+	// places has the rows that each [question], and each key, was last known to be about.
 	places map[string][]string
 }
 

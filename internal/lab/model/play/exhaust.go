@@ -91,7 +91,7 @@ var Spaces = []Space{
 	{
 		Name: "branches", Depth: 4, cast: pair, answers: sideAnswers, surveys: []string{""}, finish: "end: ANSWER",
 		start: "office switch; office edit site1; office sync; office switch; bob switch; ann add site1",
-		moves: []string{"sync", "edit site1", "pull main: ANSWER", "pull lab: ANSWER", "review: ANSWER", "reject 1"},
+		moves: []string{"sync: ANSWER", "edit site1", "pull main: ANSWER", "pull lab: ANSWER", "review: ANSWER", "reject 1"},
 	},
 	{
 		Name: "pairs", Depth: 3, perPerson: 2, cast: pair, answers: mixedAnswers[:7], surveys: []string{"offline child-key plots"}, finish: "ann merge bob: ANSWER",

@@ -126,17 +126,14 @@ func (l *laptop) checkHead() { l.check(l.head(), l.viewpoint(l.head()), "on the 
 // A sync of one can carry work to the other.
 func (l *laptop) observe(remote string) {
 	heads := must.Get(l.state().RemoteBranches(remote))
-	waiting := map[string][]tabletrail.Hash{}
+	var waiting []tabletrail.Hash
 	for _, name := range slices.Sorted(maps.Keys(heads)) {
-		if strings.HasPrefix(name, "review/"+labBranch+"/") {
-			waiting[labBranch] = append(waiting[labBranch], heads[name])
-		} else if strings.HasPrefix(name, "review/") {
-			waiting[mainBranch] = append(waiting[mainBranch], heads[name])
+		if strings.HasPrefix(name, "review/") {
+			waiting = append(waiting, heads[name])
 		}
 	}
-	for _, branch := range []string{mainBranch, labBranch} {
-		l.observeBranch(remote+"/"+branch, heads[branch], waiting[branch])
-	}
+	l.observeBranch(remote+"/"+mainBranch, heads[mainBranch], waiting)
+	l.observeBranch(remote+"/"+labBranch, heads[labBranch], nil)
 }
 
 // observeBranch lets main at home lack only what a review branch there still has.

@@ -150,7 +150,7 @@ func (in *inventor) steps() []Step {
 }
 
 // merging are the verbs that can meet conflict rows.
-var merging = []string{"pull", "merge", "review", "accept", "revert", "unmerge", "import"}
+var merging = []string{"sync", "pull", "merge", "review", "accept", "revert", "unmerge", "import"}
 
 func (in *inventor) fill(pattern string) string {
 	for _, blank := range []struct {

@@ -221,7 +221,10 @@ func (d desk) rowsOf(c tabletrail.Conflict) []string {
 	}
 	rows = append(rows, d.ours.namesAt(c.Table, c.Key)...)
 	if len(rows) == 0 { // an answer for another branch has taken the row away, and its table's key too
-		return d.places[question(c)]
+		if rows := d.places[question(c)]; len(rows) > 0 {
+			return rows
+		}
+		return d.places[c.Table+c.RowKey]
 	}
 	return rows
 }

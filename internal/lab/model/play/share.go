@@ -2,6 +2,7 @@ package play
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"tabletrail"
@@ -31,8 +32,7 @@ func (l *laptop) syncWith(options tabletrail.SyncOptions) bool {
 	if l.old != nil {
 		l.syncOld()
 	} else {
-		report := must.Get(l.act().Sync(l.ctx, options))
-		l.say("%s syncs %s with %s: %s", l.who, branch, remote, report.Outcome)
+		l.send(options)
 	}
 	l.observe(remote)
 	if shared != "" && !l.ancestry(shared)[was] {
@@ -43,6 +43,18 @@ func (l *laptop) syncWith(options tabletrail.SyncOptions) bool {
 	}
 	l.checkHead()
 	return l.head() != was || l.shared[remote+"/"+branch] != shared || len(l.holds) > holds
+}
+
+// send syncs. Nothing waits for a side branch, so a clash there is first settled on the laptop.
+func (l *laptop) send(options tabletrail.SyncOptions) {
+	branch, was := l.state().Branch(), l.head()
+	report, err := l.act().Sync(l.ctx, options)
+	if branch == labBranch && errors.Is(err, tabletrail.ErrConflicts) {
+		l.settle(was, nil, l.sideAt("", must.Get(l.state().RemoteBranches(options.Remote))[branch]))
+		report, err = l.act().Sync(l.ctx, options)
+	}
+	must.Do(err)
+	l.say("%s syncs %s with %s: %s", l.who, branch, options.Remote, report.Outcome)
 }
 
 // watch is a merge with someone who committed the edits at once. It is left out while any of the laptop's work is unsettled.
