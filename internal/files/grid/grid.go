@@ -57,6 +57,9 @@ func BlankRow(cells []Cell) bool {
 // NullRow stands for a row of NULLs, alone in its first cell, in the formats where an empty row is no row.
 const NullRow = `\N`
 
+// LabelColumn is the heading of the last column of an export, in which each row says where it came from.
+const LabelColumn = "trail_row"
+
 // A Visitor receives rows with one cell for each of the file's columns. They are valid only during the call.
 // Lines rise through the file, and no two rows share one.
 type Visitor func(line int64, cells []Cell) error
@@ -74,6 +77,8 @@ type File struct {
 	// Separator is what divides the fields of delimited text, and otherwise zero.
 	Separator byte
 	Origin    Origin
+	// Moves are the changes of Key that the file has noted since it was exported, in order.
+	Moves []Move
 	// Point is set for a layer that was exported with points.
 	Point *Point
 	// Layer is set for a table that a GIS made.
@@ -88,6 +93,9 @@ type File struct {
 	// goroutines, and calls start for each. It can be called again.
 	Scan func(ctx context.Context, start func() Visitor) error
 }
+
+// A Move is a change of one row's key. To is all NULL if the row was deleted.
+type Move struct{ From, To []value.Value }
 
 // A Point has the positions of two columns that give each row's place on a map. In a File, the last column has that
 // place too, as its format writes it.
@@ -157,6 +165,8 @@ type Table struct {
 	Count int64
 	// Origin is for the formats that can carry it.
 	Origin Origin
+	// HasLabels says that the last column is LabelColumn.
+	HasLabels bool
 	// Schema is nil for the result of a query. Point is set if the rows are to be points on a map.
 	Schema *table.Schema
 	Point  *Point
