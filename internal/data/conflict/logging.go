@@ -41,6 +41,9 @@ func (o *Open) logResolution(c *record.Conflict, how string, result rowops.Row) 
 		return o.writeLog()
 	}
 	r, err := o.resolutionOf(s)
+	if err == nil {
+		err = c.PutKnots(o.log, r, s.serial)
+	}
 	if err != nil {
 		return err
 	}

@@ -98,7 +98,7 @@ func (s *step) movesTable(ctx context.Context, p *tablePlan) (t *moves.Table, er
 			return nil, err
 		}
 	}
-	return t, nil
+	return t, s.checkNewRows(ctx, p)
 }
 
 // misleadsByValues reports whether a side's rows would be recognised by values that may be other rows' old ones.
