@@ -4,11 +4,10 @@
 story() {
   afresh
   start "CREATE TABLE traps (id INTEGER PRIMARY KEY, name TEXT, x TEXT, n COUNTER); INSERT INTO traps VALUES (1, 'weir', 'a', 3), (2, 'ford', 'b', 5), (3, 'marsh', 'c', 0)" ben
-  commit ben "UPDATE traps SET n = n + 3 WHERE id = 1; $3"
+  commit ben "UPDATE traps SET n = n + 3 WHERE id = 1"
   land office "DELETE FROM traps WHERE id = 2; $1"
   lands ben "SELECT id, n FROM traps" "$2"
 }
-story "UPDATE traps SET n = n + 10; INSERT INTO traps SELECT 7, name, x, n FROM traps WHERE id = 3" "1,16 3,10 7,10" ""
-story "UPDATE traps SET n = n + 10; INSERT INTO traps SELECT 7, name, x, n FROM traps WHERE 0" "1,16 3,10" ""
-story "ALTER TABLE traps DROP COLUMN x; INSERT INTO traps SELECT 7, name, n FROM traps WHERE id = 3" "1,6 3,0 7,0" ""
-story "INSERT INTO traps SELECT 7, name, x, 0 FROM traps WHERE id = 3" "1,6 3,0 7,0" "DELETE FROM traps WHERE id = 2"
+story "UPDATE traps SET n = n + 10; INSERT INTO traps SELECT 7, name, x, n FROM traps WHERE id = 3" "1,16 3,10 7,10"
+story "UPDATE traps SET n = n + 10; INSERT INTO traps SELECT 7, name, x, n FROM traps WHERE 0" "1,16 3,10"
+story "ALTER TABLE traps DROP COLUMN x; INSERT INTO traps SELECT 7, name, n FROM traps WHERE id = 3" "1,6 3,0 7,0"

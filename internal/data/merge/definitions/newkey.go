@@ -37,6 +37,9 @@ func (in Input) KeyToFollow(ctx context.Context, p *Table) (changer Side, err er
 	if err != nil || !changed && !isLinked && in.isAsInBase(p, keeper) {
 		return Base, err
 	}
+	if changed && p.Sides[changer].Keyless() { // nothing would say that both sides have added one row
+		return Base, nil
+	}
 	return changer, nil
 }
 

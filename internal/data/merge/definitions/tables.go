@@ -1,7 +1,6 @@
 package definitions
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -108,7 +107,7 @@ func (m *merger) planTable(ctx context.Context, p *Table) (kept bool, err error)
 // planSharedTable is for a table that both sides have.
 func (m *merger) planSharedTable(ctx context.Context, p *Table) error {
 	base := p.Sides[Base]
-	if base != nil && m.Unknown[base.ID]&record.OfWhole != 0 || slices.Contains(m.Unmatched, cmp.Or(base, p.Sides[Ours]).ID) {
+	if m.isUnmatched(p) {
 		return m.planWholeTable(ctx, p)
 	}
 	mergeable, errColumns := m.planColumns(ctx, p)
@@ -127,6 +126,16 @@ func (m *merger) planSharedTable(ctx context.Context, p *Table) error {
 		return m.planRealignment(ctx, p)
 	}
 	return nil
+}
+
+// isUnmatched reports whether the sides' rows of a table are known to have no common base. A table that both have made may
+// be two copies of one that both have dropped.
+func (m *merger) isUnmatched(p *Table) bool {
+	if base := p.Sides[Base]; base != nil {
+		return m.Unknown[base.ID]&record.OfWhole != 0 || slices.Contains(m.Unmatched, base.ID)
+	}
+	droppedByBoth := func(other *Table) bool { return other.Sides[Ours] == nil && other.Sides[Theirs] == nil }
+	return slices.Contains(m.Unmatched, p.Sides[Ours].ID) || slices.ContainsFunc(m.Align(), droppedByBoth)
 }
 
 // planName merges the name and the identity of a table that both sides have.

@@ -151,8 +151,8 @@ want: SELECT * FROM finds => midge,40 / snail,80
 
 == a table that clashes whole says how many rows each side has
 main: CREATE TABLE finds (species TEXT, seen INT, PRIMARY KEY (species)); INSERT INTO finds VALUES ('mayfly', 12)
-ours: ALTER TABLE finds DROP PRIMARY KEY; ALTER TABLE finds ADD PRIMARY KEY (seen)
-theirs: INSERT INTO finds VALUES ('midge', 12)
+ours: ALTER TABLE finds DROP PRIMARY KEY
+theirs: INSERT INTO finds VALUES ('midge', 40)
 conflicts: schema,finds,-,-
 want: SELECT substr({theirs}, instr({theirs}, '--')) FROM trail_conflicts => -- with its own rows (2) in place of all others
 

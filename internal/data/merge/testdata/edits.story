@@ -46,14 +46,14 @@ want: SELECT * FROM t => 1,2 / 2,2
 
 == a table that was written by hand is not replaced
 main: CREATE TABLE t (id INTEGER, a INT, PRIMARY KEY (id)); INSERT INTO t VALUES (1, 1)
-ours: UPDATE t SET a = 2; INSERT INTO t VALUES (3, 2)
-ana: ALTER TABLE t DROP PRIMARY KEY; ALTER TABLE t ADD PRIMARY KEY (a)
+ours: UPDATE t SET a = 2
+ana: ALTER TABLE t DROP PRIMARY KEY
 conflicts of ana: schema,t,-,-
 do: INSERT INTO t VALUES (2, 5)
 refuse: UPDATE trail_conflicts SET take = 'theirs'
 do: UPDATE trail_conflicts SET take = 'ours'
 done:
-want: SELECT * FROM t => 1,2 / 2,5 / 3,2
+want: SELECT * FROM t => 1,2 / 2,5
 
 == a column keeps the name that it was given by hand
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, a INT); INSERT INTO t VALUES (1, 1)

@@ -35,11 +35,13 @@ ours: CREATE TABLE x (s TEXT PRIMARY KEY, p TEXT); INSERT INTO x  SELECT * FROM 
 theirs: INSERT INTO t VALUES ('a', 'y')
 conflicts: schema,t,-,-
 
-== a table gets a key, and another loses its own
+== a table gets a key, and another loses its own and clashes whole
 main: CREATE TABLE t (s TEXT, n INT); INSERT INTO t VALUES ('a', 1), ('b', 2); CREATE TABLE u (s TEXT PRIMARY KEY, n INT); INSERT INTO u SELECT * FROM t
 ours: ALTER TABLE t ADD CONSTRAINT k PRIMARY KEY (s); ALTER TABLE u DROP PRIMARY KEY
 theirs: UPDATE t SET n = 5 WHERE s = 'a'; INSERT INTO t VALUES ('c', 3); UPDATE u SET n = 6 WHERE s = 'b'; ALTER TABLE t ADD g INT DEFAULT 4
-conflicts:
+conflicts: schema,u,-,-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
 want: SELECT * FROM t => a,5,4 / b,2,4 / c,3,4
 want: SELECT * FROM u ORDER BY s => a,1 / b,6
 

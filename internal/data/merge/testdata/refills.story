@@ -485,3 +485,12 @@ theirs: UPDATE t SET note = 'deep' WHERE id = 1
 conflicts: tangle,t,[1],-
 do: UPDATE trail_conflicts SET take = '{theirs}'
 want: SELECT * FROM t => 1,weir,deep / 2,ford,-
+
+== both sides copy a table to one new name, and drop it
+main: CREATE TABLE log (tag TEXT, v INT); INSERT INTO log VALUES ('a', 1), ('b', 2)
+ours: CREATE TABLE log2 AS SELECT tag, v AS value FROM log; DROP TABLE log
+theirs: UPDATE log SET v = 3 WHERE tag = 'b'; CREATE TABLE log2 AS SELECT tag, v AS value FROM log; DROP TABLE log
+conflicts: schema,log2,-,-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM log2 ORDER BY tag => a,1 / b,3
