@@ -33,7 +33,7 @@ func (s *Snapshot) underNamesOf(other *Snapshot) (*Snapshot, error) {
 		}
 		tables[i].Layout = l
 	}
-	data, err := s.data.Reassemble(tables, nil)
+	data, err := s.data.Env.Assemble(tables, nil)
 	return &Snapshot{data: data}, err
 }
 

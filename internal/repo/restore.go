@@ -39,7 +39,7 @@ func (w *Work) Restore(ctx context.Context, c *history.Commit, names ...string) 
 	if err != nil {
 		return err
 	}
-	data, err := w.Data.Reassemble(tables, w.Data.Catalog.Views)
+	data, err := w.Data.Env.Assemble(tables, w.Data.Catalog.Views)
 	if err != nil {
 		return err
 	}
@@ -65,7 +65,7 @@ func (w *Work) Restore(ctx context.Context, c *history.Commit, names ...string) 
 func withReserved(data, other table.Snapshot) (table.Snapshot, error) {
 	own := slices.DeleteFunc(data.Tables(), func(t table.Table) bool { return t.IsReserved() })
 	reserved := slices.DeleteFunc(other.Tables(), func(t table.Table) bool { return !t.IsReserved() })
-	return data.Reassemble(append(own, reserved...), data.Catalog.Views)
+	return data.Env.Assemble(append(own, reserved...), data.Catalog.Views)
 }
 
 // auditViews refuses a change that breaks a view.

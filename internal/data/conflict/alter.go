@@ -29,7 +29,7 @@ func (o *Open) rearrange(ctx context.Context, change func(tables *[]table.Table,
 	if err := yieldIndexNames(tables, views); err != nil {
 		return err
 	}
-	if data, err = data.Reassemble(tables, views); err == nil {
+	if data, err = data.Env.Assemble(tables, views); err == nil {
 		o.use(data.Edit())
 	}
 	return err

@@ -31,7 +31,7 @@ func reshaped(t *testing.T, r *rand.Rand, data table.Snapshot, name string, n in
 	last := len(schema.Columns) - 1
 	switch choice := r.IntN(6); {
 	case choice == 0:
-		return must.Get(data.Reassemble(slices.Delete(tables, at, at+1), nil))
+		return must.Get(data.Env.Assemble(slices.Delete(tables, at, at+1), nil))
 	case choice == 1 && last > 1:
 		schema.Columns = slices.Delete(schema.Columns, 1, 2)
 	case choice == 2 && schema.Columns[last].Fill == nil:

@@ -141,7 +141,7 @@ func Unset(ctx context.Context, data table.Snapshot, name string, committed *tab
 		return data, err
 	}
 	others := slices.DeleteFunc(data.Tables(), func(t table.Table) bool { return t.IsRules() })
-	return data.Reassemble(others, data.Catalog.Views)
+	return data.Env.Assemble(others, data.Catalog.Views)
 }
 
 // put writes a rule's row, or deletes it if the text is empty.

@@ -135,6 +135,26 @@ func (s strays) paired() (all []RowChange) {
 	return all
 }
 
+// A KeyChange says that the row with one key got another.
+type KeyChange struct {
+	From, To []byte
+	// Replaced says instead that a new row has come to To, which is also From.
+	Replaced bool
+}
+
+// Replacement returns the change by which a new row comes to a key, in place of any that doesn't leave it.
+func Replacement(key []byte) KeyChange { return KeyChange{From: key, To: key, Replaced: true} }
+
+// KeysOf returns the keys at both ends of some changes.
+func KeysOf(changes []KeyChange) map[string]bool {
+	keys := map[string]bool{}
+	for _, c := range changes {
+		keys[string(c.From)] = true
+		keys[string(c.To)] = true
+	}
+	return keys
+}
+
 // KeyChangesIn lists the rows that some changes moved, and the keys at which they put a new row in another's place.
 func KeyChangesIn(changes tree.Changes) (list []KeyChange, err error) {
 	reached := map[string]bool{}

@@ -19,12 +19,11 @@ import (
 type Editor struct {
 	base   Snapshot
 	opened []*Rows // by position in the catalog
-	moves  recorder
 }
 
 // Edit returns an editor that starts from s.
 func (s Snapshot) Edit() *Editor {
-	return &Editor{base: s, opened: make([]*Rows, len(s.roots)), moves: recorder{built: s.Env.Trees.Open(s.Moves)}}
+	return &Editor{base: s, opened: make([]*Rows, len(s.roots))}
 }
 
 // Catalog returns the editor's catalog, which never changes.
@@ -50,7 +49,7 @@ func (e *Editor) Table(name string) (*Rows, error) {
 
 // Clone returns an independent editor with the same contents. It costs little, and serves as a savepoint.
 func (e *Editor) Clone() *Editor {
-	clone := &Editor{base: e.base, opened: slices.Clone(e.opened), moves: recorder{e.moves.built, slices.Clip(e.moves.waiting)}}
+	clone := &Editor{base: e.base, opened: slices.Clone(e.opened)}
 	for i, r := range e.opened {
 		if r == nil {
 			continue
@@ -71,12 +70,7 @@ func (e *Editor) Clone() *Editor {
 func (e *Editor) Snapshot(ctx context.Context) (Snapshot, error) {
 	s := e.base
 	s.roots = slices.Clone(s.roots)
-	err := Each(ctx, len(e.opened)+1, func(ctx context.Context, i int) error {
-		if i == len(e.opened) {
-			moves, err := e.Moves(ctx)
-			s.Moves = moves
-			return err
-		}
+	err := Each(ctx, len(e.opened), func(ctx context.Context, i int) error {
 		if e.opened[i] == nil {
 			return nil
 		}

@@ -41,7 +41,7 @@ type Schema struct {
 // A Column is one column of a Schema. Key columns are never NULL, whatever NotNull says.
 type Column struct {
 	ID ID `json:"id"`
-	// Remade is the ID that the column was made with, if it then inherited ID from the column that it was filled from.
+	// Remade is the ID that the column was made with, if it then inherited ID from an earlier table's.
 	Remade  ID         `json:"remade,omitempty"`
 	Name    string     `json:"name"`
 	Type    value.Type `json:"type"`

@@ -16,8 +16,6 @@ var ErrNoTable = errors.New("no such table")
 type Snapshot struct {
 	Env     *Env
 	Catalog *Catalog
-	// Moves is the root of the tree of moves since the last commit, or zero. It is no part of the snapshot's chunk.
-	Moves chunk.Hash
 
 	roots []chunk.Hash // in the order of Catalog.Tables
 }
@@ -133,12 +131,5 @@ func (s Snapshot) With(t Table) (Snapshot, error) {
 	default:
 		tables[i] = t
 	}
-	return s.Reassemble(tables, s.Catalog.Views)
-}
-
-// Reassemble is Assemble for tables that follow from those of s, whose moves it keeps.
-func (s Snapshot) Reassemble(tables []Table, views []View) (Snapshot, error) {
-	next, err := s.Env.Assemble(tables, views)
-	next.Moves = s.Moves
-	return next, err
+	return s.Env.Assemble(tables, s.Catalog.Views)
 }

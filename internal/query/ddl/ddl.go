@@ -66,7 +66,7 @@ func Apply(ctx context.Context, engine Engine, data table.Snapshot, sql string) 
 	if err != nil {
 		return Outcome{}, err
 	}
-	after, err := data.Reassemble(c.tables, c.views)
+	after, err := data.Env.Assemble(c.tables, c.views)
 	if err != nil {
 		return Outcome{}, err
 	}

@@ -6,7 +6,8 @@ import (
 	"strings"
 )
 
-// A table that is filled from another inherits the identities of its columns. That is how a rebuild is known.
+// A table that is made again inherits the IDs of the old one's columns. Before format 5 any copy of a table did, and
+// Rekeyed said whether its keys could be believed.
 
 // Making returns an identity that, unlike ID, changes with each rebuild of the table.
 func (c *Column) Making() ID { return cmp.Or(c.Remade, c.ID) }
@@ -27,7 +28,7 @@ func (l *Layout) KeyedLike(other *Layout) bool {
 // untracedMark starts the Rekeyed of a copy for which nothing records which row is which of the original.
 const untracedMark = "untraced "
 
-// IsUntraced reports whether the table's Rekeyed came from UntracedID.
+// IsUntraced reports whether the table's Rekeyed is of that kind.
 func (l *Layout) IsUntraced() bool { return strings.HasPrefix(string(l.Rekeyed), untracedMark) }
 
 // MayRenumber reports whether a table may have the rows of an earlier version under other keys, with no record of the moves.
