@@ -2,7 +2,7 @@
 # Ben's sync is saved, but stays in the queue since he can't download what has landed. The new release merges it.
 . "$(dirname "$0")/lib.sh"
 begin
-apply ana ana; must on ana sql "CREATE TABLE diary AS SELECT hex(randomblob(90000)) AS line"
+keep ana seen; apply ana ana; must on ana sql "CREATE TABLE diary AS SELECT hex(randomblob(90000)) AS line"
 ls host/packs >before; must on ana sync -m edits
 pack=host/packs/$(ls -S host/packs | grep -vxFf before | head -n 1)
 ben_shuffles
