@@ -11,6 +11,7 @@ gives 3 office review
 trigger || T=$new
 gives 0 office sql "UPDATE t SET depth = 0 WHERE id = 1"
 T=$new
-refused 'by hand' office resolve --theirs && right "the answer is refused"
+must office status
 kept_aside office "SELECT depth FROM t WHERE id = 1" 0
+refused 'by hand' office resolve --theirs && right "the answer is refused"
 want "the depth" "$(ask office "SELECT depth FROM t WHERE id = 1")" 0
