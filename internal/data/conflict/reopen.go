@@ -114,7 +114,7 @@ type oldAnswers map[string][]Answer
 // oldAnswers reads them from the resolutions, and adds those that were only previewed, and so have none yet.
 func (h header) oldAnswers(env *table.Env) (oldAnswers, error) {
 	answers := oldAnswers{}
-	for r, err := range record.NotesIn(env.Trees.Open(h.Log).Cursor()) {
+	for r, err := range record.NotesAt(env.Trees.Open(h.Log).Cursor(), []byte{record.ConsequenceMark + 1}) {
 		if err != nil {
 			return nil, err
 		}

@@ -106,8 +106,9 @@ func (o *Open) asItStands(ctx context.Context, c *record.Conflict) (_ *record.Co
 	if last != nil && last.takes(Theirs) {
 		now.Authors[Ours] = last.authors[Theirs]
 	}
-	if now.Adding == record.CanAdd && (stands.Data == nil || last != nil && !last.Adds()) {
-		now.Adding = record.Replaced // the sum would start from a number that is no longer there
+	onlyAddedTo := last == nil && o.Edited || last != nil && last.Adds() // any other edit by hand refuses the sum
+	if now.Adding == record.CanAdd && (stands.Data == nil || !onlyAddedTo) {
+		now.Adding = record.Replaced // the sum would start from a number that may no longer be in the count
 	}
 	return &now, true, err
 }

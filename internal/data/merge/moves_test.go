@@ -102,21 +102,29 @@ func (m *mover) statement() string {
 		"UPDATE $counts SET plot = $new, n = n + 1, $cv = tag || '.$new' WHERE tag = $count",
 		"UPDATE $counts SET n = n + $new WHERE tag = $count",
 		"UPDATE $counts SET $cv = NULL WHERE tag = $count",
-		"INSERT INTO $counts SELECT $new, $new, '$new', 0, tag, code FROM species WHERE tag = $species",
-		"INSERT INTO $counts SELECT $new, $new, '$new', 0, tag, code FROM species WHERE tag = $other",
+		"INSERT INTO $counts VALUES ($new, $new, '$new', 0, $species, (SELECT code FROM species WHERE tag = $species))",
+		"INSERT INTO $counts VALUES ($new, $new, '$new', 0, $other, (SELECT code FROM species WHERE tag = $other))",
 		"DELETE FROM $counts WHERE tag = $count",
 		"UPDATE $log SET $lv = tag || '.$new' WHERE tag = $entry",
 		"INSERT INTO $log VALUES ($new, '$new', '$new')",
 		"DELETE FROM $log WHERE tag = $entry",
-		"CREATE TABLE x (tag INT, plot INT, value TEXT, n COUNTER, species INT, code TEXT REFERENCES species ON UPDATE CASCADE, PRIMARY KEY (plot, code));" +
-			"INSERT INTO x SELECT tag, iif(tag = $count, $new, plot), $cv, n, species, code FROM $counts; DROP TABLE $counts; ALTER TABLE x RENAME TO counts2",
-		"CREATE TABLE x (tag INT, $lv TEXT, w TEXT); INSERT INTO x SELECT tag, iif(tag = $entry, tag || '.$new', $lv), iif(tag = $entry, tag || '.$new', w) FROM $log;" +
-			"DROP TABLE $log; ALTER TABLE x RENAME TO $log",
-		"ALTER TABLE $log RENAME TO x; CREATE TABLE log2 AS SELECT tag, $lv AS value, w FROM x ORDER BY tag DESC; DROP TABLE x",
+		"CREATE TABLE x (tag INT, plot INT, $cv TEXT, n COUNTER, species INT, code TEXT REFERENCES species ON UPDATE CASCADE, PRIMARY KEY (plot, code));" +
+			"INSERT INTO x SELECT * FROM $counts; DROP TABLE $counts; ALTER TABLE x RENAME TO $counts; UPDATE $counts SET plot = $new WHERE tag = $count",
+		"CREATE TABLE x (tag INT, $lv TEXT, w TEXT); INSERT INTO x SELECT * FROM $log ORDER BY tag DESC; DROP TABLE $log; ALTER TABLE x RENAME TO $log;" +
+			"UPDATE $log SET $lv = tag || '.$new', w = tag || '.$new' WHERE tag = $entry",
+		renaming(counts, countsV) + renaming(log, logV) + "SELECT 1",
 	}
 	return strings.NewReplacer("$new", strconv.Itoa(m.serial), "$species", m.anyTag("species"), "$other", m.anyTag("species"),
 		"$counts", counts, "$count", m.anyTag(counts), "$cv", countsV, "$log", log, "$entry", m.anyTag(log), "$lv", logV,
 	).Replace(choices[m.random.IntN(len(choices))])
+}
+
+// renaming returns the statements that give a table and its column v their second names, unless they have those.
+func renaming(name, v string) string {
+	if v != "v" {
+		return ""
+	}
+	return fmt.Sprintf("ALTER TABLE %s RENAME v TO value; ALTER TABLE %[1]s RENAME TO %[1]s2;", name)
 }
 
 // work makes a few commits, and may take the last one back.

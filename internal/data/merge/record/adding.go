@@ -13,7 +13,7 @@ const (
 	NoSum                     // one of the three is not a number, or the sum would overflow
 	MayBeOneRow               // both sides may have brought back or retyped one row
 	MayBeCopy                 // one side has additions from a copied folder
-	Replaced                  // an answer for a later source has replaced ours
+	Replaced                  // a later source or another answer has changed ours
 	AddedUp                   // theirs is what the source's change makes of ours
 	Included                  // ours was typed with their change in sight
 	addingCount
@@ -30,7 +30,7 @@ func (a Adding) WhyNot() string {
 		NoSum:       "one of the counts is NULL, or their sum is too large",
 		MayBeOneRow: "both sides may have brought back the same row, or typed it in again",
 		MayBeCopy:   "a folder was copied before its additions were committed, so both sides may hold them",
-		Replaced:    "an answer for a later branch has replaced the count",
+		Replaced:    "a later branch or another answer has changed the count",
 		AddedUp:     "theirs is the count with both changes already",
 		Included:    "ours was typed while the count had their change in it",
 	}[a]
