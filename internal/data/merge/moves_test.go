@@ -30,6 +30,8 @@ type mover struct {
 	*lab
 	random *rand.Rand
 	serial int
+	// rebuilt is set once a table has been. Its changed rows were then made by a query, so that any row may be in a tangle.
+	rebuilt bool
 	// reset has, for each restore, the tags of the rows whose additions it took back.
 	reset map[*history.Commit][]string
 	// untangled has, for each merge, the tags of the rows in the tangles that it settled.
@@ -137,6 +139,7 @@ func (m *mover) work(laptop string) {
 			sql := m.statement()
 			m.Logf("%s: %s", laptop, sql)
 			m.exec(sql)
+			m.rebuilt = m.rebuilt || strings.HasPrefix(sql, "CREATE TABLE x")
 		}
 		err := m.tryCommit()
 		if errors.Is(err, repo.ErrNothingToCommit) {
@@ -314,6 +317,9 @@ func (m *mover) pull(laptop, other string) {
 	tangled := m.rows("SELECT atom" + tangledTags)
 	shown = append(shown, tangled...)
 	askedAgain := m.tanglesWith(m.notedSince(m.untangled, bases[0], ours, theirs)) // the other side had not heard of the answer
+	if m.rebuilt {
+		askedAgain = m.tanglesWith(tangled)
+	}
 	finishWith(m.lab, side)
 	if len(tangled) > 0 {
 		m.untangled[m.view().Head] = tangled
