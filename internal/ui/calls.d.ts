@@ -58,7 +58,7 @@ type Safety = "merging" | "uncommitted" | "laptop-only" | "rows-saved" | "on-car
 type SyncStage = "" | "saving" | "merging" | "downloading" | "helping" | "sending";
 interface Status extends DiffSummary {
   branch: string; head: string; clean: boolean; upstream: string; ahead: number; behind: number; unsaved: number;
-  shared: boolean; merging: string[]; conflicts: number; reviews: string[]; rewound: boolean; unshared_tags: string[] | null; queued: number; held_rows: number;
+  shared: boolean; merging: string[]; conflicts: number; reviews: string[]; rescued?: string[]; rewound: boolean; unshared_tags: string[] | null; queued: number; held_rows: number;
   home: string; on_carrier: number; to_carry: number; carriers: string[]; waits_on?: string;
   unsent_files: number; unsent_bytes: number; files_on_carrier: number; warnings?: { commit: string; text: string }[];
 }
@@ -90,7 +90,7 @@ interface HeldRows { rows: HeldRow[]; columns: Record<string, Column[]>; more: b
 interface MergeResult { outcome: string; conflicts: number }
 
 interface Review extends Losing {
-  branch: string; head: string; author: string; time: string; commits: number; why: string[]; held_by_rule: boolean; rescued: boolean; added: number; changed: number; deleted: number;
+  branch: string; head: string; author: string; time: string; commits: number; why: string[]; held_by_rule: boolean; rescued: boolean; fork: boolean; after?: string[]; added: number; changed: number; deleted: number;
   holds: { authors: string[] }[]; reviewed: boolean; authors: string[] | null;
 }
 interface Rejection { branch: string; head: string; why: string; what?: string[]; commit: Entry }
@@ -142,7 +142,7 @@ interface Calls {
   "add-place": [HostAddress & { name: string }, {}];
   "forget-place": [{ name: string }, {}];
   "name-home": [{ name: string }, {}];
-  pull: [{ name: string }, MergeResult];
+  pull: [{ name: string; branch?: string }, MergeResult];
   rows: [{ table: string; limit: number } & Partial<Search> & Spot, RowsPage];
   "count-found": [{ table: string; patient: boolean } & Search, number];
   "found-query": [{ table: string } & Search, string];

@@ -74,7 +74,7 @@ func nameHome(ctx context.Context, db *tabletrail.DB, in struct{ Name string }) 
 	return nothing{}, db.SetHome(ctx, in.Name, tabletrail.HomeOptions{})
 }
 
-// pull brings a carrier's work to this laptop with its clashes, since no curator works there.
-func pull(ctx context.Context, db *tabletrail.DB, in struct{ Name string }) (tabletrail.MergeResult, error) {
-	return db.Pull(ctx, in.Name, "")
+// pull brings a carrier's work to this laptop with its clashes, since no curator works there, or a Branch that was rescued.
+func pull(ctx context.Context, db *tabletrail.DB, in struct{ Name, Branch string }) (tabletrail.MergeResult, error) {
+	return db.Pull(ctx, in.Name, in.Branch)
 }

@@ -138,3 +138,68 @@ test("a host that was restored from a backup is recovered on the page", async (t
   run(root, "clone", host, "Ben");
   assert.deepEqual(query(join(root, "Ben"), "SELECT sum(n) FROM counts"), ["32"]);
 });
+
+test("a clash on a side branch is settled on the laptop, and is not called saved before that", async (t) => {
+  const { database, share, open } = await rig(t);
+  const ana = database("Ana", survey);
+  const [ben] = share(ana, "Ben");
+  run(ana, "switch", "-c", "north");
+  run(ana, "sync");
+  run(ben, "fetch");
+  run(ben, "switch", "north");
+  commit(ana, "UPDATE counts SET n = 11 WHERE n = 10");
+  run(ana, "sync");
+  commit(ben, "UPDATE counts SET n = 12 WHERE n = 10");
+  const { page, press, see, safety, confirm } = await open(ben);
+  await press("Sync");
+  await see("it isn't on the host yet", page.locator(".toast"));
+  await page.getByRole("link", { name: "Settle the 1 clash" }).click();
+  await press("Keep this", page.getByRole("region", { name: "This laptop" }));
+  await press("Finish and sync");
+  await confirm("Commit and sync");
+  await safety("Saved");
+  run(ana, "sync");
+  assert.deepEqual(query(ana, "SELECT n FROM counts ORDER BY n"), ["12", "20"]);
+});
+
+test("work that a restored home has lost, and that clashes with newer work, is reviewed on the page", async (t) => {
+  const { root, database, share, open } = await rig(t);
+  const ana = database("Ana", survey);
+  const [ben] = share(ana, "Ben");
+  const host = join(root, "host");
+  cpSync(host, `${host}-backup`, { recursive: true });
+  commit(ana, "UPDATE counts SET n = n + 1");
+  run(ana, "sync");
+  rmSync(host, { recursive: true });
+  renameSync(`${host}-backup`, host);
+  commit(ben, "UPDATE counts SET n = 15 WHERE n = 10");
+  run(ben, "sync");
+  run(ana, "remote", "recover");
+  for (const dir of [ana, ben]) run(dir, "sync");
+  const { page, press, see, safety, confirm, shot } = await open(ben, "#/review");
+  await see("The home has lost this work", page.locator("main"));
+  await shot("fork");
+  await press("Review");
+  await press("Keep this", page.getByRole("region", { name: "In review" }));
+  await press("Finish and sync");
+  await confirm("Commit and sync");
+  await safety("Saved");
+  run(ana, "sync");
+  assert.deepEqual(query(ana, "SELECT n FROM counts ORDER BY n"), ["11", "21"]);
+});
+
+test("rescued work is listed under Review, and is merged only when asked", async (t) => {
+  const { database, share, open } = await rig(t);
+  const ana = database("Ana", survey);
+  const [ben] = share(ana, "Ben");
+  run(ana, "switch", "-c", "rescued/0123456789ab");
+  commit(ana, "INSERT INTO counts VALUES (2, 'newt', 1)");
+  run(ana, "sync");
+  run(ben, "sync");
+  const { page, press, see, confirm } = await open(ben, "#/review");
+  await see("rescued/0123456789ab", page.locator("main"));
+  assert.deepEqual(query(ben, "SELECT n FROM counts WHERE site = 2"), []);
+  await press("Merge…");
+  await confirm("Merge it");
+  assert.deepEqual(query(ben, "SELECT n FROM counts WHERE site = 2"), ["1"]);
+});

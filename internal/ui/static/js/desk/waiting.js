@@ -96,12 +96,14 @@ function waitingCard(review, signal) {
   const look = async () => fill(changes, !changes.hasChildNodes() && showDiff(ref, await call("diff", ref, signal), signal));
   const isSent = now.status.unsaved === 0;
   const deeds = reviewed ? !isSent && button("Sync to finish", () => sync(), "primary")
-    : [button("Reject all…", () => askReject(review), "quiet"), held && button("Accept all…", () => askAccept(review), "quiet"), button("Review", () => openReview([review]))];
+    : [button("Reject all…", () => askReject(review), "quiet"), !review.after && [
+      (held || review.fork) && button("Accept all…", () => askAccept(review), "quiet"), button("Review", () => openReview([review]))]];
   return h("article", "card waiting",
     h("div", "row", h("div", {}, h("b", { title: (review.authors ?? [review.author]).join("; ") }, authorsOf(review)), h("small", {}, `${count(commits, "commit")} · ${when(time)} · ${visible(branch)}`)),
       h("span", "spacer"), button("See the changes", look, "quiet"), now.rules.may_review && deeds),
     reviewed && isSent && h("p", "callout", "You have reviewed this, and your review is on the host. It has not landed yet: this goes once it has."),
     reviewed && !isSent && h("p", "callout", "You have reviewed this on this laptop. To decide otherwise, take that back under ", h("a", { href: address("changes") }, "Changes"), "."),
+    review.fork && h("p", "callout", "The home has lost this work, as after a restore from a backup, and has taken other work since. Review it before the work that waits for it."),
     why.map((reason, n) => h("p", {}, n < review.holds.length && [h("span", "chip changed", "Held by a rule"), " "], sentence(`it ${reason}.`))),
     showSummary(review), changes);
 }
@@ -112,6 +114,22 @@ function noneListed() {
   return rows > 0
     ? placeholder(`${count(rows, "row")} ${rows === 1 ? "waits" : "wait"} for review`, h("p", {}, "This laptop has heard of that from a carrier. To review it, check the host first."))
     : placeholder("Nothing waits for review", h("p", {}, "Rows that clash with a colleague's, or that a rule holds, show here for a curator. This is as of the last sync or check."));
+}
+
+/** @param {string} branch */
+function rescuedCard(branch) {
+  const from = `${now.main_place}/${branch}`;
+  const body = h("p", {}, "Ask its author first. If they have entered that work again, this enters it twice. It is merged on this laptop, and you are shown any clash.");
+
+  async function action() {
+    await changing(call("pull", { name: now.main_place, branch }));
+    stopUndoAt("the merge");
+  }
+  const merge = () => ask({ title: "Merge this work?", body, confirm: "Merge it", look: "danger", action });
+  return h("article", "card waiting",
+    h("div", "row", h("div", {}, h("b", {}, "Saved work that is not in the survey"), h("small", {}, visible(branch))), h("span", "spacer"),
+      h("a", { className: "button quiet", href: address("history", { from }) }, "See its commits"), now.rules.may_review && button("Merge…", merge)),
+    h("p", {}, "A recovery found it, and couldn't tell where it belongs."));
 }
 
 function advice() {
@@ -127,12 +145,12 @@ function advice() {
 export async function showWaiting(into, signal, check) {
   const { shared, home } = now.status;
   const reviews = shared ? await call("waiting", { fetch: false }, signal) : [];
-  const clashing = reviews.filter((review) => !review.held_by_rule && !review.rescued && !review.reviewed);
+  const clashing = reviews.filter((review) => !review.held_by_rule && !review.rescued && !review.fork && !review.after && !review.reviewed);
   fill(into,
     h("div", "toolbar", h("h1", {}, "Review"), h("span", "spacer"),
       home && button([icon("sync"), "Check the host"], check),
       now.rules.may_review && clashing.length > 1 &&
         button(`Review all ${clashing.length}${clashing.length < reviews.length ? " that clash" : ""}`, () => openReview(clashing), "primary")),
     reviews.length === 0 ? noneListed() : [h("p", "muted", advice()), reviews.map((review) => waitingCard(review, signal))],
-    rulesCard(now.rules));
+    now.status.rescued?.map(rescuedCard), rulesCard(now.rules));
 }

@@ -66,6 +66,12 @@ export async function commitTyped() {
   else toast("good", "There is nothing to commit.");
 }
 
+/** Tells of the clashes that a side branch's sync has left on this laptop. The person may be typing, so the view stays. */
+function showOpenClashes() {
+  const link = h("a", { href: address("review") }, `Settle the ${clashes(now.status.conflicts)}`);
+  toast("note", h("b", {}, "Your work clashes with newer work on this branch, so it isn't on the host yet."), h("p", {}, link, ", and sync again."));
+}
+
 /**
  * Syncs, after whatever has to come first.
  * @param {string} [place] one other than that of a plain sync
@@ -93,7 +99,8 @@ export async function sync(place) {
   try {
     tellOutcome(await syncing, place ?? now.main_place, wasSafe);
   } catch (error) {
-    if (kindOf(error) !== "which-home") tellFailure(error, place ?? now.main_place);
+    if (now.status.conflicts > 0) showOpenClashes();
+    else if (kindOf(error) !== "which-home") tellFailure(error, place ?? now.main_place);
     else if (await askHome()) await sync(place);
   }
 }
