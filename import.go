@@ -56,6 +56,12 @@ type ImportOptions struct {
 	Files string
 	// Null lists texts that mean no value, such as NA.
 	Null []string
+	// Columns maps headings to the columns that they mean. Key and Types go by those columns' names.
+	Columns map[string]string
+	// MissingFiles is "skip" if a FILE cell is to stay as it is where its file is not in the folder.
+	MissingFiles string
+	// Thousands is "space" if 101 205 is one number.
+	Thousands string
 	// Ignore lists the file's columns that are to be left out, by heading or by number from 1.
 	Ignore []string
 	// Skip lists lines or rows that are to be left out, such as units or totals.
@@ -153,7 +159,7 @@ func (o *ImportOptions) forFiles() files.ImportOptions {
 	converted := files.ImportOptions{
 		Mode: files.Mode(o.Mode), Key: o.Key, Types: o.Types, Base: o.Base, SameAs: o.SameAs, Removed: o.Removed, ExactKeys: o.ExactKeys,
 		Respelled: o.Respelled, DryRun: o.DryRun, Name: o.Name, Format: files.Format(o.Format), Null: o.Null, Ignore: o.Ignore, Skip: o.Skip,
-		Files: o.Files, Decimal: o.Decimal, Dates: o.Dates,
+		Files: o.Files, Decimal: o.Decimal, Dates: o.Dates, Thousands: o.Thousands, Columns: o.Columns, MissingFiles: o.MissingFiles,
 		Hints: grid.Hints{
 			Encoding: o.Encoding, Separator: o.Separator, Quotes: grid.Quotes(o.Quotes),
 			HeaderLine: o.HeaderLine, Sheet: o.Sheet, Verbatim: o.Verbatim,

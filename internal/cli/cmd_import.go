@@ -17,7 +17,7 @@ type importFlags struct {
 	update, replace bool
 	all             bool
 	separator       string
-	types           []string
+	types, columns  []string
 }
 
 func (a *app) importCommand() *cobra.Command {
@@ -25,7 +25,7 @@ func (a *app) importCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "import TABLE FILE",
 		Short: "Load a file into a table",
-		Long: `Load a CSV, TSV, xlsx, JSON Lines, Parquet or SQLite file, all or nothing, and make the table if need be.
+		Long: `Load a CSV, TSV, xlsx, JSON, GeoJSON, Parquet or SQLite file, all or nothing, and make the table if need be.
 A FILE of - is standard input. A key that is already in the table is an error, unless you give --update or --replace.
 
 With either, an export is merged against the rows that its column trail_row names, so it doesn't undo newer work.
@@ -59,17 +59,20 @@ that it began as, the error lists the flags that settle it.`,
 	flags.BoolVar(&f.ExactKeys, "exact-keys", false, "take keys at their word: those that look alike are different, and no row has taken another's")
 	flags.BoolVar(&f.DryRun, "dry-run", false, "show what would change, and change nothing")
 	flags.StringArrayVar(&f.Null, "null", nil, "read this `text` as no value")
+	flags.StringArrayVar(&f.columns, "column", nil, "the column that a heading means, as `HEADING=COLUMN`")
 	flags.StringSliceVar(&f.Ignore, "ignore", nil, "leave out these `columns` of the file, by heading or number")
 	flags.Int64SliceVar(&f.Skip, "skip", nil, "leave out these `lines` or rows of the file, such as units or totals")
 	flags.StringVar(&f.Dates, "dates", "", "the `order` of dates such as 03/04/2026: dmy, mdy or ymd")
 	flags.StringVar(&f.Decimal, "decimal", "", "the decimal `mark`: point, comma, or either if the file has both")
+	flags.StringVar(&f.Thousands, "thousands", "", "the `mark` between thousands, if it is space, so that 101 205 is one number")
 	flags.StringVar(&f.Encoding, "encoding", "", "the `name` of the text's encoding, such as windows-1252, if it is not UTF-8")
 	flags.StringVar(&f.separator, "separator", "", "the `character` between fields, or tab")
 	flags.StringVar(&f.Quotes, "quotes", "", "the `style` of quotes: standard if they enclose fields, none if they are part of the text")
 	flags.Int64Var(&f.HeaderLine, "header-line", 0, "the `number` of the line or row that has the columns' names")
-	flags.StringVar(&f.Sheet, "sheet", "", "the `name` of the workbook's sheet, or of the SQLite file's table")
+	flags.StringVar(&f.Sheet, "sheet", "", "the `name` of the workbook's sheet, the SQLite file's table, or the JSON member that has the rows")
 	flags.StringVar((*string)(&f.Format), "format", "", "read this `format`, whatever the file's name")
 	flags.StringVar(&f.Files, "files", "", "the `folder` in which the paths of a FILE column start, if not the file's own")
+	flags.StringVar(&f.MissingFiles, "missing-files", "", "the `fate` of a FILE cell whose file is not there: skip leaves the cell as it is")
 	flags.BoolVar(&f.Verbatim, "verbatim", false, "take cells as they stand: keep a row of totals and an apostrophe before a formula, and take 7 for 007 as an edit")
 	cmd.PreRunE = func(*cobra.Command, []string) error {
 		return usageIf(f.update && f.replace, "give either --update or --replace")
@@ -94,15 +97,27 @@ func (f *importFlags) options() (tabletrail.ImportOptions, error) {
 	case s != "":
 		return o, fmt.Errorf("--separator is one character or tab, not %q", s)
 	}
-	o.Types = map[string]string{}
-	for _, pair := range f.types {
-		at := strings.LastIndexByte(pair, '=')
-		if at < 0 {
-			return o, fmt.Errorf("--type is written as in --type plot=TEXT, not %q", pair)
-		}
-		o.Types[pair[:at]] = pair[at+1:]
+	var err error
+	if o.Types, err = byHeading(f.types, "--type", "plot=TEXT"); err != nil {
+		return o, err
+	}
+	if o.Columns, err = byHeading(f.columns, "--column", "_id=server_id"); err != nil {
+		return o, err
 	}
 	return o, o.Check()
+}
+
+// byHeading reads the values of a flag that is written HEADING=VALUE.
+func byHeading(pairs []string, flag, example string) (map[string]string, error) {
+	values := map[string]string{}
+	for _, pair := range pairs {
+		at := strings.LastIndexByte(pair, '=')
+		if at < 0 {
+			return nil, fmt.Errorf("%s is written as in %[1]s %s, not %q", flag, example, pair)
+		}
+		values[pair[:at]] = pair[at+1:]
+	}
+	return values, nil
 }
 
 func (a *app) runImport(ctx context.Context, db *tabletrail.DB, name, path string, f *importFlags) error {

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"tabletrail/internal/data/filestore"
 	"tabletrail/internal/data/table"
@@ -33,6 +34,9 @@ type attachments struct {
 	// folder is empty if there is none, as for a stream.
 	folder string
 	dryRun bool
+	// skipsMissing says that a file which is not there is no error. missing counts those.
+	skipsMissing bool
+	missing      atomic.Int64
 	// cells has the answer for each path, since a file may be read twice.
 	cells sync.Map
 	// exported returns the table's files by the end of the path that an export gives them.
@@ -40,7 +44,7 @@ type attachments struct {
 }
 
 func (im *importer) newAttachments(ctx context.Context) *attachments {
-	a := &attachments{ctx: ctx, repo: im.work.Repo, folder: im.Files, dryRun: im.DryRun}
+	a := &attachments{ctx: ctx, repo: im.work.Repo, folder: im.Files, dryRun: im.DryRun, skipsMissing: im.MissingFiles == skipMissingFiles}
 	a.exported = sync.OnceValues(func() (map[string]value.File, error) {
 		found := map[string]value.File{}
 		if im.sheet.fresh {
@@ -82,7 +86,23 @@ func (a *attachments) read(cell value.Value, t value.Type) (value.Value, error) 
 	}
 	read, _ := a.cells.LoadOrStore(text, sync.OnceValues(func() (value.File, error) { return a.atPath(text) }))
 	f, err := read.(func() (value.File, error))()
-	return f.Value(), err
+	if err != nil {
+		return value.Value{}, err
+	}
+	return f.Value(), nil
+}
+
+const skipMissingFiles = "skip"
+
+// errUnsent is what reading a cell gives in place of a file that may be missing.
+var errUnsent = errors.New("the file has not arrived")
+
+func (a *attachments) notes() []setting.Message {
+	if a.missing.Load() == 0 {
+		return nil
+	}
+	return []setting.Message{setting.Messagef("%d of the files that it names are not in %s, so their cells stay as they are; a later import with %v attaches them",
+		a.missing.Load(), a.folder, setting.Update)}
 }
 
 // atPath gives a file that an export wrote its old cell, unless its bytes have been changed. It need not be there.
@@ -100,6 +120,10 @@ func (a *attachments) atPath(text string) (value.File, error) {
 	file, err := a.open(name)
 	if wasExported && (a.folder == "" || errors.Is(err, fs.ErrNotExist)) {
 		return was, nil
+	}
+	if a.skipsMissing && a.folder != "" && errors.Is(err, fs.ErrNotExist) {
+		a.missing.Add(1)
+		return was, errUnsent
 	}
 	if err != nil {
 		return was, a.explain(text, err)
@@ -201,7 +225,8 @@ func (a *attachments) explain(text string, err error) error {
 	case a.folder == "":
 		return setting.Errorf("%s is the path of a file, so the import needs the folder that it is in: give %v", shown, setting.Files)
 	case errors.Is(err, fs.ErrNotExist):
-		return setting.Errorf("there is no file %s in the folder %s; %v names another", shown, a.folder, setting.Files)
+		return setting.Errorf("there is no file %s in the folder %s: name another folder with %v or, if a phone has yet to send it, add %v",
+			shown, a.folder, setting.Files, setting.MissingFiles.To(skipMissingFiles))
 	default:
 		return fmt.Errorf("can't attach %s from the folder %s: %w", shown, a.folder, err)
 	}

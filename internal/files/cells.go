@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"regexp"
 	"strconv"
 	"unicode"
 
@@ -23,6 +24,8 @@ type conventions struct {
 	shortYears bool
 	// hasOffsets means that the user has said that 03:00-05 is a time with its offset, and no span.
 	hasOffsets bool
+	// groups is what the user has said may divide thousands, though it could also divide a list.
+	groups struct{ space, comma bool }
 	// settled means that mark and order are all that the user and a survey of the file can say.
 	settled bool
 }
@@ -182,6 +185,9 @@ func (c *conventions) readSpelledNumber(text []byte, t value.Type) (v value.Valu
 		return v, errUnsettled
 	}
 	if number, ok := spelling.AppendNumber(make([]byte, 0, 32), text, c.markOrPoint()); ok {
+		if err := c.refuseList(text, number); err != nil {
+			return v, err
+		}
 		if v, err = t.Parse(number); err != nil && !bytes.Equal(number, text) {
 			err = fmt.Errorf("%s, read as %w", grid.Show(text), err)
 		}
@@ -194,6 +200,27 @@ func (c *conventions) readSpelledNumber(text []byte, t value.Type) (v value.Valu
 		err = fmt.Errorf("%s is not a number", grid.Show(text))
 	}
 	return v, withNullHint(err, text)
+}
+
+// Forms list the codes that were chosen with spaces or commas between them.
+var (
+	spacedList = regexp.MustCompile(`^\d{1,3}( \d{3})+$`)
+	commaList  = regexp.MustCompile(`^[1-9]\d\d(,[1-9]\d\d)+$`)
+)
+
+// refuseList refuses a text that reads as one number, but may as well be several.
+func (c *conventions) refuseList(text, number []byte) error {
+	var settles setting.Setting
+	switch text = bytes.TrimSpace(text); {
+	case !c.groups.space && spacedList.Match(text):
+		settles = setting.Thousands.To("space")
+	case !c.groups.comma && c.mark != spelling.Comma && commaList.Match(text):
+		settles = setting.Decimal.To("point")
+	default:
+		return nil
+	}
+	return setting.Errorf("%s may be %s or a list: if it is one number, add %v; if it is a list, make the column TEXT with ALTER TABLE",
+		grid.Show(text), number, settles)
 }
 
 // withPoint returns a number with a point for its comma, for a file that has fractions with either.

@@ -2,6 +2,7 @@ package files
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,14 +21,34 @@ const (
 	unnamed = -2 // it has no heading, and must hold nothing
 )
 
-// loose returns a heading without what people, spreadsheets and R change in one: case, spaces and punctuation.
+// loose returns a heading in lower case, with one underscore between its words. So "Depth (m)", R's "Depth..m." and
+// depth_m are one name. Underscores at either end stay, so that _id is not id.
 func loose(heading string) string {
-	return strings.Map(func(r rune) rune {
-		if unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) || strings.ContainsRune("_-./()[]", r) {
+	visible := strings.Map(func(r rune) rune {
+		if unicode.Is(unicode.Cf, r) {
 			return -1
 		}
 		return unicode.ToLower(r)
 	}, norm.NFKC.String(heading))
+	visible = strings.TrimRight(strings.TrimSpace(visible), ".)] ")
+	core := strings.TrimFunc(visible, dividesWords)
+	before, after, _ := strings.Cut(visible, core)
+	return strings.Repeat("_", len(before)) + strings.Join(strings.FieldsFunc(core, dividesWords), "_") + strings.Repeat("_", len(after))
+}
+
+func dividesWords(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune("_-./()[]", r) }
+
+// renamed returns headings with the names that the user has given some of them.
+func renamed(headings []string, columns map[string]string) ([]string, error) {
+	names := slices.Clone(headings)
+	for _, heading := range slices.Sorted(maps.Keys(columns)) {
+		at := findHeading(headings, heading)
+		if at < 0 {
+			return nil, setting.Errorf("%v: the file has no column %q; it has %s", setting.Column, heading, some(headings))
+		}
+		names[at] = columns[heading]
+	}
+	return names, nil
 }
 
 // A dictionary finds a table's columns by their headings, those that they had in earlier exports included.
@@ -114,9 +135,11 @@ func (d dictionary) place(places []int, headings []string, l *table.Layout) erro
 	if len(unknown) == 0 {
 		return nil
 	}
-	hint := setting.Messagef("correct the heading, add the column with ALTER TABLE, or leave it out with %v", setting.Ignore)
+	hint := setting.Messagef("say which column it is with %v, add the column with ALTER TABLE, or leave it out with %v",
+		setting.Column, setting.Ignore)
 	if len(taken) == 1 {
-		hint = setting.Messagef("the file needs a header with the columns' names (%v and %v change how it is read)", setting.HeaderLine, setting.Separator)
+		hint = setting.Messagef("the file needs a header with the columns' names (%v, %v and %v change how it is read)",
+			setting.HeaderLine, setting.Separator, setting.Column)
 	}
 	var names []string
 	for _, c := range l.Columns {

@@ -94,7 +94,7 @@ func formatToRead(asked Format, name string, data io.ReaderAt) (Format, error) {
 		return "", fmt.Errorf("this file is compressed: unpack it first")
 	case formatNamed(ext) != "":
 		return formatNamed(ext), nil
-	case ext == ".json", jsonStart.Match(head):
+	case ext == ".json", ext == ".geojson", jsonStart.Match(head):
 		return JSONL, nil
 	default:
 		return CSV, nil

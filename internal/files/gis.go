@@ -14,7 +14,7 @@ import (
 
 // isRowNumberName reports whether GDAL, QGIS or ArcGIS gave a feature id this name, and not a person.
 func isRowNumberName(name string) bool {
-	return slices.Contains([]string{"fid", "ogcfid", "objectid"}, loose(name))
+	return slices.Contains([]string{"fid", "ogc_fid", "objectid"}, loose(name))
 }
 
 // fitLayer decides what becomes of those two, before the file's columns are paired with the table's.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -57,6 +58,12 @@ type ImportOptions struct {
 	Files string
 	// Null lists texts that mean no value, such as NA.
 	Null []string
+	// Columns maps headings to the columns that they mean. Key and Types go by those columns' names.
+	Columns map[string]string
+	// MissingFiles is "skip" if a FILE cell is to stay as it is where its file is not in the folder.
+	MissingFiles string
+	// Thousands is "space" if 101 205 is one number.
+	Thousands string
 	// Ignore lists the file's columns that are to be left out, by heading or by number from 1.
 	Ignore []string
 	// Skip lists lines or rows that are to be left out, such as units or totals.
@@ -94,6 +101,18 @@ func (o *ImportOptions) check() error {
 		return setting.Errorf("%v needs %v", setting.Removed, setting.Update)
 	case !slices.Contains([]string{"", KeepRespelled, TakeRespelled}, o.Respelled):
 		return setting.Errorf("%v is keep or take, not %q", setting.Respelled, o.Respelled)
+	}
+	return o.checkReading()
+}
+
+func (o *ImportOptions) checkReading() error {
+	switch {
+	case o.Thousands != "" && o.Thousands != "space":
+		return setting.Errorf("%v is space, not %q: %v settles points and commas", setting.Thousands, o.Thousands, setting.Decimal)
+	case o.MissingFiles != "" && o.MissingFiles != skipMissingFiles:
+		return setting.Errorf("%v is %s, not %q", setting.MissingFiles, skipMissingFiles, o.MissingFiles)
+	case slices.Contains(slices.Collect(maps.Values(o.Columns)), ""):
+		return setting.Errorf("%v needs a column's name; %v leaves a heading out", setting.Column, setting.Ignore)
 	case o.HeaderLine < 0:
 		return setting.Errorf("%v counts from 1", setting.HeaderLine)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -69,6 +70,9 @@ func (im *importer) finish(ctx context.Context) error {
 // prepare reads the file, and lays it over its base. It changes nothing.
 func (im *importer) prepare(ctx context.Context, data *io.SectionReader) (err error) {
 	s := &sheet{skip: im.Skip, conventions: conventions{nulls: im.Null, mark: im.mark(), order: spelling.Order(im.Dates), shortYears: im.Dates != ""}}
+	s.groups.space = im.Thousands != ""
+	s.groups.comma = im.Decimal != ""
+	s.takesHashtags = im.Verbatim
 	var names dictionary
 	im.table, err = im.work.Data.Table(im.result.Table)
 	im.sheet = s
@@ -108,13 +112,13 @@ func (im *importer) open(ctx context.Context, data *io.SectionReader, names dict
 	s.File, done = im.opened, func() {}
 	if s.File == nil {
 		s.File, done, err = s.format.open(ctx, grid.Input{Data: data, Path: im.Name, TempDir: im.work.Repo.Env.TempDir(), Table: im.result.Table,
-			Hints: im.Hints, Known: func(heading string) bool { return names.find(heading) >= 0 || isLabelColumn(heading) },
+			Hints: im.Hints, Known: im.known(names),
 			Refuse: s.refuseLine})
 	}
 	if err != nil {
 		return nil, err
 	}
-	if s.places, err = wanted(s.Names, im.Ignore); err != nil {
+	if err := im.nameColumns(); err != nil {
 		done()
 		return nil, err
 	}
@@ -127,6 +131,30 @@ func (im *importer) open(ctx context.Context, data *io.SectionReader, names dict
 		return nil, err
 	}
 	return done, nil
+}
+
+// known returns a function that reports whether a heading names a column, by itself or by the user's word.
+func (im *importer) known(names dictionary) func(heading string) bool {
+	named := slices.Collect(maps.Keys(im.Columns))
+	return func(heading string) bool {
+		return names.find(heading) >= 0 || isLabelColumn(heading) || findHeading(named, heading) >= 0
+	}
+}
+
+// nameColumns leaves out and renames the columns of a file that has just been opened.
+func (im *importer) nameColumns() (err error) {
+	s := im.sheet
+	if s.IsPart && im.Mode == Replace {
+		return setting.Errorf("the file is one page of a longer download, so %v would delete the rows of the others: use %v", setting.Replace, setting.Update)
+	}
+	if s.IsPart {
+		s.Notes = append(s.Notes, setting.Messagef("the file is one page of a longer download, and says that more rows follow"))
+	}
+	if s.places, err = wanted(s.Names, im.Ignore); err != nil {
+		return err
+	}
+	s.Names, err = renamed(s.Names, im.Columns)
+	return err
 }
 
 // create makes an empty table for the file.
@@ -231,7 +259,7 @@ func (im *importer) lay(ctx context.Context) error {
 		}
 	}
 	questions := []func(context.Context, *draft) error{
-		im.askRespelled, im.askRespelledRows, im.refuseShortened, im.askPassedKeys, im.askAlikeKeys, im.askComputed, im.askOverwrites, im.askRemoved,
+		im.askRespelled, im.askRespelledRows, im.refuseShortened, im.askPassedKeys, im.askAlikeKeys, im.askAlikeGUIDs, im.askComputed, im.askOverwrites, im.askRemoved,
 		im.refuseLostCells, im.refuseRespelledNew, im.refusePercents, im.refuseOmitted,
 	}
 	for _, ask := range questions {
@@ -240,6 +268,7 @@ func (im *importer) lay(ctx context.Context) error {
 		}
 	}
 	im.result.Counts = d.Counts
+	d.Notes = append(d.Notes, d.attachments.notes()...)
 	d.Notes = append(d.Notes, d.overlay.notes()...)
 	d.remark(d.Counts, !d.overlay.keeps && d.Changed > 0)
 	return nil

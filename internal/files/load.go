@@ -28,6 +28,8 @@ type sheet struct {
 	places []int   // for each of the file's columns, its position in the table, or ignored or unnamed
 	layout *table.Layout
 	fresh  bool // the table is being made from the file, so no key is made up
+	// takesHashtags says that a row of nothing but hashtags is a row.
+	takesHashtags bool
 	// labelAt is the place of the file's labels, or -1. labels is set if they name rows of this table, and went maps those
 	// rows' keys to the ones that an earlier save gave them.
 	labelAt int

@@ -2,6 +2,7 @@ package files
 
 import (
 	"bytes"
+	"errors"
 
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/grid"
@@ -19,6 +20,7 @@ const (
 	omitted   = 1 + iota // a JSON object has no such member
 	retyped              // a cell that is no text is in a column that takes text
 	restored             // the cell could not be read, but is a respelling of the exported value, which it now holds
+	unsent               // the file that a FILE cell names has not arrived
 	shortYear            // a date was written without its century
 )
 
@@ -76,6 +78,9 @@ func (r *rowReader) mark(column int, mark byte) {
 func (r *rowReader) readRow(line int64, cells []grid.Cell) (err error) {
 	clear(r.row)
 	r.marks = nil
+	if err := r.refuseHashtags(line, cells); err != nil {
+		return err
+	}
 	if r.exportedKey, err = r.readLabel(line, cells); err != nil {
 		return err
 	}
@@ -106,7 +111,10 @@ func (r *rowReader) readCells(line int64, cells []grid.Cell) (err error) {
 			r.row[i] = v
 			continue
 		}
-		if r.row[i], err = r.read(cell, t); err != nil {
+		r.row[i], err = r.read(cell, t)
+		if errors.Is(err, errUnsent) {
+			r.mark(i, unsent)
+		} else if err != nil {
 			unread = append(unread, at)
 		}
 		if cell.Form > grid.String {

@@ -15,10 +15,11 @@ type importRequest struct {
 	Table, Name, Mode                                  string
 	Verbatim, All                                      bool
 	Key, Null, Ignore                                  []string
-	Types                                              map[string]string
+	Types, Columns                                     map[string]string
 	Skip                                               []int64
 	HeaderLine                                         int64
 	Decimal, Dates, Encoding, Separator, Quotes, Sheet string
+	Thousands, MissingFiles                            string
 	// Files is the folder on this laptop in which a FILE column's paths start.
 	Files string
 	// Answers are those of the choices that the person made.
@@ -34,7 +35,7 @@ func (in importRequest) options() (tabletrail.ImportOptions, error) {
 	o := tabletrail.ImportOptions{
 		Spell: asFlag,
 		Name:  in.Name, DryRun: in.Seen == "", Key: in.Key, Types: in.Types, Null: in.Null, Ignore: in.Ignore, Skip: in.Skip,
-		Decimal: in.Decimal, Dates: in.Dates,
+		Decimal: in.Decimal, Dates: in.Dates, Thousands: in.Thousands, Columns: in.Columns, MissingFiles: in.MissingFiles,
 		Encoding: in.Encoding, HeaderLine: in.HeaderLine, Sheet: in.Sheet, Verbatim: in.Verbatim, Quotes: in.Quotes,
 	}
 	mode, ok := map[string]tabletrail.ImportMode{"insert": tabletrail.Insert, "update": tabletrail.Update, "replace": tabletrail.Replace}[in.Mode]

@@ -83,6 +83,8 @@ type File struct {
 	Point *Point
 	// Layer is set for a table that a GIS made.
 	Layer *Layer
+	// IsPart says that the file is one page of a longer download.
+	IsPart bool
 	// Notes tell of anything that was passed over.
 	Notes []setting.Message
 	// Sums are the lines that the last scan found to have a formula which sums up rows of its own column.
@@ -150,7 +152,7 @@ type Hints struct {
 	Quotes    Quotes
 	// HeaderLine is the line or row that holds the columns' names.
 	HeaderLine int64
-	// Sheet is the sheet of a workbook, or the table of an SQLite file.
+	// Sheet is the sheet of a workbook, the table of an SQLite file, or the member of a JSON object that has the rows.
 	Sheet string
 	// Verbatim takes every cell as it stands: with any apostrophe before a formula, and without what a spreadsheet dropped.
 	Verbatim bool

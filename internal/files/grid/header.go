@@ -99,7 +99,7 @@ func (in Input) FindHeader(rows []Row, unit string) (int, error) {
 		return best, checkAbove(rows, best, unit)
 	}
 	at := afterLabels(rows, afterTitles(rows))
-	return at, cmp.Or(checkGuess(rows, at, unit), checkBelow(rows, at, unit))
+	return at, cmp.Or(checkComment(rows, at, unit), checkGuess(rows, at, unit), checkBelow(rows, at, unit))
 }
 
 // checkAbove refuses a header below what may be rows, as when a sheet was sorted together with its header.
@@ -142,6 +142,16 @@ func checkGuess(rows []Row, at int, unit string) error {
 			unit, header.Line, unit, setting.HeaderLine)
 	}
 	return checkWords(header, rows[at+1:], unit)
+}
+
+// checkComment refuses a header just below a comment that has as many cells.
+func checkComment(rows []Row, at int, unit string) error {
+	header, above := rows[at], rows[max(at-1, 0)]
+	if !above.isComment() || above.Line+1 != header.Line || above.Filled() < max(2, header.Filled()) {
+		return nil
+	}
+	return setting.Errorf("%s %d may be a comment above the header, or the header itself: say which %s is the header with %v or %v",
+		unit, above.Line, unit, setting.HeaderLine.To(above.Line), setting.HeaderLine.To(header.Line))
 }
 
 // checkWords refuses a header above nothing but words, if one of its several names comes again among the values below it.

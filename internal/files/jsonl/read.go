@@ -20,22 +20,51 @@ type reader struct {
 	grid.File
 	in      grid.Input
 	array   bool
+	layout  layout
 	columns map[string]int
 }
 
 // Open reads a file of UTF-8 once, to find its columns: all the members that any object has. One that an object
 // lacks is grid.Absent.
 func Open(ctx context.Context, in grid.Input) (*grid.File, error) {
-	head := make([]byte, 4096)
-	n, _ := in.Data.ReadAt(head, 0) // an error will come up again in objects
-	r := &reader{in: in, array: bytes.HasPrefix(bytes.TrimSpace(head[:n]), []byte("[")), columns: map[string]int{}}
-	r.Unit = "line"
+	r := &reader{in: in, layout: members}
 	r.Scan = r.scan
+	e := readEnvelope(in)
+	if e == nil {
+		return &r.File, r.findColumns(ctx)
+	}
+	list, err := e.choose(in)
+	if err != nil {
+		return nil, err
+	}
+	r.in.Data = e.lists[list]
+	r.IsPart = e.hasMorePages()
+	switch list {
+	case odataList:
+		r.layout = flattened
+	case featuresList:
+		f := &features{needsJSON: !e.isInDegrees()}
+		r.layout = f.layout
+		if err := r.findColumns(ctx); err != nil || f.needsJSON {
+			return &r.File, err
+		}
+		f.asColumns = true
+	}
+	return &r.File, r.findColumns(ctx)
+}
+
+func (r *reader) findColumns(ctx context.Context) error {
+	head := make([]byte, 4096)
+	n, _ := r.in.Data.ReadAt(head, 0) // an error will come up again in objects
+	r.array = bytes.HasPrefix(bytes.TrimSpace(head[:n]), []byte("["))
+	r.Unit = "line"
 	if r.array {
 		r.Unit = "object"
 	}
-	err := r.objects(ctx, func(line int64, object []byte) error {
-		return r.members(line, object, func(name, _ []byte) error {
+	r.Names = nil
+	r.columns = map[string]int{}
+	return r.objects(ctx, func(line int64, object []byte) error {
+		return r.cells(line, object, func(name, _ []byte) error {
 			if _, ok := r.columns[string(name)]; !ok {
 				r.columns[string(name)], r.Names = len(r.Names), append(r.Names, string(name))
 			}
@@ -45,7 +74,6 @@ func Open(ctx context.Context, in grid.Input) (*grid.File, error) {
 			return nil
 		})
 	})
-	return &r.File, err
 }
 
 func (r *reader) scan(ctx context.Context, start func() grid.Visitor) error {
@@ -56,7 +84,7 @@ func (r *reader) scan(ctx context.Context, start func() grid.Visitor) error {
 		for i := range cells {
 			cells[i] = grid.Cell{Form: grid.Absent}
 		}
-		err := r.members(line, object, func(name, raw []byte) (err error) {
+		err := r.cells(line, object, func(name, raw []byte) (err error) {
 			i, ok := r.columns[string(name)]
 			if !ok || seen[i] == line {
 				return fmt.Errorf("the member %s comes twice", grid.Show(name))
@@ -136,11 +164,19 @@ func (l *lineCounter) at(offset int64) int64 {
 	}
 }
 
-// members takes apart an object that is valid JSON.
-func (r *reader) members(line int64, object []byte, visit func(name, raw []byte) error) error {
+// cells takes apart a row that is valid JSON.
+func (r *reader) cells(line int64, object []byte, visit memberVisitor) error {
 	if object[0] != '{' {
 		return fmt.Errorf("%s %d is %s, not an object", r.Unit, line, grid.Show(object))
 	}
+	if err := r.layout(object, visit); err != nil {
+		return fmt.Errorf("%s %d: %w", r.Unit, line, err)
+	}
+	return nil
+}
+
+// members is the layout in which each member is a column.
+func members(object []byte, visit memberVisitor) error {
 	for rest := trim(object[1:]); rest[0] != '}'; {
 		n := valueSize(rest)
 		name, err := unquote(rest[:n])
@@ -150,7 +186,7 @@ func (r *reader) members(line int64, object []byte, visit func(name, raw []byte)
 			err = visit(name, rest[:n])
 		}
 		if err != nil {
-			return fmt.Errorf("%s %d: %w", r.Unit, line, err)
+			return err
 		}
 		rest = trim(rest[n:])
 	}

@@ -1,4 +1,5 @@
-// Package jsonl reads and writes JSON Lines: one object for each row. It also reads one array of objects.
+// Package jsonl reads and writes JSON Lines: one object for each row. It also reads one array of objects, and the
+// downloads of OData, KoboToolbox and GeoJSON, which wrap such an array.
 package jsonl
 
 import (

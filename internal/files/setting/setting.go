@@ -16,29 +16,32 @@ type Setting struct {
 
 // The settings that messages name.
 var (
-	Base       = Setting{Name: "base"}
-	Dates      = Setting{Name: "dates"}
-	Decimal    = Setting{Name: "decimal"}
-	Encoding   = Setting{Name: "encoding"}
-	ExactKeys  = Setting{Name: "exact-keys"}
-	Files      = Setting{Name: "files"}
-	Format     = Setting{Name: "format"}
-	HeaderLine = Setting{Name: "header-line"}
-	Ignore     = Setting{Name: "ignore"}
-	Key        = Setting{Name: "key"}
-	Null       = Setting{Name: "null"}
-	Point      = Setting{Name: "point"}
-	Quotes     = Setting{Name: "quotes"}
-	Removed    = Setting{Name: "removed"}
-	Replace    = Setting{Name: "replace"}
-	Respelled  = Setting{Name: "respelled"}
-	SameAs     = Setting{Name: "same-as"}
-	Separator  = Setting{Name: "separator"}
-	Sheet      = Setting{Name: "sheet"}
-	Skip       = Setting{Name: "skip"}
-	Type       = Setting{Name: "type"}
-	Update     = Setting{Name: "update"}
-	Verbatim   = Setting{Name: "verbatim"}
+	Base         = Setting{Name: "base"}
+	Column       = Setting{Name: "column"}
+	Dates        = Setting{Name: "dates"}
+	Decimal      = Setting{Name: "decimal"}
+	Encoding     = Setting{Name: "encoding"}
+	ExactKeys    = Setting{Name: "exact-keys"}
+	Files        = Setting{Name: "files"}
+	Format       = Setting{Name: "format"}
+	HeaderLine   = Setting{Name: "header-line"}
+	Ignore       = Setting{Name: "ignore"}
+	Key          = Setting{Name: "key"}
+	MissingFiles = Setting{Name: "missing-files"}
+	Null         = Setting{Name: "null"}
+	Point        = Setting{Name: "point"}
+	Quotes       = Setting{Name: "quotes"}
+	Removed      = Setting{Name: "removed"}
+	Replace      = Setting{Name: "replace"}
+	Respelled    = Setting{Name: "respelled"}
+	SameAs       = Setting{Name: "same-as"}
+	Separator    = Setting{Name: "separator"}
+	Sheet        = Setting{Name: "sheet"}
+	Skip         = Setting{Name: "skip"}
+	Thousands    = Setting{Name: "thousands"}
+	Type         = Setting{Name: "type"}
+	Update       = Setting{Name: "update"}
+	Verbatim     = Setting{Name: "verbatim"}
 )
 
 // To returns the setting with a value.

@@ -190,7 +190,10 @@ func (r *Reader) describeLayer(f *grid.File, name string, l *label) error {
 		return err
 	}
 	layer := new(grid.Layer)
-	isNumbered := len(f.Key) == 1 && f.Types[position(f.Names, f.Key[0])].Kind == value.KindInteger
+	isNumbered, err := r.isOnlyNumbered(f, name, l)
+	if err != nil {
+		return err
+	}
 	if isNumbered && (isGeo && (l == nil || strings.HasPrefix(f.Key[0], "fid")) || f.Key[0] == "ogc_fid") {
 		layer.FeatureID, f.Key = f.Key[0], nil
 	}
@@ -214,6 +217,21 @@ func (r *Reader) describeLayer(f *grid.File, name string, l *label) error {
 		}
 		return nil
 	})
+}
+
+// isOnlyNumbered reports whether a table's key is one integer that no other program's foreign key refers to.
+func (r *Reader) isOnlyNumbered(f *grid.File, name string, l *label) (bool, error) {
+	is := len(f.Key) == 1 && f.Types[position(f.Names, f.Key[0])].Kind == value.KindInteger
+	if !is || l != nil {
+		return is, nil
+	}
+	query := fmt.Sprintf(`SELECT 1 FROM sqlite_schema s, pragma_foreign_key_list(s.name) k WHERE s.type = 'table'
+		AND k."table" = %s COLLATE NOCASE AND coalesce(k."to", %[2]s) = %[2]s COLLATE NOCASE LIMIT 1`, value.Text(name), value.Text(f.Key[0]))
+	err := each(r.conn, query, func(*sqlite3.Stmt) error {
+		is = false
+		return nil
+	})
+	return is, err
 }
 
 // apply gives a file its origin, and takes out the columns that a GeoPackage added. The geometry comes back as the last.

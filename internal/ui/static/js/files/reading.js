@@ -2,13 +2,14 @@
 import { button, h, labelled, select } from "../dom.js";
 import { sentence } from "../format.js";
 
-const proposal = /(--(?:dates (?:dmy|mdy|ymd)|decimal (?:point|comma|either)|quotes (?:standard|none)|separator tab|(?:skip|ignore|header-line) \d+)\b(?: +(?= ))?|--null (?:"[^\s",\\]+"|'[^\s',\\]+'|\w+$))/;
+const proposal = /(--(?:dates (?:dmy|mdy|ymd)|decimal (?:point|comma|either)|quotes (?:standard|none)|separator tab|thousands space|missing-files skip|(?:skip|ignore|header-line) \d+)\b(?: +(?= ))?|--null (?:"[^\s",\\]+"|'[^\s',\\]+'|\w+$))/;
 
 /** @type {Record<string, string>} What the page calls each flag. */
 const labels = {
   dates: "Order of dates", decimal: "Decimal mark", null: "Texts that mean no value", sheet: "Sheet",
   "header-line": "Row of the headings", skip: "Rows to leave out", ignore: "Columns to leave out", separator: "Separator",
   encoding: "Encoding", quotes: "Quotation marks", verbatim: "Take cells as they stand",
+  thousands: "Mark between thousands", column: "Headings and their columns", "missing-files": "Photos that have not arrived",
   update: "Add and update rows", replace: "Replace the table", key: "Key", type: "Type", files: "Folder of the photos",
 };
 
@@ -16,7 +17,7 @@ const labels = {
  * Returns a message with the settings' names in place of the flags.
  * @param {unknown} message
  */
-export const reword = (message) => sentence(message).replace(/--([a-z]+(?:-line)?)/g, (flag, name) => (Object.hasOwn(labels, name) ? `“${labels[name]}”` : flag));
+export const reword = (message) => sentence(message).replace(/--([a-z]+(?:-line|-files)?)/g, (flag, name) => (Object.hasOwn(labels, name) ? `“${labels[name]}”` : flag));
 
 /** @param {string} text */
 const list = (text) => text.split(",").map((item) => item.trim()).filter(Boolean);
@@ -25,6 +26,15 @@ const list = (text) => text.split(",").map((item) => item.trim()).filter(Boolean
 function whole(text) {
   if (!/^\d*$/.test(text.trim())) throw new Error(`“${text}” is not the number of a row.`);
   return Number(text);
+}
+
+/** @param {string} text such as "name=head, _id=serial" */
+function pairs(text) {
+  return Object.fromEntries(list(text).map((pair) => {
+    const at = pair.lastIndexOf("=");
+    if (at < 0) throw new Error(`“${pair}” needs a heading, an equals sign and a column.`);
+    return [pair.slice(0, at).trim(), pair.slice(at + 1).trim()];
+  }));
 }
 
 /** @param {[string, string][]} options */
@@ -39,11 +49,14 @@ export function readingSettings(changed) {
   const settings = [
     { flag: "dates", name: "dates", input: choice(["dmy", "day, month, year"], ["mdy", "month, day, year"], ["ymd", "year, month, day"]) },
     { flag: "decimal", name: "decimal", input: choice(["point", "point, as in 3.5"], ["comma", "comma, as in 3,5"], ["either", "either of them"]) },
+    { flag: "thousands", name: "thousands", input: choice(["space", "a space, as in 101 205"]) },
     { flag: "null", name: "null", input: text("such as NA, -"), read: list },
     { flag: "sheet", name: "sheet", input: text("its name") },
     { flag: "header-line", name: "headerLine", input: text("its number"), read: whole },
     { flag: "skip", name: "skip", input: text("such as 2, 148"), read: (t) => list(t).map(whole) },
     { flag: "ignore", name: "ignore", input: text("headings or numbers"), read: list },
+    { flag: "column", name: "columns", input: text("such as name=head"), read: pairs },
+    { flag: "missing-files", name: "missingFiles", input: select([["", "Refuse the file"], ["skip", "Leave their cells as they are"]]) },
     { flag: "separator", name: "separator", input: choice([",", "comma"], [";", "semicolon"], ["\t", "tab"], ["|", "bar"]) },
     { flag: "encoding", name: "encoding", input: text("such as windows-1252") },
     { flag: "quotes", name: "quotes", input: choice(["standard", "they enclose values"], ["none", "they are part of the text"]) },
