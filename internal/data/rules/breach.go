@@ -32,12 +32,46 @@ func (b Breach) Is(other Breach) bool { return b.Rule == other.Rule && b.Name ==
 //
 // Curators' commits are held by no rule, and neither is what a curator has merged in, or what has landed on main at
 // home. If the backlog has others' commits too, the tables that those write are judged. Before all that, each name must
-// pass the rule of names.
+// pass the rule of names. A member's change to the rules or the members needs a review, which names it.
 func (r Rules) Judge(ctx context.Context, g *history.Graph, commits []*history.Commit, delta func() (table.Delta, error)) ([]Breach, error) {
 	names, err := r.checkNames(ctx, g, commits)
 	if err != nil {
 		return nil, err
 	}
+	breaches, err := r.heldOfMembers(ctx, g, commits, names, delta)
+	if names.doubt != "" || err != nil {
+		return breaches, err
+	}
+	unnamed, err := r.unreviewedInCharter(ctx, g, commits, names, delta)
+	unnamed = slices.DeleteFunc(unnamed, func(b Breach) bool { return slices.ContainsFunc(breaches, b.Is) })
+	return append(breaches, unnamed...), err
+}
+
+// unreviewedInCharter returns the members' changes to the rules or the members that a merge by hand has brought along.
+func (r Rules) unreviewedInCharter(ctx context.Context, g *history.Graph, commits []*history.Commit, names nameCheck, delta func() (table.Delta, error)) ([]Breach, error) {
+	if !r.Guarded() || !slices.ContainsFunc(commits, func(c *history.Commit) bool { return c.IsChosen() && !isDecision(c) }) {
+		return nil, nil
+	}
+	changes, err := delta()
+	if err != nil {
+		return nil, err
+	}
+	changes.Tables = slices.DeleteFunc(slices.Clone(changes.Tables), func(t table.TableDelta) bool { return !t.Layout().IsReserved() })
+	breaches, err := r.Breaches(ctx, changes)
+	breaches = slices.DeleteFunc(breaches, func(b Breach) bool { return b.From == nil && b.To == nil })
+	if len(breaches) == 0 || err != nil {
+		return nil, err
+	}
+	unreviewed, err := r.notTakenBy(ctx, g, commits, names, isDecision)
+	if err != nil {
+		return nil, err
+	}
+	touched, err := writtenBy(ctx, g, unreviewed)
+	return slices.DeleteFunc(breaches, func(b Breach) bool { return !touched.haveMade(b) }), err
+}
+
+// heldOfMembers returns what the rules hold of the commits that no curator has made or merged in.
+func (r Rules) heldOfMembers(ctx context.Context, g *history.Graph, commits []*history.Commit, names nameCheck, delta func() (table.Delta, error)) ([]Breach, error) {
 	suspects, err := r.unvouched(ctx, g, commits, names)
 	if len(suspects) == 0 && names.doubt == "" || err != nil {
 		return nil, err

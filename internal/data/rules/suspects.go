@@ -12,7 +12,15 @@ import (
 )
 
 // unvouched returns the commits that no curator made or chose to merge in, and that have not landed on main at home.
-func (r Rules) unvouched(ctx context.Context, g *history.Graph, commits []*history.Commit, names nameCheck) (suspects []*history.Commit, err error) {
+func (r Rules) unvouched(ctx context.Context, g *history.Graph, commits []*history.Commit, names nameCheck) ([]*history.Commit, error) {
+	return r.notTakenBy(ctx, g, commits, names, (*history.Commit).IsChosen)
+}
+
+// isDecision reports whether a commit ends a review, or rejects something.
+func isDecision(c *history.Commit) bool { return c.IsChosen() && (c.IsReview() || c.TurnsDown()) }
+
+// notTakenBy is unvouched, where only some of the curators' merges count.
+func (r Rules) notTakenBy(ctx context.Context, g *history.Graph, commits []*history.Commit, names nameCheck, counts func(*history.Commit) bool) (suspects []*history.Commit, err error) {
 	if !r.Guarded() {
 		return nil, nil
 	}
@@ -32,7 +40,7 @@ func (r Rules) unvouched(ctx context.Context, g *history.Graph, commits []*histo
 		case chosen[c.Hash] || names.passed[c.Hash]:
 		case !r.Trusts(c.Author) || c.WaitsForReview() && len(c.Holding().Rules) > 0:
 			suspects = append(suspects, c)
-		case c.IsChosen():
+		case counts(c):
 			brought, err := r.chosenBy(g, c)
 			if err != nil {
 				return nil, err
