@@ -43,6 +43,9 @@ type ResolveResult struct {
 	UndoneEdits []RowName `json:"undone_edits,omitempty"`
 	// NotAdded says why "add" left conflict rows open.
 	NotAdded []NotAdded `json:"not_added,omitempty"`
+	// Unnamed lists trail_rules and trail_keys if their rows were left open. Those are settled only by Filter.Table, Pick
+	// or ID, or for ours on main.
+	Unnamed []string `json:"not_named,omitempty"`
 }
 
 // NotAdded counts the conflict rows that the answer "add" left open for one reason.
@@ -86,7 +89,7 @@ func (db *DB) Resolve(ctx context.Context, o ResolveOptions) (ResolveResult, err
 	}
 	return ResolveResult{
 		Settled: done.Settled, Remaining: done.Remaining, DroppedConstraints: done.DroppedConstraints, UndoneEdits: rowNamesOf(done.UndoneEdits),
-		Deleted: rowNamesOf(done.Deleted), Revived: rowNamesOf(done.Revived), NotAdded: notAddedOf(done.NotAdded),
+		Deleted: rowNamesOf(done.Deleted), Revived: rowNamesOf(done.Revived), NotAdded: notAddedOf(done.NotAdded), Unnamed: done.Unnamed,
 	}, nil
 }
 

@@ -37,6 +37,9 @@ func (a *app) resolveCommand() *cobra.Command {
 			}
 			counts := fmt.Sprintf("conflict rows settled: %d; remaining: %d", result.Settled, result.Remaining)
 			lines := append(fateLines(result.Deleted, result.Revived, result.UndoneEdits, result.DroppedConstraints), notAddedLines(result.NotAdded)...)
+			for _, name := range result.Unnamed {
+				lines = append(lines, fmt.Sprintf("left open: the rows of %[1]s, which only resolve --table %[1]s settles", name))
+			}
 			return a.report(result, "%s", strings.Join(append(lines, counts), "\n"))
 		}),
 	}

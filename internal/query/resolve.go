@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash"
 	"iter"
+	"maps"
 	"slices"
 	"strings"
 
@@ -86,6 +87,8 @@ type Resolution struct {
 
 	// unseen is set for the rounds that settle what follows from the first, unless the side is ours.
 	unseen bool
+	// unnamed collects the tables whose rows were passed over, since it doesn't name them.
+	unnamed map[string]bool
 }
 
 // Resolved is what a Resolution did.
@@ -93,6 +96,8 @@ type Resolved struct {
 	Settled   int `json:"resolved"`
 	Remaining int `json:"conflicts"`
 	conflict.Fates
+	// Unnamed are the tables of the rules and the members, if their rows were left open for an answer that names them.
+	Unnamed []string `json:"not_named,omitempty"`
 }
 
 // Resolve settles the conflict rows that match, all or nothing. If it takes a side, a constraint that this breaks is
@@ -108,9 +113,11 @@ func (s *Session) Resolve(ctx context.Context, r Resolution) (result Resolved, e
 	if before.Merge.IsZero() {
 		return Resolved{}, repo.ErrNoMerge
 	}
+	r.unnamed = map[string]bool{}
 	if result.Settled, err = s.settleAll(ctx, r); err != nil {
 		return Resolved{}, err
 	}
+	result.Unnamed = slices.Sorted(maps.Keys(r.unnamed))
 	open, err := openMerge(ctx, s.txn.state)
 	if err != nil {
 		return Resolved{}, err
@@ -214,6 +221,9 @@ func without(ids map[string]bool, rows iter.Seq2[conflict.Row, error]) iter.Seq2
 func (r Resolution) isForOneRound() bool {
 	return r.ID != nil || r.Take == "" || table.Fold(r.Take) == conflict.TakeAdd
 }
+
+// names reports whether it says which table it means, or picks its rows one by one.
+func (r Resolution) names() bool { return r.Filter.Table != "" || r.ID != nil || r.Pick != nil }
 
 // sweeps reports whether it takes theirs for every conflict row.
 func (r Resolution) sweeps() bool {
@@ -329,7 +339,7 @@ func (s *Session) settleRound(ctx context.Context, r Resolution, rows iter.Seq2[
 	catalog := s.txn.state.Editor.Catalog()
 	next := s.txn.state.clone()
 	for row, err := range rows {
-		answer := conflict.Answer{Take: r.Take, Unseen: r.unseen, Sweeping: r.sweeps()}
+		answer := conflict.Answer{Take: r.Take, Unseen: r.unseen, Sweeping: r.sweeps(), Unnamed: !r.names()}
 		if err == nil && r.Take == "" {
 			answer.Value, err = r.Value(catalog, row)
 		}
@@ -338,9 +348,12 @@ func (s *Session) settleRound(ctx context.Context, r Resolution, rows iter.Seq2[
 		}
 		asked.Write(row.ID)
 		asked.Write(row.Values[0].Bytes())
+		var unnamed conflict.UnnamedError
 		switch err := settle(ctx, next, row.ID, answer); {
 		case err == nil:
 			settled++
+		case errors.As(err, &unnamed):
+			r.unnamed[unnamed.Table] = true
 		case !errors.Is(err, conflict.ErrOneRow): // such a row stays as it was, for another answer
 			return 0, err
 		}

@@ -8,9 +8,11 @@ import (
 	"strings"
 
 	"tabletrail/internal/data/conflict"
+	"tabletrail/internal/data/merge"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
+	"tabletrail/internal/repo"
 )
 
 // mergePart is the open merge. Its conflict rows catch up with the tables only when they are read or saved, so a
@@ -202,13 +204,13 @@ func (t *conflictTable) update(ctx context.Context, s *State, id []byte, set map
 	case setting && !take.IsNull() && !v.IsNull():
 		return errors.New("set take or value in a conflict row, not both")
 	case setting && take.IsNull() && (!taking || !v.IsNull()):
-		return settle(ctx, s, id, conflict.Answer{Value: v.Clone()})
+		return settle(ctx, s, id, conflict.Answer{Value: v.Clone(), Unnamed: t.of == nil})
 	case take.IsNull():
 		return nil // as from a CASE that has no answer for this row
 	case len(take.AppendText(nil)) == 0:
 		return errors.New("take names a side, and can't be empty")
 	default:
-		return settle(ctx, s, id, conflict.Answer{Take: string(take.AppendText(nil))})
+		return settle(ctx, s, id, conflict.Answer{Take: string(take.AppendText(nil)), Unnamed: t.of == nil})
 	}
 }
 
@@ -230,6 +232,9 @@ func settle(ctx context.Context, s *State, id []byte, answer conflict.Answer) er
 			return err
 		}
 		open.UseAdditions(facts)
+	}
+	if s.Work.Branch == repo.MainBranch && table.Fold(answer.Take) == merge.Ours.String() {
+		answer.Unnamed = false // it changes nothing there
 	}
 	withheld, ok, err := open.Withheld(id)
 	if err != nil {

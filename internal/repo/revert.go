@@ -20,7 +20,7 @@ var ErrAlreadyUndone = errors.New("already undone")
 
 // Revert undoes what c changed against its parent n, counting from 1, and commits that unless it clashes with later
 // work. With n = 0, c must not be a merge. If an earlier revert of c is still in effect, the error wraps
-// ErrAlreadyUndone.
+// ErrAlreadyUndone. The revert of a merge leaves the rules and the members as they are.
 func (w *Work) Revert(ctx context.Context, c *history.Commit, n int, who Authorship) (MergeOutcome, error) {
 	parent, err := w.revertTarget(c, n)
 	if err != nil {
@@ -41,7 +41,11 @@ func (w *Work) Revert(ctx context.Context, c *history.Commit, n int, who Authors
 }
 
 func (w *Work) revertTo(ctx context.Context, c, parent *history.Commit, who Authorship) (MergeOutcome, error) {
-	undone := merge.Version{Commit: parent, Author: who.Author}
+	undone, err := w.undoneVersion(ctx, c, parent)
+	if err != nil {
+		return MergeOutcome{}, err
+	}
+	undone.Author = who.Author
 	result, err := conflict.Apply(ctx, w.Repo.Graph, merge.Version{Commit: c}, merge.Version{Commit: w.Head}, undone, "revert "+c.Hash.Short())
 	if err != nil {
 		return MergeOutcome{}, err
@@ -62,6 +66,23 @@ func (w *Work) revertTo(ctx context.Context, c, parent *history.Commit, who Auth
 	}
 	subject, _, _ := strings.Cut(c.Message, "\n")
 	return outcome, w.Commit(ctx, who, fmt.Sprintf("Revert %q\n\nThis undoes commit %s.", subject, c.Hash))
+}
+
+// undoneVersion returns what a revert of c goes back to.
+func (w *Work) undoneVersion(ctx context.Context, c, parent *history.Commit) (merge.Version, error) {
+	if len(c.Parents) == 1 {
+		return merge.Version{Commit: parent}, nil
+	}
+	before, errBefore := w.Repo.Graph.Snapshot(ctx, parent)
+	after, errAfter := w.Repo.Graph.Snapshot(ctx, c)
+	if err := errors.Join(errBefore, errAfter); err != nil {
+		return merge.Version{}, err
+	}
+	data, err := withReserved(before, after)
+	if err != nil || data.Hash() == before.Hash() {
+		return merge.Version{Commit: parent}, err
+	}
+	return merge.Version{Commit: parent, Data: &data}, nil
 }
 
 // revertTarget returns the parent to go back to, if c can be reverted.

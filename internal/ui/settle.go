@@ -39,8 +39,10 @@ func settle(ctx context.Context, db *tabletrail.DB, in settleRequest) (result se
 	}
 	filtered := in.Filter.in(state.Working())
 	// Work that a rule holds is taken or turned down only by name, since to keep ours would show no effect at all.
+	// So are the rules and the members themselves.
 	picks := func(c *tabletrail.Conflict) bool {
-		return (c.Kind != "rule" || len(in.Filter.Parts) > 0) && filtered(c)
+		byName := c.Kind == "rule" || c.Table == "trail_rules" || c.Table == "trail_keys"
+		return (!byName || len(in.Filter.Parts) > 0) && filtered(c)
 	}
 	o := tabletrail.ResolveOptions{Take: in.Take, Pick: picks, DryRun: in.Seen == ""}
 	if len(in.Filter.Parts) == 1 {

@@ -41,6 +41,26 @@ type Answer struct {
 	// Sweeping says that it takes theirs for every conflict row, and so for none by what that shows. Each source's work
 	// then goes on top of the earlier ones', as if they were merged one at a time.
 	Sweeping bool
+	// Unnamed says that it names neither the row nor its table. The rules and the members take no such answer. It is not stored.
+	Unnamed bool
+}
+
+// An UnnamedError refuses an answer that would change the rules or the members in passing. It leaves the merge as it was.
+type UnnamedError struct{ Table string }
+
+func (e UnnamedError) Error() string {
+	return fmt.Sprintf("the conflict rows of %[1]s take only an answer that names that table, as resolve --table %[1]s does", e.Table)
+}
+
+// refusalBy returns why a conflict row stays open for another answer, or nil.
+func (a Answer) refusalBy(c *record.Conflict) error {
+	switch {
+	case table.Fold(a.Take) == TakeBoth && !c.HasTwoRows():
+		return fmt.Errorf("%s: %w", c, ErrOneRow)
+	case a.Unnamed && c.Table != nil && c.Table.IsReserved():
+		return UnnamedError{c.Table.Name}
+	}
+	return nil
 }
 
 // takes reports whether the answer is to take this side.
@@ -65,8 +85,8 @@ func (o *Open) Settle(ctx context.Context, e *table.Editor, id []byte, answer An
 	if c == nil {
 		return e, err
 	}
-	if table.Fold(answer.Take) == TakeBoth && !c.HasTwoRows() {
-		return e, fmt.Errorf("%s: %w", c, ErrOneRow) // now, and not when its turn is played
+	if err := answer.refusalBy(c); err != nil { // now, and not when its turn is played
+		return e, err
 	}
 	if answer.Adds() {
 		if adding, err := o.addingAsListed(c); adding != record.CanAdd || err != nil {

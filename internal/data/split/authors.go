@@ -26,6 +26,8 @@ type authors struct {
 	byKey map[string]string
 	// ofTable last did anything in the table, and ofTip made the branch's last commit.
 	ofTable, ofTip string
+	// undone says that the branch has rejected work of its own. Those rows have an empty author in byKey.
+	undone bool
 }
 
 // of returns the author of a row or, for a nil key, of the definition.
@@ -46,23 +48,24 @@ func (l *listing) authorsIn(ctx context.Context, name string, layout *table.Layo
 // authorsOfChanges is authorsIn for a table.
 func (l *listing) authorsOfChanges(ctx context.Context, t table.TableDelta) (*authors, error) {
 	a, err := l.authorsIn(ctx, t.Layout().Name, t.Layout())
-	if err == nil && l.virtualBase {
+	if err == nil && (l.virtualBase || a.undone) {
 		err = a.addEarlierWriters(ctx, t)
 	}
 	return a, err
 }
 
-// addEarlierWriters is for rows whose base is unknown. Those are listed even if no work on the branch has touched them.
+// addEarlierWriters is for rows whose base is unknown, which are listed even if no work on the branch has touched them,
+// and for those whose last change was undone there.
 func (a *authors) addEarlierWriters(ctx context.Context, t table.TableDelta) error {
 	var parts []lineage.Part
 	for change, err := range t.Rows {
 		if err != nil {
 			return err
 		}
-		if !rowops.HasUnknown(change.Old) || a.byKey[string(change.Key)] != "" {
+		if author, touched := a.byKey[string(change.Key)]; author != "" || !touched && !rowops.HasUnknown(change.Old) {
 			continue
 		}
-		part, err := unknownPart(a.layout, change)
+		part, err := changedPart(a.layout, change)
 		if err != nil {
 			return err
 		}
@@ -77,8 +80,8 @@ func (a *authors) addEarlierWriters(ctx context.Context, t table.TableDelta) err
 	return err
 }
 
-// unknownPart returns what a change leaves in the cells that were unknown.
-func unknownPart(l *table.Layout, change tree.Change) (lineage.Part, error) {
+// changedPart returns what a change leaves in the cells that were unknown, or else in those that it changes.
+func changedPart(l *table.Layout, change tree.Change) (lineage.Part, error) {
 	part := lineage.Part{Key: bytes.Clone(change.Key)}
 	held, err := rowops.Decode(l, part.Key, bytes.Clone(change.New))
 	if held == nil {
@@ -90,8 +93,9 @@ func unknownPart(l *table.Layout, change tree.Change) (lineage.Part, error) {
 	}
 	old, err := rowops.Decode(l, change.Key, change.Old)
 	part.Cells = map[int]value.Value{}
-	for i, cell := range old {
-		if rowops.IsUnknown(cell) {
+	unknown := rowops.HasUnknown(change.Old)
+	for i := range held {
+		if old == nil || rowops.IsUnknown(old[i]) || !unknown && !old[i].Equal(held[i]) {
 			part.Cells[i] = held[i]
 		}
 	}
@@ -108,7 +112,11 @@ func (a *authors) add(ctx context.Context, c *history.Commit, author string) err
 		rejected, err = a.graph.WorkIn(rejected)
 	}
 	for i := 0; i < len(rejected) && err == nil; i++ {
-		err = a.add(ctx, rejected[i], author)
+		undoer := author
+		if slices.ContainsFunc(a.work, func(own *history.Commit) bool { return own.Hash == rejected[i].Hash }) {
+			undoer, a.undone = "", true
+		}
+		err = a.add(ctx, rejected[i], undoer)
 	}
 	if err != nil {
 		return err
@@ -171,7 +179,7 @@ func (a *authors) isAbout(name string, l *table.Layout) bool {
 
 // enter notes the author of some rows of a version of the table or, without any, of the definition.
 func (a *authors) enter(author string, l *table.Layout, keys ...[]byte) {
-	a.ofTable = author
+	a.ofTable = cmp.Or(author, a.ofTable)
 	if len(keys) == 0 {
 		a.byKey[""] = author
 	} else if a.layout == nil || l.KeySpace() != a.layout.KeySpace() {
