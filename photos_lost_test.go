@@ -121,3 +121,19 @@ func TestALostPhotoThatWasAttachedAgainIsSentAgain(t *testing.T) {
 	a.sync(a.ana)
 	a.expectSaved(f)
 }
+
+func TestASyncCountsThePhotosThatItTakesOverFromACarrier(t *testing.T) {
+	a := newGallery(t)
+	stick := filepath.Join(t.TempDir(), "stick")
+	restore := a.backUp()
+	f := a.attach(a.ben, 1, 100)
+	a.sync(a.ben)
+	check(os.CopyFS(stick, os.DirFS(a.host)))
+	restore()
+	check(a.ana.AddRemote(t.Context(), "stick", stick, ""))
+	must(a.ana.Sync(t.Context(), tabletrail.SyncOptions{Remote: "stick"}))
+	if report := a.sync(a.ana); report.FilesSent.Files != 1 {
+		t.Errorf("the sync gave %+v", report)
+	}
+	a.expectSaved(f)
+}

@@ -165,8 +165,8 @@ func TestUpgradeAsksWhichOfSeveralRemotesIsTheHome(t *testing.T) {
 	check(os.Rename(host, host+".away")) // she is in the field
 	check(ida.db.SetHome(t.Context(), "origin", tabletrail.HomeOptions{}))
 	ida.exec("UPDATE sites SET checks = checks + 1 WHERE code = 'ford'")
-	if ida.syncWith("stick").Home || cloneAs(t, "jo", filepath.Join(dir, "stick"), "").syncWith("origin").Home {
-		t.Error("the stick is taken for the home")
+	if _, err := ida.db.Sync(t.Context(), tabletrail.SyncOptions{Remote: "stick", Message: "Camp"}); !errors.Is(err, tabletrail.ErrNotCurator) {
+		t.Fatalf("she may have named the wrong folder, and converting the other gave %v", err)
 	}
 
 	// The row that the stick held is held at home, and the rest lands once.
@@ -175,6 +175,10 @@ func TestUpgradeAsksWhichOfSeveralRemotesIsTheHome(t *testing.T) {
 	if report := ida.syncWith("origin"); !report.Home || report.Outcome != tabletrail.InReview || report.WaitsWhole {
 		t.Errorf("%+v", report)
 	}
+	if ida.syncWith("stick").Home || cloneAs(t, "jo", filepath.Join(dir, "stick"), "").syncWith("origin").Home {
+		t.Error("the stick is taken for the home")
+	}
+	ida.syncWith("origin")
 	ida.wantAnswer("SELECT group_concat(row_key) FROM trail_held WHERE author LIKE 'ida%'", `["snipe"]`)
 	ida.wantAnswer("SELECT count(*) FROM samples WHERE id = 's7'", "1")
 	ida.wantAnswer(sitesQuery, "Brook 4, Ana's fen 0, Ford 1, Caz's mill 2, Ana's pond 0, Weir 63")

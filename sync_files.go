@@ -150,7 +150,7 @@ func (db *DB) fetchFilesLeft(ctx context.Context, f *fileSync, report *SyncRepor
 		}
 		left, err := ship.AnyLeftOn(db.repo, notes, name)
 		if left {
-			err = db.copyFiles(ctx, name, f.host.Name)
+			err = db.copyFiles(ctx, name, f)
 		}
 		if err != nil {
 			report.Notes = append(report.Notes, fmt.Sprintf("%s has files that the survey's home may lack, so sync with it and with the home again: %v", name, err))
@@ -158,16 +158,16 @@ func (db *DB) fetchFilesLeft(ctx context.Context, f *fileSync, report *SyncRepor
 	}
 }
 
-func (db *DB) copyFiles(ctx context.Context, from, to string) error {
+// copyFiles sends a carrier's files on. It doesn't fetch from the home again, so the report still names the head that was last seen.
+func (db *DB) copyFiles(ctx context.Context, from string, f *fileSync) error {
 	source, err := db.dial(ctx, from, nil)
 	if err != nil {
 		return err
 	}
-	target, err := db.dial(ctx, to, nil)
-	if err != nil {
-		return err
-	}
-	return ship.Copy(ctx, source, target)
+	copied, err := ship.Copy(ctx, source, f.host)
+	f.watch.filesSent.Files += copied.Files
+	f.watch.filesSent.Bytes += copied.Bytes
+	return err
 }
 
 // pushFiles sends the files of a tip that has been pushed.
@@ -186,15 +186,16 @@ func (db *DB) copyFilesHome(ctx context.Context, name string, others []*remote.C
 		return err
 	}
 	home, err := db.dial(ctx, name, nil)
+	if err == nil {
+		err = home.Fetch(ctx)
+	}
 	for _, other := range others {
 		if err == nil && !notes.Remotes[other.Name].Shipments.IsZero() {
-			err = ship.Copy(ctx, other, home)
+			_, err = ship.Copy(ctx, other, home)
 		}
 	}
 	if err == nil && len(notes.Remotes[name].LostShipments) > 0 {
-		if err = home.Fetch(ctx); err == nil {
-			_, err = ship.Send(ctx, home, chunk.Hash{}, nil)
-		}
+		_, err = ship.Send(ctx, home, chunk.Hash{}, nil)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %s is the home now, but may lack some files. Name the home again to go on copying them: %s", ErrUnfinished, name, err.Error())

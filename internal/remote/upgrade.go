@@ -3,8 +3,6 @@ package remote
 import (
 	"context"
 	"fmt"
-	"os"
-	"path/filepath"
 	"strings"
 
 	"tabletrail/internal/data/history"
@@ -36,30 +34,40 @@ func (client *Client) CheckUpgrade(ctx context.Context, v *View) error {
 }
 
 // isPlainlyCarrier reports whether the host is a carrier, which anybody may convert. Until the home has recorded its
-// naming, that is only the word of whoever named it, who may have taken a stick for the home. So it counts only for a
-// crew in the field: the host is a folder, and the home is a bucket or a folder that is not there.
+// naming, that is only the word of whoever named it, who may have taken a stick for the home. So it counts only where the
+// host is a folder and the home is a bucket.
 func (client *Client) isPlainlyCarrier(found *role) bool {
 	switch {
 	case found.atHome:
 		return false
 	case found.shown.IsNamed() || found.home.IsMarked():
 		return true
-	case bucketIn(client.Options.Address) != "":
-		return false
-	case bucketIn(found.home.Address) != "":
-		return true
 	}
-	_, err := os.Stat(filepath.Join(found.home.Address, format.ManifestName))
-	return err != nil
+	return bucketIn(client.Options.Address) == "" && bucketIn(found.home.Address) != ""
 }
 
-// CheckUpgradeByRecovery is CheckUpgrade for a host that has lost changes, perhaps all. It goes by what the laptop last saw there.
-func (client *Client) CheckUpgradeByRecovery(ctx context.Context, v *View) error {
-	notes, err := client.Repo.Metadata()
+// CheckRecovery is CheckUpgrade for a host that has lost changes, perhaps all. It goes by what the laptop last saw there.
+// Only a curator may recover a home of which nothing is left, since a former home that was emptied looks the same.
+func (client *Client) CheckRecovery(ctx context.Context, v *View) error {
+	notes, known, err := client.knownHome()
+	refs := client.Mirror.Refs
 	if err != nil || v.isUpgraded() || notes.Remotes[client.Name].Role == repo.Carrier {
 		return err
 	}
-	return client.requireUpgrader(ctx, client.Mirror.Refs)
+	if err := client.requireUpgrader(ctx, refs); err != nil {
+		return err
+	}
+	if v.Version != "" || !known.IsMarked() || refs[repo.MainBranch].IsZero() || client.Options.Author == "" {
+		return nil
+	}
+	if stamps, err := client.stamps(ctx, known.MarkerName()); len(stamps) > 0 || err != nil {
+		return err
+	}
+	inForce, err := client.rulesAt(ctx, refs)
+	if err != nil || inForce.Trusts(client.Options.Author) {
+		return err
+	}
+	return fmt.Errorf("%w recover a home that is empty, since the survey may have moved. Ask one of them: %s", rules.ErrNotCurator, strings.Join(inForce.Curators, ", "))
 }
 
 // requireUpgrader refuses unless a home with these refs trusts this laptop's author, or has been upgraded before.

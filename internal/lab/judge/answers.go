@@ -95,7 +95,7 @@ func (j *judge) namesItsCommit(c *Call) bool {
 // On a carrier, a sync also fetches once more when it is up to date, to leave word of the home there.
 // So does one that sends files after that.
 func (j *judge) namesItsHead(c *Call) bool {
-	mayLag := c.Editing || j.waitsWhole(c) || c.Remote != "" || slices.Contains(c.Args, "--timeout") || c.sendsFiles()
+	mayLag := c.Editing || j.waitsWhole(c) || c.Remote != "" || slices.Contains(c.Args, "--timeout") || c.sendsFiles() || c.Report.FilesSent > 0
 	return c.Report.Head == c.Seen[c.Branch] || mayLag && j.has(c.Seen[c.Branch], c.Report.Head)
 }
 

@@ -76,6 +76,8 @@ type Report struct {
 	WaitsWhole bool `json:"waits_whole,omitempty"`
 	// Home is nil in the report of a program that knows no carriers.
 	Home *bool `json:"home,omitempty"`
+	// FilesSent also counts those that it took over from a carrier after it was up to date.
+	FilesSent int `json:"files_sent,omitempty"`
 	// Queued counts the syncs that a fetch found saved and not merged.
 	Queued int `json:"queued,omitempty"`
 	// MergedMS is nil in the report of a program that has no queue.

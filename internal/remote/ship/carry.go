@@ -199,19 +199,22 @@ func leaveReceipts(ctx context.Context, client *remote.Client, receipts []format
 	_, err := client.Amend(ctx, func(v *remote.View, _ history.Refs) (*format.Manifest, error) {
 		return client.Successor(ctx, v, &format.Record{Shipments: receipts})
 	})
+	if errors.Is(err, remote.ErrClosed) { // it takes none, and everybody who reads it finds these files at home too
+		return nil
+	}
 	return err
 }
 
 // Copy sends to one host the files that another has and it lacks, as after the survey has moved home. It goes through
-// the laptop a shipment at a time, and goes on where an earlier call was cut.
-func Copy(ctx context.Context, from, to *remote.Client) error {
-	if err := cmp.Or(from.Fetch(ctx), to.Fetch(ctx)); err != nil {
-		return err
+// the laptop a shipment at a time, and goes on where an earlier call was cut. The laptop must have caught up with the host that it sends to.
+func Copy(ctx context.Context, from, to *remote.Client) (copied Tally, err error) {
+	if err := from.Fetch(ctx); err != nil {
+		return copied, err
 	}
 	r := from.Repo
 	n, err := r.Metadata()
 	if err != nil {
-		return err
+		return copied, err
 	}
 	var damage error
 	all := distinct(ledgerOf(r, n, from.Name), anyShipment)
@@ -228,10 +231,13 @@ func Copy(ctx context.Context, from, to *remote.Client) error {
 		if format.IsDamage(err) {
 			damage, err = cmp.Or(damage, err), nil
 		}
-		if err == nil {
-			_, err = Send(ctx, to, chunk.Hash{}, nil)
+		if err != nil {
+			return err
 		}
+		sent, err := Send(ctx, to, chunk.Hash{}, nil)
+		copied.Files += sent.Saved.Files
+		copied.Bytes += sent.Saved.Bytes
 		return err
 	})
-	return cmp.Or(err, damage)
+	return copied, cmp.Or(err, damage)
 }

@@ -117,7 +117,7 @@ func (r *recovery) try(ctx context.Context) error {
 	if !rewound && r.audit.firstSpoilt == 0 {
 		return r.tidy(ctx, stranger, v, records)
 	}
-	if err := client.CheckUpgradeByRecovery(ctx, v); err != nil {
+	if err := client.CheckRecovery(ctx, v); err != nil {
 		return err
 	}
 	next, err := r.reborn(ctx, stranger, v)
@@ -151,7 +151,10 @@ func (r *recovery) tidy(ctx context.Context, stranger *remote.Client, v *remote.
 	}
 	r.result.Damage = slices.Concat(r.result.Damage, unread, unbuilt)
 	r.result.RescuedFiles, err = ship.Salvage(ctx, r.laptop, format.ShipmentsOf(records))
-	return err
+	if err != nil {
+		return err
+	}
+	return r.laptop.RenewStamps(ctx)
 }
 
 // checkPacks reads the packs of v that have not been read yet, and replaces those that are damaged if this laptop can.
