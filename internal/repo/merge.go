@@ -79,12 +79,9 @@ func (w *Work) mergeChosen(ctx context.Context, sources []Source, who Authorship
 	return w.mergeAs(ctx, sources, mode, who, message, facts...)
 }
 
-// factsOfChoice returns the fields that say what a merge by hand accepts. The graph can't tell a curator who takes a
-// carrier's work in from one who brings her own branch up to date, with whatever a sync has put on her main.
+// factsOfChoice returns the fields that say what a merge by hand does not accept. A curator may only be bringing her own
+// branch up to date, with whatever a sync with a carrier has put on her main.
 func (w *Work) factsOfChoice(sources []Source) (facts history.Fields, err error) {
-	if !slices.ContainsFunc(sources, func(src Source) bool { return !w.isOnCarrier(src.Name) }) {
-		return history.Fields{{Tag: history.TagFromCarrier}}, nil
-	}
 	if w.Branch == MainBranch || w.Branches[MainBranch].IsZero() {
 		return nil, nil
 	}
@@ -106,12 +103,6 @@ func (w *Work) factsOfChoice(sources []Source) (facts history.Fields, err error)
 		}
 	}
 	return facts, err
-}
-
-// isOnCarrier reports whether a name is that of a carrier's branch.
-func (w *Work) isOnCarrier(name string) bool {
-	remote, _, found := strings.Cut(name, "/")
-	return found && w.Metadata.Remotes[remote].Role == Carrier
 }
 
 // needsCuratorsCommit reports whether a curator is taking in work that a rule would hold, where a fast-forward would leave

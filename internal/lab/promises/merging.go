@@ -136,7 +136,9 @@ func (l *laptop) answerAboutKeys() (answers []ledger.Answer) {
 	for _, row := range query[struct{ Source, Take string }](l, "SELECT DISTINCT source, "+take+" AS take FROM trail_conflicts WHERE "+aboutAKey) {
 		answers = append(answers, ledger.Answer{Source: l.headOf(row.Source), Place: ledger.Place{Table: ledger.Keys, Row: "key"}, Take: ledger.Take(row.Take)})
 	}
-	l.ask(nil, "sql", "UPDATE trail_conflicts SET take = "+take+" WHERE "+aboutAKey)
+	if len(answers) > 0 {
+		l.ask(nil, "sql", "UPDATE trail_conflicts_trail_keys SET take = "+take+" WHERE "+aboutAKey)
+	}
 	return answers
 }
 

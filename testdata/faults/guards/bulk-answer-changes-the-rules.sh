@@ -11,6 +11,7 @@ want "the note" "$(ask carla "SELECT note FROM species WHERE name = 'newt'")" b
 trigger || exit 0
 grep -q -- "--table trail_rules" <<<"$said" || wrong "it doesn't say what is left: $said"
 may carla sql "UPDATE trail_conflicts SET take = 'theirs'" && wrong "SQL took the rule in bulk"
-must carla resolve --theirs --table trail_rules; must carla sync -m review
+must carla resolve --theirs --table trail_rules --dry-run; grep -q "remaining: 0" <<<"$said" || wrong "$said"
+must carla sql "UPDATE trail_conflicts_trail_rules SET take = 'theirs'"; must carla sync -m review
 look
 want "the curators afterwards" "$(rule fresh curators)" '"carla@example.org,mal@example.org"'

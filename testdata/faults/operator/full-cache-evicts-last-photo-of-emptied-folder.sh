@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # The home's folder is emptied, and Ana's cache has the only other copy of her photo. Her sync finds no host. Her cache is full, and she opens one of Ben's photos from the stick.
-# She then recovers the host. Right: her photo is put back. CASE=gc: she makes the cache smaller, and runs gc. Control: she does neither.
+# The office then recovers the host. Right: her photo is put back. CASE=gc: she makes the cache smaller, and runs gc. Control: she does neither.
 . "$(dirname "$0")/lib.sh"
 survey "CREATE TABLE visits (id INTEGER PRIMARY KEY, photo FILE)"
 cloned ana ben
@@ -14,6 +14,6 @@ on ana sync origin && exit 2
 if control; then :
 elif [ "${CASE:-}" = gc ]; then on ana config files.cache 1; on ana gc
 else on ana sync stick; on ana sql "SELECT writefile('seen.jpg', photo) FROM visits WHERE id = 2"; fi
-on ana remote recover origin; on ana sync origin
+on office remote recover origin; on ana sync origin
 quiet office sync; on office sql "SELECT writefile('got.jpg', photo) FROM visits WHERE id = 1"
 cmp -s weir.jpg got.jpg; want "the office opens the photo" $? 0
