@@ -21,6 +21,8 @@ type file struct {
 	path string
 	// sheet is set if only the sites were exported, as CSV. That file is written from the other just before each import.
 	sheet string
+	// labels has what the sheet's last column said of each row, by its name, and of none its heading.
+	labels map[string]string
 	// seen is what its exporter had.
 	seen model.Events
 	// began is what it held at first, and now what it holds.
@@ -47,11 +49,20 @@ func (l *laptop) export(format string) bool {
 	if format == "csv" {
 		f.sheet = f.path + ".csv"
 		must.Get(l.act().Export(l.ctx, f.began.table(sites).name, f.sheet, tabletrail.ExportOptions{}))
+		f.labels = readLabels(f.sheet)
 	}
 	for _, who := range people {
 		l.files[who] = f
 	}
 	return true
+}
+
+func readLabels(sheet string) map[string]string {
+	labels := map[string]string{}
+	for _, line := range must.Get(csv.NewReader(bytes.NewReader(must.Get(os.ReadFile(sheet)))).ReadAll()) {
+		labels[rowName.FindString(strings.Join(line[:len(line)-1], " "))] = line[len(line)-1]
+	}
+	return labels
 }
 
 // keepFile gives a person a copy of the file for their own use.
@@ -71,8 +82,15 @@ func (l *laptop) keepFile(string) bool {
 	return true
 }
 
-// sheetEdit matches the edits that change nothing but the sites.
-var sheetEdit = regexp.MustCompile(`^ *(edit|agree|clear|add|type|count|insert) site\d`)
+// sheetEdit matches the edits that change nothing but the sites, and sheetMove those that do so if the samples follow by themselves.
+var (
+	sheetEdit = regexp.MustCompile(`^ *(edit|agree|clear|add|type|count|insert) site\d`)
+	sheetMove = regexp.MustCompile(`^ *(move|swap) site\d`)
+)
+
+func (s Story) fitsASheet(edit string) bool {
+	return sheetEdit.MatchString(edit) || sheetMove.MatchString(edit) && (s.has(cascade) || s.has(byCode))
+}
 
 func (l *laptop) editFile(edits string) bool {
 	f := l.files[l.who]
@@ -84,7 +102,7 @@ func (l *laptop) editFile(edits string) bool {
 	must.Do(conn.Exec("PRAGMA foreign_keys = ON"))
 	before := f.now
 	for edit := range strings.SplitSeq(edits, ",") {
-		if f.sheet != "" && !sheetEdit.MatchString(edit) {
+		if f.sheet != "" && !l.story.fitsASheet(edit) {
 			continue
 		}
 		sql := l.sqlInFile(edit, f.now)
@@ -165,6 +183,10 @@ func (l *laptop) bringIn(f *file, into tables) error {
 		for i, row := range t.rows {
 			lines[1+i] = append(lines[1+i], row[stem(c.Name)])
 		}
+	}
+	lines[0] = append(lines[0], f.labels[""])
+	for i, row := range t.rows {
+		lines[1+i] = append(lines[1+i], f.labels[row[model.Name]])
 	}
 	var text bytes.Buffer
 	must.Do(csv.NewWriter(&text).WriteAll(lines))
