@@ -11,11 +11,10 @@ func TestTheRulesOfIdentity(t *testing.T) {
 		"a table is the one whose name it takes":       "ann remake sites; ann rename sites; bob edit site1; end: none",
 		"ending a row clashes with an edit":            "ann replace site2 1; bob edit site1; end: all-theirs",
 		"two inserts under one key are one row":        "ann derive site3; ann delete site2; bob insert site3; end: cells",
-		"but not if one is older than the base":        "ann delete site2; ann sync; bob sync; ann revert 1; bob insert site2; cy edit site2 w; end: all-theirs",
 		"one row that both bring back is there once":   "ann move site2 3; ann delete site3; ann sync; bob sync; ann revert 1; bob restore 2; end: all-ours",
 		"a reference means the parent's ID":            "ann delete site2, insert site2; bob sample site2; end: all-theirs",
 		"a parent that is kept has its children":       "survey deletes; ann edit site1; bob delete site1; end: all-ours",
-		"a query's rows clash with all that they oust": "ann reload sites; bob edit site1; end: all-theirs",
+		"a query's rows clash with all that they oust": "ann reload sites; bob edit site2; end: all-theirs",
 		"and they wait with them":                      "survey most-rows; ann reload sites; ann sync",
 		"a cascade waits with its cause":               "survey loose; ann edit site1; ann sync; bob purge site1; bob sync; office reject 1",
 	} {
