@@ -6,11 +6,13 @@ import (
 	"tabletrail"
 )
 
-// newsOf returns what this laptop's author has not yet read of the decisions about their work. The page words them itself.
+// newsOf returns what this laptop's author has not yet read of the decisions about their work. The page words those itself.
 func newsOf(state *tabletrail.State) ([]tabletrail.News, error) {
 	news, err := state.News()
 	for i := range news {
-		news[i].Notes = nil
+		if news[i].Kind != tabletrail.NewsReopened {
+			news[i].Notes = nil
+		}
 	}
 	return append([]tabletrail.News{}, news...), err
 }

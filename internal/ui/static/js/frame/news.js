@@ -14,7 +14,7 @@ function line({ kind, commit, count: decisions, why, notes }) {
     rejected: [who, " turned down work of yours: ", h("q", {}, visible(why ?? ""))],
     accepted: [who, " accepted work of yours that a rule held."],
     decided: [who, ` settled ${clashes(decisions)} over your work.`],
-    reopened: `Note that ${notes[0]}.`,
+    reopened: `Note that ${visible(notes?.[0] ?? "")}.`,
     unknown: "Something may have been decided about your work, which couldn't be read.",
   }[kind]);
 }
