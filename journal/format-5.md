@@ -22,11 +22,12 @@ A commit of 0.4.0 that swaps two keys looks like two edits, since its rows have 
 To test it, `testdata/faults/unmarked` has the real 0.4.0 shuffle sites in 19 ways, each against 5 edits of a colleague, in 95 pairs of tables. Sixteen scripts bring the two together: unsent, uncommitted, undone, queued, on a stick, split by 0.4.0, held by a rule, restored, half before and half after the upgrade, in an open review, or overruled by an answer.
 The check knows each site by its name, and asks only that no value is on another site, and that nothing is lost without a conflict row. We first ran it with 0.4.0 on both sides, to see that it asks for nothing impossible. That passed nine of the first ten scripts, and put a note on the wrong row after an `undo`.
 
-It found four faults in the first draft of the new merge, each a wrong value:
+It found five faults in the first draft of the new merge, each a wrong value:
 
 - A side's old moves were missed if only the other side had changed a definition.
 - An `undo` of a commit that dropped a table and made it again lost the sign of that.
 - A row that had moved with a mark was left out of a tangle, if its side also had old work.
+- After an answer had overruled an old move, the row that won was left out of the next tangle.
 - 0.4.0's `restore` records a row as new under both keys where it loses track of a move. Nothing tied the two.
 
 ## A hold that is written again
