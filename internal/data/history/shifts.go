@@ -67,10 +67,10 @@ func (s *shifts) note(c tree.Change) {
 }
 
 // noteOverruled is for the edits of one key that a merge borrows, and the cells that it has there in the end. Whoever has
-// only those edits has another row under the key.
+// only those edits may have another row under the key, or one where the merge has none.
 func (s *shifts) noteOverruled(borrowed []step, cells []byte) {
 	for _, edit := range borrowed {
-		if edit.New != nil && cells != nil {
+		if edit.New != nil {
 			s.note(tree.Change{Key: edit.Key, Old: edit.New, New: cells})
 		}
 	}
