@@ -106,6 +106,25 @@ func (c *Commit) noteShifts(l *table.Layout, s shifts) {
 	}
 }
 
+// noteOverruledTables is for a merge that decides about work which changes a definition, or holds a table whole. It can't
+// borrow such work's edits, and so can't tell which of its rows it leaves out.
+func (g *Graph) noteOverruledTables(c *Commit, catalog *table.Catalog) error {
+	if len(c.Parents) < 2 || c.Resolutions.IsZero() {
+		return nil
+	}
+	brought, err := g.BroughtBy(c)
+	unborrowed := false
+	for i := 0; i < len(brought) && !unborrowed && err == nil; i++ {
+		unborrowed, err = g.Reshapes(brought[i])
+	}
+	for i := 0; i < len(catalog.Tables) && unborrowed; i++ {
+		l := catalog.Tables[i]
+		c.Fields = c.Fields.Without(func(f Field) bool { return f.Tag == TagShifted && f.Table == l.ID })
+		c.noteShifts(l, shifts{tooMany: true})
+	}
+	return err
+}
+
 // Shifts reports whether a commit passes Shifting.
 func (c *Commit) Shifts() bool { return c.has(TagShifted) }
 

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -198,7 +199,7 @@ func (g *Graph) recordTables(ctx context.Context, c *Commit, from, to table.Snap
 		err = g.noteDeleted(c, to.Catalog.Tables[i], records[i])
 	}
 	c.noteRows(rows)
-	return err
+	return cmp.Or(err, g.noteOverruledTables(c, to.Catalog))
 }
 
 var errMostRows = errors.New("most rows changed")
