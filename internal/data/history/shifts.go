@@ -67,10 +67,10 @@ func (s *shifts) note(c tree.Change) {
 }
 
 // noteOverruled is for the edits of one key that a merge borrows, and the cells that it has there in the end. Whoever has
-// only those edits has another row under the key.
+// only those edits may have another row under the key, or one where the merge has none.
 func (s *shifts) noteOverruled(borrowed []step, cells []byte) {
 	for _, edit := range borrowed {
-		if edit.New != nil && cells != nil {
+		if edit.New != nil {
 			s.note(tree.Change{Key: edit.Key, Old: edit.New, New: cells})
 		}
 	}
@@ -104,6 +104,25 @@ func (c *Commit) noteShifts(l *table.Layout, s shifts) {
 	if s.moves {
 		c.Fields = c.Fields.WithMark(TagMoved, "")
 	}
+}
+
+// noteOverruledTables is for a merge that decides about work which changes a definition, or holds a table whole. It can't
+// borrow such work's edits, and so can't tell which of its rows it leaves out.
+func (g *Graph) noteOverruledTables(c *Commit, catalog *table.Catalog) error {
+	if len(c.Parents) < 2 || c.Resolutions.IsZero() {
+		return nil
+	}
+	brought, err := g.BroughtBy(c)
+	unborrowed := false
+	for i := 0; i < len(brought) && !unborrowed && err == nil; i++ {
+		unborrowed, err = g.Reshapes(brought[i])
+	}
+	for i := 0; i < len(catalog.Tables) && unborrowed; i++ {
+		l := catalog.Tables[i]
+		c.Fields = c.Fields.Without(func(f Field) bool { return f.Tag == TagShifted && f.Table == l.ID })
+		c.noteShifts(l, shifts{tooMany: true})
+	}
+	return err
 }
 
 // Shifts reports whether a commit passes Shifting.
