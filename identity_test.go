@@ -194,7 +194,7 @@ func randomStatement(r *rand.Rand, name string) string {
 	a, b := r.IntN(5), r.IntN(5)
 	return []string{
 		fmt.Sprintf("INSERT OR IGNORE INTO p VALUES (%d, '%s')", a, name),
-		fmt.Sprintf("INSERT OR IGNORE INTO p SELECT %d, '%s' FROM (SELECT 1)", a, name),
+		fmt.Sprintf("INSERT OR IGNORE INTO p SELECT %d, '%s' FROM (SELECT count(*) FROM p)", a, name),
 		fmt.Sprintf("INSERT INTO p VALUES (%d, '%[2]s'), (%[1]d, '%[2]sb'), (%[1]d, '%[2]sc') ON CONFLICT DO UPDATE SET id = %[3]d + length(excluded.name)",
 			a, name, r.Int64N(1e12)),
 		fmt.Sprintf("REPLACE INTO p VALUES (%d, '%s')", a, name),

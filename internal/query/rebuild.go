@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/query/ddl"
 	"tabletrail/internal/query/syntax"
+	"tabletrail/internal/repo"
 )
 
 // selectsRows reports whether an INSERT takes its rows from anywhere but its own text.
@@ -15,9 +17,23 @@ func (m *modification) selectsRows() bool {
 	return m.Source != nil && slices.ContainsFunc(m.Source.Cores, func(core *syntax.Core) bool { return len(core.Sources) > 0 })
 }
 
+// source says where an INSERT's rows come from. A query that reads no table can't make copies of rows.
+func (m *modification) source() repo.RowSource {
+	if !m.selectsRows() {
+		return repo.Typed
+	}
+	catalog := m.engine.catalog
+	for name := range namedIn(catalog, m.SourceQuery(), map[string]bool{}) {
+		if catalog.Table(name) != nil || strings.HasPrefix(name, "trail_") {
+			return repo.FromQuery
+		}
+	}
+	return repo.FromFile
+}
+
 // finishFilling follows an INSERT ... SELECT, which may be a step of a rebuild.
 func (s *Session) finishFilling(ctx context.Context, m *modification) error {
-	if m.table == nil || m.Verb != syntax.Insert || !m.selectsRows() {
+	if m.table == nil || m.table.Source != repo.FromQuery {
 		return nil
 	}
 	work := m.next.Work

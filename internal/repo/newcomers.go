@@ -18,6 +18,7 @@ type RowSource uint8
 // The sources.
 const (
 	Typed RowSource = iota
+	// FromFile is also for a query that reads no table.
 	FromFile
 	FromQuery
 )

@@ -28,8 +28,8 @@ type Schema struct {
 	Columns []Column `json:"columns"`
 	// Key names the primary key's columns. Without one, each row has a hidden key (see Env.NewHiddenKey).
 	Key []string `json:"key,omitempty"`
-	// Rekeyed is new whenever the key changes in a way that the record of moves can't follow, or the table is
-	// filled in such a way (see IsUntraced). It is empty at first.
+	// Rekeyed was new, before format 5, whenever the key changed in a way that the record of moves couldn't follow, or
+	// the table was filled in such a way (see IsUntraced).
 	Rekeyed ID `json:"rekeyed,omitempty"`
 	// Pinned says that the table's key has been changed since format 5, so a Converter puts first keys in rows' marks.
 	Pinned      bool         `json:"pinned,omitempty"`
