@@ -35,6 +35,35 @@ func (m *merger) clashFamilies(ctx context.Context) error {
 	return nil
 }
 
+// clashDroppedParents makes a family of a table whose dropping is in question, and each table from which the dropping side
+// has taken children along. To keep the parents is to keep those too.
+func (m *merger) clashDroppedParents(ctx context.Context) error {
+	for _, keeper := range [...]Side{Ours, Theirs} {
+		for _, link := range m.Catalogs[keeper].Links() {
+			child, parent := planOf(m.plans, link.Child, keeper), planOf(m.plans, link.Target, keeper)
+			if !rowops.ActsOnDelete(link) || !isDroppedBeside(parent, child, keeper.Other()) {
+				continue
+			}
+			columns := rowops.Pick(table.MatchColumns(child.Sides[keeper.Other()], link.Child), link.ChildColumns)
+			took, err := m.anyChange(ctx, child, keeper.Other(), func(was, now *table.Row) bool {
+				return was != nil && (now == nil || slices.ContainsFunc(columns, func(i int) bool { return i >= 0 && rowops.Wrote(was, now, i) }))
+			})
+			if err != nil {
+				return err
+			}
+			if took {
+				joinFamily(child, parent)
+			}
+		}
+	}
+	return nil
+}
+
+// isDroppedBeside reports whether a side has dropped a table that stays meanwhile, and has kept another.
+func isDroppedBeside(dropped, kept *Table, side Side) bool {
+	return dropped != nil && kept != nil && dropped.Sides[Base] != nil && dropped.Sides[side] == nil && kept.Sides[side] != nil
+}
+
 // links yields the child and the parent of each side's foreign keys, if both sides have the parent.
 func (m *merger) links(yield func(child, parent *Table) bool) {
 	for _, side := range [...]Side{Ours, Theirs} {

@@ -29,18 +29,23 @@ func (in Input) KeyToFollow(ctx context.Context, p *Table) (changer Side, err er
 	if misread, err := in.refersByOldKey(ctx, p, keeper); misread || err != nil {
 		return Base, err
 	}
+	if worth, err := in.isWorthConverting(ctx, p, keeper); !worth {
+		return Base, err
+	}
+	return changer, nil
+}
+
+// isWorthConverting reports whether the side that kept a table's old key has work that a conversion would carry over.
+// Rows are not carried into a table that has lost its key, where nothing would say that both sides have added one row.
+func (in Input) isWorthConverting(ctx context.Context, p *Table, keeper Side) (bool, error) {
+	if changed, err := in.changedRows(ctx, p, keeper); changed || err != nil {
+		return err == nil && !p.Sides[keeper.Other()].Keyless(), err
+	}
 	// References can be followed only between rows that are known in all three versions.
 	isLinked := slices.ContainsFunc(in.Catalogs[keeper].Links(), func(link *table.Link) bool {
 		return link.Target == p.Sides[keeper] || link.Child == p.Sides[keeper]
 	})
-	changed, err := in.changedRows(ctx, p, keeper)
-	if err != nil || !changed && !isLinked && in.isAsInBase(p, keeper) {
-		return Base, err
-	}
-	if changed && p.Sides[changer].Keyless() { // nothing would say that both sides have added one row
-		return Base, nil
-	}
-	return changer, nil
+	return isLinked || !in.isAsInBase(p, keeper), nil
 }
 
 // keyChanger returns the one side whose key has other columns than the base's, or else Base.

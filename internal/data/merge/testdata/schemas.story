@@ -474,3 +474,13 @@ main: CREATE TABLE s (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO s VALUES (
 theirs: UPDATE t SET note = 'dry' WHERE id = 2
 ours: DELETE FROM t; INSERT INTO t (id, name) SELECT 3 - id, name FROM s
 conflicts: tangle,t,[2],-
+
+== a dropped table that is kept keeps the children that went with its rows
+main: CREATE TABLE p (id INTEGER PRIMARY KEY, n INT); INSERT INTO p VALUES (1, 0), (2, 0);
+  CREATE TABLE c (id INTEGER PRIMARY KEY, p INT REFERENCES p ON DELETE CASCADE); INSERT INTO c VALUES (1, 1)
+ours: UPDATE p SET n = 1 WHERE id = 2
+theirs: DELETE FROM p; DROP TABLE p
+conflicts: schema,c,-,- / schema,p,-,-
+do: UPDATE trail_conflicts SET take = '{ours}' WHERE table_name = 'p'
+done:
+want: SELECT * FROM c, p WHERE c.p = p.id => 1,1,1,0
