@@ -21,7 +21,8 @@ The last is safe since `CASCADE` can do nothing but end rows, and a row's ID now
 Field 75 names the table and the action. No commit is read for its edits.
 
 Before rows had IDs, `REPLACE` looked like an edit, which is where half of the old code came from. That is still so in a commit of 0.4.0. So if such a commit has a cascade, any changed row counts as ended.
-A commit from before 0.4.0 records no cascades, so there every table counts as reached.
+A commit from before 0.4.0 records no cascades, so there every table counts as reached. If the survey has no foreign key that acts, new rows are spared: a held deletion of 0.2.0 had otherwise taken unrelated new rows with it.
+That leaves one gap. A commit that old could add a key with `SET NULL`, enter a child, delete its parent and drop the key, and that child would land with its NULL.
 
 ## What it costs
 
