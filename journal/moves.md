@@ -1,6 +1,8 @@
 # Rows that change their keys, and tables that are rebuilt
 
-**Replaced in part by [identity.md](identity.md).** The record of moves and rebuilds stands. The merge by key with repairs afterwards, and its conflict for each key of a swap, are gone.
+**Replaced by [row-marks.md](row-marks.md).** This is how it was up to 0.4.0.
+
+[identity.md](identity.md) came between. The merge by key with repairs afterwards, and its conflict for each key of a swap, are gone.
 
 A row is found by its key, so a changed key looks like one row deleted and another added. Format 1 guessed the link at merge time: a new row
 that differs from a gone one in one key column. Five scripts showed the guess failing both ways, mostly with exit 0. Two people who each corrected

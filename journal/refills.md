@@ -1,5 +1,7 @@
 # Rows that a query put back
 
+**Replaced by [row-marks.md](row-marks.md).** This is how it was up to 0.4.0.
+
 Three passes over rebuilds and refills each broke something (M3, M35, M43, M44, M50). They had one tool, a mark that made the whole table clash, and tried to guess from a statement's source whether to use it.
 Every guess was either too wide or unsound, since the same statement refreshes a summary and renumbers a list.
 

@@ -1,5 +1,7 @@
 # A row that comes back
 
+**Replaced by [row-marks.md](row-marks.md).** This is how it was up to 0.4.0.
+
 docs/keys.md has the rule as users meet it.
 
 ## The problem
