@@ -48,7 +48,7 @@ func (o *Open) rescueChildren(ctx context.Context, l *table.Layout, parent rowop
 		return nil, nil
 	}
 	for _, link := range o.editor.Catalog().Links() {
-		if link.Target != l || !actsOnDelete(link) {
+		if link.Target != l || !rowops.ActsOnDelete(link) {
 			continue
 		}
 		children, err := r.childrenOf(ctx, link, rowops.Change{Was: versions[r.keeper], Now: parent})
@@ -60,13 +60,9 @@ func (o *Open) rescueChildren(ctx context.Context, l *table.Layout, parent rowop
 	return placed, nil
 }
 
-func actsOnDelete(link *table.Link) bool {
-	return link.Broken == nil && slices.Contains([]string{"CASCADE", "SET NULL", "SET DEFAULT"}, link.OnDelete)
-}
-
 // takesChildrenAlong reports whether deleting a row of a table may change other rows.
 func takesChildrenAlong(catalog *table.Catalog, l *table.Layout) bool {
-	return slices.ContainsFunc(catalog.Links(), func(link *table.Link) bool { return actsOnDelete(link) && link.Target.ID == l.ID })
+	return slices.ContainsFunc(catalog.Links(), func(link *table.Link) bool { return rowops.ActsOnDelete(link) && link.Target.ID == l.ID })
 }
 
 // chooseSides reports whether a side has deleted a parent, given its versions. If both have, the base keeps it.
