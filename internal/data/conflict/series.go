@@ -144,13 +144,8 @@ func (t *turn) merge(ctx context.Context) (err error) {
 	}
 	tables, found := b.merger.State()
 	t.series.first.follow(b.tables.Catalog(), tables.Catalog())
-	for c, err := range drops.All(nil) {
-		if err == nil {
-			err = found.Remove(c)
-		}
-		if err != nil {
-			return err
-		}
+	if err := removeAll(found, drops); err != nil {
+		return err
 	}
 	if err := t.completeFootprint(ctx, found); err != nil {
 		return err
@@ -348,6 +343,19 @@ func (o *Open) markMasked(ctx context.Context) error {
 		if err == nil && !holds && (c.Key != nil || c.Aspects&record.OfDependency != 0) {
 			stored.Masked = true
 			err = o.conflicts.Update(stored)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// removeAll takes some conflicts out of a ledger.
+func removeAll(from, conflicts *record.Ledger) error {
+	for c, err := range conflicts.All(nil) {
+		if err == nil {
+			err = from.Remove(c)
 		}
 		if err != nil {
 			return err

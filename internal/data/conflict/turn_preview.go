@@ -20,10 +20,14 @@ import (
 // errNoPreview means that some answers may reach further than a preview does.
 var errNoPreview = errors.New("all turns must be played")
 
+func (o *Open) canPreview(answered []fit) bool {
+	reaches := func(f fit) bool { return mayReachFurther(f.conflict) || f.mayRescue(o.checked.Catalog) }
+	return !o.Footprints.IsZero() && len(answered) < o.Count() && !slices.ContainsFunc(answered, reaches)
+}
+
 // previewed returns a copy of the merge in which the rows of some conflicts are as their answers leave them.
 func (o *Open) previewed(ctx context.Context, answered []fit) (*Open, error) {
-	reaches := func(f fit) bool { return mayReachFurther(f.conflict) || f.mayRescue(o.checked.Catalog) }
-	if o.Footprints.IsZero() || len(answered) >= o.Count() || slices.ContainsFunc(answered, reaches) {
+	if !o.canPreview(answered) {
 		return nil, errNoPreview
 	}
 	played, err := o.played()
