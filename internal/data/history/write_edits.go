@@ -13,8 +13,8 @@ import (
 // as catching up, so the first commit of a split names none. Its tables are what its edits make of its parent's. The
 // second commit takes those edits back and names the backlog's tables, which proves both.
 
-// WriteEdits is Write for a commit of a split that only edits rows. It builds no tables: of the draft's it takes just
-// the moves. The edits are by position in the parent's catalog, and snapshot names the outcome, or is zero. If they are
+// WriteEdits is Write for a commit of a split that only edits rows. It builds no tables, and takes none from the
+// draft. The edits are by position in the parent's catalog, and snapshot names the outcome, or is zero. If they are
 // too many or too large to be stored as they are, it returns nil.
 func (g *Graph) WriteEdits(ctx context.Context, d Draft, edits []tree.Changes, snapshot chunk.Hash) (*Commit, error) {
 	c, err := g.newCommit(d, d.Parents[0].Catalog)
@@ -22,13 +22,18 @@ func (g *Graph) WriteEdits(ctx context.Context, d Draft, edits []tree.Changes, s
 		return nil, err
 	}
 	c.Snapshot = snapshot
+	catalog, err := g.Catalog(d.Parents[0])
+	if err != nil {
+		return nil, err
+	}
 	var rows table.Counts
 	for position, changes := range edits {
 		if changes == nil {
 			continue
 		}
 		var changed table.Counts
-		own, weight, err := g.recordEdits(ctx, counted(changes, &changed), Bulk)
+		var shifted shifts
+		own, weight, err := g.recordEdits(ctx, shifted.noting(counted(changes, &changed)), Bulk)
 		if errors.Is(err, errMostRows) || errors.Is(err, errLargeCell) {
 			return nil, nil
 		}
@@ -36,6 +41,7 @@ func (g *Graph) WriteEdits(ctx context.Context, d Draft, edits []tree.Changes, s
 			return nil, err
 		}
 		rows.Add(changed)
+		c.noteShifts(catalog.Tables[position], shifted)
 		if weight > 0 {
 			c.tables = append(c.tables, TableChange{position: position, Root: own.Root()})
 			c.Weight += uint64(weight)

@@ -572,3 +572,12 @@ ours: INSERT INTO t VALUES (1, 1)
 theirs: INSERT INTO t VALUES (1, 2)
 conflicts: cell,t,[1],n
 refuse: UPDATE trail_conflicts SET take = 'base'
+
+== a new child follows a swap beside a new type of its own key
+main: CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO sites VALUES (1, 'weir'), (2, 'marsh');
+  CREATE TABLE samples (id INTEGER PRIMARY KEY, site INT REFERENCES sites ON UPDATE CASCADE); INSERT INTO samples VALUES (1, 1)
+ana: UPDATE sites SET id = id + 10; UPDATE sites SET id = 13 - id
+ben: INSERT INTO samples VALUES (2, 2); ALTER TABLE samples ALTER COLUMN id TYPE TEXT
+ours: CREATE TABLE other (a INT)
+conflicts of ana ben:
+want: SELECT samples.id, name FROM samples JOIN sites ON sites.id = site ORDER BY 1 => 1,weir / 2,marsh
