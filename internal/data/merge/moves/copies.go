@@ -73,6 +73,11 @@ func (t *tracker) tieCopies(ctx context.Context, side Side, s *shifts, key []byt
 	return append(keys, s.copies...), nil
 }
 
+// losesUUID reports whether a side may have put a copy in the row's place, which lacks the UUID that the other has given it.
+func (r *row) losesUUID(side Side) bool {
+	return r.has(Base) && !r.has(side) && r.has(side.Other()) && r.table.tiedCopies[side] && r.table.lacksUUID(side)
+}
+
 // trackOriginals is for a row of a tangle. If it is a copy, it tracks the rows that it may stand for.
 func (r *row) trackOriginals(ctx context.Context) error {
 	t := r.table

@@ -163,7 +163,7 @@ func (r *row) place() []byte {
 func (r *row) clashes() bool {
 	anyNew := r.lead().hasNewRow != [3]bool{}
 	switch {
-	case r.misfit || r.mayBeAnother():
+	case r.misfit || r.mayBeAnother() || r.losesUUID(Ours) || r.losesUUID(Theirs):
 		return true
 	case r.has(Base) && (!r.touched(Ours) || !r.touched(Theirs)):
 		return false
