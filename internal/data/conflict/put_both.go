@@ -9,6 +9,7 @@ import (
 
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 )
 
@@ -44,7 +45,11 @@ func (o *Open) keepBoth(ctx context.Context, stored *record.Conflict) error {
 		return err
 	}
 	if c.Kind == record.Delete { // theirs is another row
-		placements[0].Was = rowops.Row{Key: placements[0].Now.Key}
+		p := placements[0]
+		if p.Was.Is(p.Now.ID()) {
+			p.Now = asCopy(p.Now)
+		}
+		p.Was = rowops.Row{Key: p.Now.Key}
 	}
 	if err := o.requireAllUnedited(ctx, placements); err != nil {
 		return err
@@ -54,6 +59,21 @@ func (o *Open) keepBoth(ctx context.Context, stored *record.Conflict) error {
 		return fmt.Errorf("%s: theirs has deleted the parent of our rows in %s: take a side", c, placed[i].table.Name)
 	}
 	return err
+}
+
+// asCopy returns their version of a row as it is kept beside ours. It is then another row, and the same on every laptop.
+func asCopy(row rowops.Row) rowops.Row {
+	row.Data = table.DerivedBirth([]byte(row.ID().String()), row.Key).Mark(row.Data)
+	return row
+}
+
+// copyOf returns the copy that the working set has of a version's row, or nothing.
+func (o *Open) copyOf(l *table.Layout, then rowops.Row) (rowops.Row, error) {
+	now, err := o.rowAt(l, then.Key)
+	if err != nil || then.Data == nil || now.Data == nil || now.Is(then.ID()) || !now.Is(asCopy(then).ID()) {
+		return rowops.Row{}, err
+	}
+	return now, nil
 }
 
 // theirPart returns the rows of a conflict that theirs changed. Where those refer to the others, they do so as ours has them.

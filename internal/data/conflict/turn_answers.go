@@ -49,11 +49,8 @@ func stampOf(c *record.Conflict, source int) record.Stamp {
 
 	w = nil
 	record.WriteOptional(&w, c.Sides[Ours].Data)
-	switch {
-	case c.Kind == record.Rule || c.Kind == record.Tangle:
+	if c.Kind == record.Rule || c.Kind == record.Tangle {
 		w.Raw(c.Sides[Theirs].Data)
-	case c.Key == nil || c.Kind.IsConstraint():
-		w.Count(0) // format 2 counted earlier answers here
 	}
 	for _, own := range c.Sides[Ours:] { // which rows a merge takes for one may change too
 		if c.Key != nil && own.Key != nil && !bytes.Equal(own.Key, c.Key) {
@@ -86,7 +83,7 @@ type storedAnswer struct {
 	round int
 	fresh bool
 	stamp record.Stamp
-	// asked are the conflict rows that its turn had then. Format 2 doesn't tell.
+	// asked are the conflict rows that its turn had then.
 	asked questions
 	// previewed is a digest of the three sides, if it was given while the merge was only previewed.
 	previewed uint64
@@ -94,6 +91,8 @@ type storedAnswer struct {
 	cells map[table.ID]uint64
 	// asLogged is the key and the entry of its resolution, in case an earlier turn takes its conflict away.
 	asLogged [2][]byte
+	// includes are the later sources whose changes were in the count that was shown as ours, if a value was typed over that.
+	includes []int
 	// room has the changes of key by hand that come before it.
 	room []table.KeyChange
 	// The rest is from the conflict row as it was shown.
@@ -110,9 +109,6 @@ func (a storedAnswer) location() location {
 	return location{table: a.table, column: a.column, key: string(a.key)}
 }
 
-// wasAsked reports whether the answer was given while its turn had just these conflict rows.
-func (a storedAnswer) wasAsked(q questions) bool { return a.asked == q || a.asked == 0 }
-
 func digestOfSides(c *record.Conflict) uint64 {
 	var w wire.Writer
 	for _, own := range c.Sides {
@@ -121,9 +117,6 @@ func digestOfSides(c *record.Conflict) uint64 {
 	sum := chunk.Sum(w)
 	return binary.BigEndian.Uint64(sum[:])
 }
-
-// lastTurn is where format 2 kept the answers that it carried out after all sources. Each is offered to every turn.
-const lastTurn = 1<<31 - 1
 
 // remember stores an answer to a conflict.
 func (o *Open) remember(ctx context.Context, c *record.Conflict, answer Answer) error {
@@ -138,9 +131,6 @@ func (o *Open) remember(ctx context.Context, c *record.Conflict, answer Answer) 
 	}
 	record.WriteOptional(&w, rowops.EncodeCell(answer.Value))
 	w.Bool(answer.Sweeping)
-	if answer.Sweeping {
-		w.Count(0)
-	}
 	w.Uint(uint64(o.Sources[c.Source].Unanswered))
 	var previewed uint64
 	if o.Previewed && standsAlone(c) {
@@ -175,6 +165,14 @@ func (o *Open) writeAsShown(ctx context.Context, w *wire.Writer, c *record.Confl
 		return err
 	}
 	writeRoom(w, room)
+	includes, err := o.includedIn(ctx, c, answer)
+	if err != nil {
+		return err
+	}
+	w.Count(len(includes))
+	for _, source := range includes {
+		w.Count(source)
+	}
 	cells := digestsOfCells(c)
 	for _, id := range slices.Sorted(maps.Keys(cells)) {
 		w.Text(string(id))
@@ -186,6 +184,9 @@ func (o *Open) writeAsShown(ctx context.Context, w *wire.Writer, c *record.Confl
 func (a *storedAnswer) readAsShown(in *wire.Reader) {
 	a.asLogged = [2][]byte{record.ReadOptional(in), record.ReadOptional(in)}
 	a.room = readRoom(in)
+	for n := in.Uint(); n > 0 && in.More(); n-- {
+		a.includes = append(a.includes, int(in.Uint()))
+	}
 	a.cells = map[table.ID]uint64{}
 	for in.More() {
 		id := table.ID(in.Text())
@@ -237,24 +238,11 @@ func (o *Open) answersOf(source int) (answers []storedAnswer, err error) {
 	cursor := o.answers.Cursor()
 	for ok := cursor.Seek(prefix); ok && bytes.HasPrefix(cursor.Key(), prefix); ok = cursor.Next() {
 		in := wire.NewReader(bytes.Clone(cursor.Value()))
-		a := storedAnswer{round: in.Below(o.Rounds + 1), stamp: record.ReadStamp(in), kind: record.Kind(in.Below(int(record.KindCount)))}
-		a.aspects = record.Aspect(in.Uint())
-		a.key = record.ReadOptional(in)
-		a.Take = in.Text()
-		a.table = table.ID(in.Text())
-		a.column = table.ID(in.Text())
-		a.authors = [3]string{Ours: in.Text(), Theirs: in.Text()}
-		a.Value = rowops.DecodeCell(record.ReadOptional(in))
-		a.Sweeping = rowops.Same(record.ReadOptional(in), []byte{}) // format 2 had their key here
-		if in.More() {
-			a.asked = questions(in.Uint())
-		}
-		if in.More() {
-			a.previewed = in.Uint()
-		}
-		if in.More() {
-			a.readAsShown(in)
-		}
+		a := readAnswerHeading(in, o.Rounds)
+		a.Sweeping = in.Bool()
+		a.asked = questions(in.Uint())
+		a.previewed = in.Uint()
+		a.readAsShown(in)
 		a.source = source
 		a.entry = bytes.Clone(cursor.Key())
 		a.fresh = a.round == o.Rounds
@@ -265,6 +253,19 @@ func (o *Open) answersOf(source int) (answers []storedAnswer, err error) {
 		answers = append(answers, a)
 	}
 	return answers, cursor.Err()
+}
+
+// readAnswerHeading reads the start of a stored answer, which is alike in all formats.
+func readAnswerHeading(in *wire.Reader, rounds int) storedAnswer {
+	a := storedAnswer{round: in.Below(rounds + 1), stamp: record.ReadStamp(in), kind: record.Kind(in.Below(int(record.KindCount)))}
+	a.aspects = record.Aspect(in.Uint())
+	a.key = record.ReadOptional(in)
+	a.Take = in.Text()
+	a.table = table.ID(in.Text())
+	a.column = table.ID(in.Text())
+	a.authors = [3]string{Ours: in.Text(), Theirs: in.Text()}
+	a.Value = rowops.DecodeCell(record.ReadOptional(in))
+	return a
 }
 
 // splitReplaced parts the last answer about each cell or row from the earlier ones. Such a conflict arises once in a turn,

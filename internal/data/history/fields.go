@@ -37,6 +37,8 @@ const (
 	TagFromCarrier Tag = 37 // this merge by hand named a carrier's branch
 	TagHadOnMain   Tag = 38 // this merge by hand brought a commit that its author's main had, and the survey's lacked
 
+	TagOnlyAnswered Tag = 84 // nothing was edited by hand while this merge was open
+
 	TagTookWhole Tag = 60 // this merge took one side's table, and none of the other's changes to it
 
 	TagFounds  Tag = 50 // it is the first commit of a survey whose first invitation has names proved
@@ -52,12 +54,15 @@ const (
 	TagVacated  Tag = 66 // only in a working set: the committed keys of a table under which rows have been inserted
 	TagRetyped  Tag = 71 // a row of a table was deleted, and one was typed in under its key
 
-	TagReassigned Tag = 70 // a parent's deletion reached a row of a table, which had another parent before the commit, or none
-	TagCascaded   Tag = 75 // a parent's deletion reached a row of a table, and by what action from which table
+	TagCascaded Tag = 75 // a parent's deletion reached a row of a table
 
-	TagBirths   Tag = 80 // the stem of the births of the rows that it inserts
+	TagBirths   Tag = 80 // the stem of the births of the rows that it inserts; or, with a table, that it has its first load
 	TagShifted  Tag = 81 // digests of the keys of a table that rows left, and of the first keys of rows that moved
+	TagMoved    Tag = 83 // it may have given rows other keys
 	TagUnmarked Tag = 82 // it has changes that were made before format 5, or takes such changes back
+
+	TagAltered    Tag = 88 // only in a working set: how a committed table was last declared under some name
+	TagFilledFrom Tag = 89 // only in a working set: a new table was filled from a committed one
 
 	TagRules Tag = 40 // the format under whose rules of merging it was made
 )
@@ -71,6 +76,11 @@ type Field struct {
 	Bytes []byte
 	// Trees are the roots of trees that go wherever the field goes.
 	Trees []chunk.Hash
+}
+
+// IsOnlyForWorkingSet reports whether a commit leaves the field out.
+func (f Field) IsOnlyForWorkingSet() bool {
+	return f.Tag == TagTakenBack || f.Tag == TagAltered || f.Tag == TagFilledFrom
 }
 
 // Fields are in the order in which they were recorded, and a tag may be there many times. No method changes the
@@ -98,10 +108,11 @@ func (fields Fields) Tagged(tag Tag) Fields {
 
 // WithMark returns the fields with one about a table that has nothing but its tag, unless they have that.
 func (fields Fields) WithMark(tag Tag, id table.ID) Fields {
-	return fields.withOnce(Field{Tag: tag, Table: id})
+	return fields.WithOnce(Field{Tag: tag, Table: id})
 }
 
-func (fields Fields) withOnce(mark Field) Fields {
+// WithOnce returns the fields followed by one that has no trees, unless they have that.
+func (fields Fields) WithOnce(mark Field) Fields {
 	same := func(f Field) bool {
 		return f.Tag == mark.Tag && f.Table == mark.Table && string(f.Bytes) == string(mark.Bytes)
 	}
@@ -205,10 +216,10 @@ func (fields Fields) Refilled(id table.ID) bool { return fields.Marks(TagRefille
 // ownCopy is the bytes of a field of TagRefilled whose query only copied rows that the table had at that moment.
 const ownCopy = "own"
 
-// WithOwnCopy returns the fields with such a one.
-func (fields Fields) WithOwnCopy(id table.ID) Fields {
-	return fields.withOnce(Field{Tag: TagRefilled, Table: id, Bytes: []byte(ownCopy)})
-}
-
-// IsOwnCopy reports whether a field is such a one.
+// IsOwnCopy reports whether a field has those bytes.
 func (f Field) IsOwnCopy() bool { return f.Tag == TagRefilled && string(f.Bytes) == ownCopy }
+
+// MayBeEditedMerge reports whether a merge may have edits that were made by hand while it was open.
+func (c *Commit) MayBeEditedMerge() bool {
+	return !c.Resolutions.IsZero() && !c.TurnsDown() && len(c.Fields.Tagged(TagOnlyAnswered)) == 0
+}

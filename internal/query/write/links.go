@@ -100,10 +100,8 @@ func (t *Table) act(action string, orphan *table.Violation, row Row) error {
 	if cells == nil {
 		return cmp.Or(err, errGone)
 	}
-	if row.Key == nil && t.writer.Orphaned != nil {
-		if err := t.writer.Orphaned(link, orphan.Key, cells); err != nil {
-			return err
-		}
+	if work := t.writer.work; row.Key == nil { // so that a split holds the cascade with its cause
+		work.Facts = work.Facts.WithCascade(link)
 	}
 	return t.actOn(child, cells, action, orphan, row)
 }

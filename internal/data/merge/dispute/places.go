@@ -4,6 +4,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/bases"
 	"tabletrail/internal/data/merge/record"
@@ -23,11 +24,6 @@ type Place struct {
 // Places yields where some commits decided: at each conflict row that they settled, and in each row that this reached.
 func Places(g *history.Graph, commits ...*history.Commit) iter.Seq2[Place, error] {
 	return placesOf(g, commits, notesOf)
-}
-
-// Knots yields those of Places that are knots.
-func Knots(g *history.Graph, commits ...*history.Commit) iter.Seq2[Place, error] {
-	return placesOf(g, commits, knotsOf)
 }
 
 func knotsOf(g *history.Graph, c *history.Commit) iter.Seq2[record.Resolution, error] {
@@ -166,21 +162,4 @@ func columnOf(g *history.Graph, p Place) (*table.Column, error) {
 		}
 	}
 	return nil, nil
-}
-
-// IsIdle reports whether an answer kept ours against work of which a history shows nothing. Seen from there, nothing has happened.
-func (p Place) IsIdle(g *history.Graph, from *history.Ancestry) (bool, error) {
-	if rowops.TextOf(p.Answer.Get("take")) != record.Ours.String() {
-		return false, nil
-	}
-	theirs, err := g.Ancestry(p.Commit).Find(p.Answer.TheirCommit)
-	if theirs == nil || len(p.Commit.Parents) == 1 { // it met a file, or a version that a revert went back to
-		return theirs == nil, err
-	}
-	work, err := g.BroughtBy(&history.Commit{Parents: []chunk.Hash{p.Commit.Parents[0], theirs.Hash}})
-	if err != nil {
-		return false, err
-	}
-	shows, err := showsAny(g, from, work)
-	return !shows, err
 }

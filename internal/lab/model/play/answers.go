@@ -21,7 +21,7 @@ const inBulk = "all-"
 
 func isAnswer(word string) bool {
 	take, _, _ := strings.Cut(word, "@")
-	return slices.Contains(takes, take) || slices.Contains([]string{none, inBulk + "ours", inBulk + "theirs"}, word)
+	return slices.Contains(takes, take) || slices.Contains([]string{none, addCells, inBulk + "ours", inBulk + "theirs"}, word)
 }
 
 // mostAnswers is how many answers a merge gets singly. Mixed ones can go round in a circle, so the rest get ours.
@@ -60,7 +60,7 @@ func (l *laptop) answerAll(ours tables, sides ...side) (answers []model.Answer) 
 			word = l.answers[l.used%len(l.answers)]
 		}
 		switch i := slices.IndexFunc(conflicts, func(c tabletrail.Conflict) bool { return c.Table == tallies }); {
-		case word == none:
+		case word == none, word == addCells && conflicts[0].Kind != "cell":
 			l.fail(needless, "%s", describe(conflicts[0]))
 		case round > 2*mostAnswers:
 			l.fail(stuck, "after all answers there is still %s", describe(conflicts[0]))
@@ -105,7 +105,7 @@ func (d desk) answer(word string, conflicts []tabletrail.Conflict) (answers []mo
 	if take, ok := strings.CutPrefix(word, inBulk); ok {
 		answers = d.rehearse(take)
 		d.say("all take %s", take)
-		done, err := d.db.Resolve(d.ctx, tabletrail.ResolveOptions{Take: take})
+		done, err := d.act().Resolve(d.ctx, tabletrail.ResolveOptions{Take: take})
 		d.result.Answers += done.Settled
 		d.noteRefusal(take, err != nil)
 		switch {
@@ -118,6 +118,9 @@ func (d desk) answer(word string, conflicts []tabletrail.Conflict) (answers []mo
 		return d.answer(inBulk+"ours", conflicts)
 	}
 	take, number, _ := strings.Cut(word, "@")
+	if take == addCells {
+		take = "add"
+	}
 	c := nth(conflicts, number)
 	for _, take := range []string{take, "ours"} {
 		if answer, ok := d.answerOne(c, take); ok {
@@ -136,7 +139,7 @@ func (d desk) rehearse(take string) (answers []model.Answer) {
 		for _, c := range d.open {
 			answers = append(answers, d.meaning(c, take))
 		}
-		if _, err := d.db.Exec(d.ctx, "UPDATE trail_conflicts SET take = ?", take); d.refused(err) {
+		if _, err := d.act().Exec(d.ctx, "UPDATE trail_conflicts SET take = ?", take); d.refused(err) {
 			break
 		}
 		d.open = d.conflicts()
@@ -173,7 +176,7 @@ func (d desk) answerOne(c tabletrail.Conflict, take string) (answer model.Answer
 		options.Take = ""
 		options.Value = func(c tabletrail.Column) (tabletrail.Value, error) { return c.Parse(text) }
 	}
-	done, err := d.db.Resolve(d.ctx, options)
+	done, err := d.act().Resolve(d.ctx, options)
 	refused := d.refused(err) || done.Settled == 0
 	d.noteRefusal(take, refused)
 	if refused {

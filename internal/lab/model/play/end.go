@@ -10,6 +10,9 @@ const mostRounds = 10
 
 // end has everyone sync, and the office review, until all have the same main with all the work in it.
 func (w *world) end() {
+	for _, l := range w.laptops {
+		l.upgrade()
+	}
 	for round := 0; w.gather(); round++ {
 		if round == mostRounds || w.model.Full(4) {
 			w.fail(stuck, "work still waits after %d rounds of syncs and reviews", round)
@@ -68,7 +71,7 @@ func (w *world) gather() (busy bool) {
 func (l *laptop) goTo(branch string) bool {
 	state := l.state()
 	if state.Branch() != branch && state.Branches()[branch] != "" {
-		must.Do(l.db.Switch(l.ctx, branch, false))
+		must.Do(l.act().Switch(l.ctx, branch, false))
 	}
 	return state.Branches()[branch] != ""
 }

@@ -39,14 +39,14 @@ type imported struct {
 
 func (l *laptop) export(format string) bool {
 	f := &file{path: l.path(l.fresh("export") + ".sqlite"), seen: l.seen(l.head()), edited: map[model.Fact]bool{}}
-	if _, err := l.db.ExportAll(l.ctx, f.path, tabletrail.ExportOptions{}); l.refused(err) {
+	if _, err := l.act().ExportAll(l.ctx, f.path, tabletrail.ExportOptions{}); l.refused(err) {
 		return false
 	}
 	f.began = l.tablesAt(l.head())
 	f.now = f.began
 	if format == "csv" {
 		f.sheet = f.path + ".csv"
-		must.Get(l.db.Export(l.ctx, f.began.table(sites).name, f.sheet, tabletrail.ExportOptions{}))
+		must.Get(l.act().Export(l.ctx, f.began.table(sites).name, f.sheet, tabletrail.ExportOptions{}))
 	}
 	for _, who := range people {
 		l.files[who] = f
@@ -87,7 +87,7 @@ func (l *laptop) editFile(edits string) bool {
 		if f.sheet != "" && !sheetEdit.MatchString(edit) {
 			continue
 		}
-		sql := l.sql(edit, f.now, true)
+		sql := l.sqlInFile(edit, f.now)
 		l.say("%s", sql)
 		if l.refused(conn.Exec("BEGIN; PRAGMA defer_foreign_keys = ON;" + sql + "COMMIT")) {
 			must.Do(conn.Exec("ROLLBACK"))
@@ -134,19 +134,17 @@ func (l *laptop) importFile(edits string) bool {
 	if l.refusedTo("import", l.bringIn(f, before)) {
 		return false
 	}
-	l.joinReplaced(f.began, f.now)
+	l.joinByKey(f.began, f.now)
 	for _, earlier := range f.imports {
-		l.joinReplaced(earlier.tables, f.now)
+		l.joinByKey(earlier.tables, f.now)
 	}
 	answers := l.answerAll(before, side{tables: f.now})
 	got := l.working()
 	l.say("the tables are now:\n%s", got)
+	l.noteMade(before, got)
 	past, says := l.news(f, got)
 	l.judgeSupposed(past, says, got, answers)
 	after := l.run(edits, got)
-	if edits != "" {
-		l.joinReplaced(before, after)
-	}
 	done := imported{who: l.who, tables: f.now}
 	if l.commit(before, after) {
 		done.event = l.events[l.head()]
@@ -157,7 +155,7 @@ func (l *laptop) importFile(edits string) bool {
 
 func (l *laptop) bringIn(f *file, into tables) error {
 	if f.sheet == "" {
-		_, err := l.db.ImportAll(l.ctx, f.path, tabletrail.ImportOptions{})
+		_, err := l.act().ImportAll(l.ctx, f.path, tabletrail.ImportOptions{})
 		return err
 	}
 	t := f.now.table(sites)
@@ -171,7 +169,7 @@ func (l *laptop) bringIn(f *file, into tables) error {
 	var text bytes.Buffer
 	must.Do(csv.NewWriter(&text).WriteAll(lines))
 	must.Do(os.WriteFile(f.sheet, text.Bytes(), 0o600))
-	_, err := l.db.Import(l.ctx, into.table(sites).name, f.sheet, tabletrail.ImportOptions{Mode: tabletrail.Replace})
+	_, err := l.act().Import(l.ctx, into.table(sites).name, f.sheet, tabletrail.ImportOptions{Mode: tabletrail.Replace})
 	return err
 }
 

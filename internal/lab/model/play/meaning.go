@@ -255,12 +255,12 @@ func (d desk) joinInDroppedTable(c tabletrail.Conflict) {
 }
 
 // joinInserts follows the rule that two plain inserts of one key are one row, whose cells clash. It doesn't hold for rows
-// that any side has ever had together.
+// that any side has ever had together, unless a query has since made a new row of one.
 func (l *laptop) joinInserts(table, a, b string, sides []side) {
 	for commit, version := range l.versions {
 		t := version.table(table)
 		known := slices.ContainsFunc(sides, func(s side) bool { return l.ancestry(s.head)[commit] })
-		if known && t.where(model.Name, a) != nil && t.where(model.Name, b) != nil {
+		if known && t.where(model.Name, a) != nil && t.where(model.Name, b) != nil && !l.wasCopied(a) && !l.wasCopied(b) {
 			return
 		}
 	}

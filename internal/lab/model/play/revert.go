@@ -48,7 +48,7 @@ func (l *laptop) revertOne(all []tabletrail.Hash, number string, mainline int) b
 		return false
 	}
 	l.say("undoing %v", undoing)
-	if _, err := l.db.Revert(l.ctx, target.String(), mainline); l.refusedTo("revert", err) {
+	if _, err := l.act().Revert(l.ctx, target.String(), mainline); l.refusedTo("revert", err) {
 		return false
 	}
 	l.model.Revert(undone)
@@ -125,16 +125,13 @@ func (l *laptop) restore(args string) bool {
 		names = append(names, name)
 	}
 	source := nth(commits, words[0])
-	if l.refusedTo("restore", l.db.Restore(l.ctx, source.String(), names...)) {
+	if l.refusedTo("restore", l.act().Restore(l.ctx, source.String(), names...)) {
 		return false
 	}
 	after := l.working()
 	l.requireRestored(l.tablesAt(source), after, names)
 	l.say("the tables are now:\n%s", after)
 	l.forgetTallies(^model.Events(0))
-	for _, parent := range after.unwritten(before) {
-		l.model.Unwritten(parent)
-	}
 	return l.commit(before, after)
 }
 
@@ -152,15 +149,16 @@ func (l *laptop) undo(edits string) bool {
 	if slices.Index(l.plain, old) < 1 || l.exported()&l.events[old] != 0 {
 		return false
 	}
-	if _, err := l.db.Undo(l.ctx, tabletrail.UndoOptions{}); l.refusedTo("undo", err) {
+	if _, err := l.act().Undo(l.ctx, tabletrail.UndoOptions{}); l.refusedTo("undo", err) {
 		return false
 	}
 	l.requireRestored(l.tablesAt(old), l.working(), nil)
+	l.noteMade(tables{}, l.working()) // a row that the commit made gets its first key from the next
 	l.forgetTallies(l.events[old])
 	undone := l.events[old]
 	delete(l.events, old)
 	l.plain = slices.DeleteFunc(l.plain, func(c tabletrail.Hash) bool { return c == old })
-	if l.commitEdits(l.tablesAt(l.head()), l.run(edits, l.working())) {
+	if l.commit(l.tablesAt(l.head()), l.run(edits, l.working())) {
 		l.recommit(undone, l.events[l.head()])
 	}
 	return true

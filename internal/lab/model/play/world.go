@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"runtime/debug"
@@ -24,6 +25,7 @@ const (
 	unlike    = "unlike"         // a review of many ended otherwise than one at a time
 	stuck     = "stuck"          // answers or reviews never came to an end
 	dropped   = "dropped"        // a commit never reached the shared branch
+	reborn    = "reborn"         // a row has an ID that no statement gave it
 	broken    = "error"          // a command failed that has no reason to
 )
 
@@ -58,10 +60,17 @@ type world struct {
 	referred string
 	laptops  map[string]*laptop
 	opened   []*tabletrail.DB
+	// states has that of each copy since its last command.
+	states map[*tabletrail.DB]*tabletrail.State
 
 	model *model.Model
 	history
 	tally
+	// upgraded says that a laptop has left the story's older release, which may no longer sync.
+	upgraded bool
+	// made has the rows that the present step has made, and born the IDs that such steps have given to each name.
+	made []string
+	born map[string][]tabletrail.Identity
 	// files has the file that each person uses.
 	files map[string]*file
 
@@ -100,6 +109,8 @@ func Play(ctx context.Context, dir string, story Story, transcribe bool, afterwa
 		story:       story,
 		referred:    model.Key,
 		laptops:     map[string]*laptop{},
+		states:      map[*tabletrail.DB]*tabletrail.State{},
+		born:        map[string][]tabletrail.Identity{},
 		files:       map[string]*file{},
 		model:       model.New(),
 		history:     newHistory(),
@@ -202,8 +213,12 @@ func (w *world) take(step Step) {
 	w.clashed = false
 	verb, rest, _ := strings.Cut(step.What, " ")
 	w.traces = model.Traces{}
+	w.made = nil
 	taken := false
 	l := w.laptop(step.Who)
+	if !isEdit(verb) && (step.What != "sync" || w.upgraded) {
+		l.upgrade()
+	}
 	w.result.Shares.note(stepsDropped, w.model.Full(eventsForTheEnd))
 	switch {
 	case w.model.Full(eventsForTheEnd):
@@ -218,9 +233,11 @@ func (w *world) take(step Step) {
 
 func (w *world) path(name string) string { return filepath.Join(w.dir, name) }
 
+func author(who string) string { return fmt.Sprintf("%s <%[1]s@example.org>", who) }
+
 // open gives a person a copy.
 func (w *world) open(who string, db *tabletrail.DB) *laptop {
-	db.Author = fmt.Sprintf("%s <%[1]s@example.org>", who)
+	db.Author = author(who)
 	w.opened = append(w.opened, db)
 	return &laptop{world: w, who: who, db: db}
 }
@@ -229,7 +246,7 @@ func (w *world) open(who string, db *tabletrail.DB) *laptop {
 func (w *world) laptop(who string) *laptop {
 	l := w.laptops[who]
 	if w.story.has(offline) && l.state().Branch() != who {
-		must.Do(l.db.Switch(w.ctx, who, false))
+		must.Do(l.act().Switch(w.ctx, who, false))
 	}
 	return l
 }
@@ -239,12 +256,10 @@ func (w *world) start() {
 	if w.story.has(byCode) {
 		w.referred = model.Code
 	}
-	office := w.open(people[0], must.Get(tabletrail.Init(w.ctx, w.path(people[0]))))
-	must.Get(office.db.Exec(w.ctx, w.firstTables()))
-	w.setRules(office)
+	office := w.found()
+	w.noteMade(tables{}, office.working())
 	office.commit(tables{}, office.working())
 	if !w.story.has(offline) {
-		must.Do(office.db.AddRemote(w.ctx, home, w.path("host"), ""))
 		office.sync("")
 	}
 	for _, who := range people {
@@ -252,14 +267,40 @@ func (w *world) start() {
 		switch {
 		case !named && who != office.who:
 		case w.story.has(offline):
-			must.Get(office.db.AddBranch(w.ctx, who, "HEAD"))
+			must.Get(office.act().AddBranch(w.ctx, who, "HEAD"))
 			w.laptops[who] = office
 		case who == office.who:
 			w.laptops[who] = office
 		default:
-			w.laptops[who] = w.open(who, must.Get(tabletrail.Clone(w.ctx, w.path("host"), w.path(who), tabletrail.CloneOptions{})))
+			w.laptops[who] = w.clone(who)
 		}
 	}
+}
+
+// found makes the office's copy, with the first tables and rules in its working set.
+func (w *world) found() *laptop {
+	if w.story.Release != "" {
+		return w.foundOld()
+	}
+	office := w.open(people[0], must.Get(tabletrail.Init(w.ctx, w.path(people[0]))))
+	must.Get(office.act().Exec(w.ctx, w.firstTables()))
+	if rules := w.rules(); len(rules) > 0 {
+		must.Do(office.act().SetRules(w.ctx, rules))
+	}
+	if !w.story.has(offline) {
+		must.Do(office.act().AddRemote(w.ctx, home, w.path(host), ""))
+	}
+	return office
+}
+
+// host is the home's folder.
+const host = "host"
+
+func (w *world) clone(who string) *laptop {
+	if w.story.Release != "" {
+		return w.startOld(who, "clone", w.path(host))
+	}
+	return w.open(who, must.Get(tabletrail.Clone(w.ctx, w.path(host), w.path(who), tabletrail.CloneOptions{})))
 }
 
 // mentions reports whether any step has a word that starts so.
@@ -319,7 +360,7 @@ func (w *world) firstTables() string {
 	return sql
 }
 
-func (w *world) setRules(office *laptop) {
+func (w *world) rules() map[string]string {
 	const curators = "office@example.org, cy@example.org"
 	guarded := sites
 	if w.story.mentions("label") {
@@ -330,9 +371,9 @@ func (w *world) setRules(office *laptop) {
 		mostRows: {"curators": curators, "most-rows": "1"},
 		backlog:  {"hold": "backlog"},
 	}
+	all := map[string]string{}
 	for _, word := range w.story.Survey {
-		if values := rules[word]; values != nil {
-			must.Do(office.db.SetRules(w.ctx, values))
-		}
+		maps.Copy(all, rules[word])
 	}
+	return all
 }

@@ -1,0 +1,84 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/query/ddl"
+	"tabletrail/internal/query/syntax"
+)
+
+// selectsRows reports whether an INSERT takes its rows from anywhere but its own text.
+func (m *modification) selectsRows() bool {
+	return m.Source != nil && slices.ContainsFunc(m.Source.Cores, func(core *syntax.Core) bool { return len(core.Sources) > 0 })
+}
+
+// finishFilling follows an INSERT ... SELECT, which may be a step of a rebuild.
+func (s *Session) finishFilling(ctx context.Context, m *modification) error {
+	if m.table == nil || m.Verb != syntax.Insert || !m.selectsRows() {
+		return nil
+	}
+	work := m.next.Work
+	head, err := work.Repo.Graph.Snapshot(ctx, work.Head)
+	if err != nil {
+		return err
+	}
+	due := false
+	if at := head.Catalog.PositionOf(m.table.ID); at < 0 {
+		due = m.noteCopy(head.Catalog)
+	} else if due, err = m.refillsKeyless(head.At(at)); err != nil {
+		return err
+	}
+	if !due {
+		return nil
+	}
+	data, err := m.next.Editor.Snapshot(ctx)
+	if err == nil {
+		data, err = work.FindReturned(ctx, data, m.table.Name)
+	}
+	if err != nil {
+		return err
+	}
+	return s.complete(ctx, ddl.Outcome{Data: data})
+}
+
+// noteCopy records from which committed tables the INSERT has filled a new one, and reports whether there are any.
+func (m *modification) noteCopy(committed *table.Catalog) (isCopy bool) {
+	catalog := m.next.Editor.Catalog()
+	read := namedIn(catalog, m.SourceQuery(), map[string]bool{})
+	for _, l := range catalog.Tables {
+		if read[table.Fold(l.Name)] && committed.Has(l.ID) {
+			m.next.Work.NoteCopy(m.table.ID, l.ID)
+			isCopy = true
+		}
+	}
+	return isCopy
+}
+
+// refillsKeyless reports whether the INSERT found a table without a key with fewer rows than it was committed with.
+func (m *modification) refillsKeyless(committed table.Table) (bool, error) {
+	if !m.table.Keyless() {
+		return false, nil
+	}
+	had, errHad := committed.Rows.Count()
+	has, err := m.table.Count()
+	return has-m.changed < had, errors.Join(errHad, err)
+}
+
+// adoptNamesakes completes the outcome of a statement that may have put one table in another's place.
+func (s *State) adoptNamesakes(ctx context.Context, outcome ddl.Outcome) (_ ddl.Outcome, err error) {
+	data, renewed, err := s.Work.AdoptNamesakes(ctx, s.Editor.Catalog(), outcome.Data)
+	if len(renewed) == 0 || err != nil {
+		return outcome, err
+	}
+	if outcome.Data, err = ddl.BackfillRemade(data, renewed); err != nil {
+		return outcome, err
+	}
+	// Deferred checks of foreign keys name their tables by ID, so they are listed again.
+	outcome.Unchecked = append(outcome.Unchecked, slices.DeleteFunc(slices.Clone(outcome.Data.Catalog.Links()), func(link *table.Link) bool {
+		return !slices.Contains(renewed, link.Child.Name)
+	})...)
+	return outcome, nil
+}
