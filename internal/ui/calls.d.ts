@@ -155,7 +155,7 @@ interface Calls {
   past: [RowRef & { column: string }, CellEvent[]];
   named: [{ table: string; text: string }, Row | null];
   reread: [{ table: string; keys: string[]; columns?: Column[] }, (Row | null)[]];
-  update: [{ table: string; exact: boolean; columns: Column[]; rows: { key?: string; remove?: string; anyway?: boolean; called?: string; sighting?: string; cells?: { column: string; was?: Cell; value: Cell; pasted?: boolean; parent?: Reference }[] }[] }, EditOutcome[]];
+  update: [{ table: string; exact: boolean; columns: Column[]; rows: { key?: string; remove?: string; anyway?: boolean; sighting?: string; cells?: { column: string; was?: Cell; value: Cell; pasted?: boolean; parent?: Reference }[] }[] }, EditOutcome[]];
   columns: [{ table: string; columns: Column[] }, Column[]];
   known: [{ table: string; rows: { key: string; sighting: string }[] }, boolean[]];
   delete: [RowRef & { row: string; seen?: string }, Effects];
@@ -220,8 +220,6 @@ interface Edit {
   row: Row | undefined;
   /** What a row to remove must still be. */
   seen?: string;
-  /** The title that its row must still have, unless it is empty. */
-  called?: string;
   /** It is null once the person has been told that another row may have the key. */
   aim?: Aim | null;
   /** Why it was refused, the columns that this is about, and whether a cell was changed from elsewhere. */

@@ -30,13 +30,12 @@ func (e cellEdit) saw(v tabletrail.Value) bool {
 // A rowEdit sets cells of one row together, if they still hold what the person saw. Without a Key it adds a row, whose
 // other columns get their defaults. With Remove, which is the row's Seen, it takes back a row that was added.
 // Anyway means that the person knows that their own earlier value waits for review there. Sighting is that of the row
-// which was meant, since its key may be another row's by now, and Called is the title that was seen, if there was one.
+// which was meant, since its key may be another row's by now.
 type rowEdit struct {
 	Key    tabletrail.RowID
 	Cells  []cellEdit
 	Remove string
 	Anyway bool
-	Called string
 
 	Sighting tabletrail.Sighting
 }
@@ -177,7 +176,7 @@ type rowWriter struct {
 
 func newRowWriter(e *tabletrail.Editor, table string, seen seenColumns, exact bool) (w rowWriter, err error) {
 	state := e.State()
-	w = rowWriter{editor: e, table: table, seen: seen, parents: parentCheck{state, exact, map[string]tabletrail.Witness{}}}
+	w = rowWriter{editor: e, table: table, seen: seen, parents: parentCheck{state, map[string]tabletrail.Witness{}}}
 	if w.was, err = state.Working().Table(table); err != nil {
 		return w, err
 	}
@@ -277,7 +276,7 @@ func (w rowWriter) replaced(state *tabletrail.State, edit rowEdit) (before []cel
 	if err != nil {
 		return nil, err
 	}
-	if w.strayed[string(edit.Key)] || edit.Called != "" && edit.Called != titleOf(t.Schema, old) {
+	if w.strayed[string(edit.Key)] {
 		return nil, errStrayed
 	}
 	for _, c := range edit.Cells {

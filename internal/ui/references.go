@@ -109,10 +109,9 @@ func (r *referee) parentOf(ctx context.Context, values []tabletrail.Value) (*tab
 	return page.Rows[0], nil
 }
 
-// A parentCheck knows the rows as they were before a call's edits. Exact means that a parent may have been renamed.
+// A parentCheck knows the rows as they were before a call's edits.
 type parentCheck struct {
 	state     *tabletrail.State
-	exact     bool
 	witnesses map[string]tabletrail.Witness
 }
 
@@ -142,7 +141,7 @@ func (p parentCheck) require(ctx context.Context, t *tabletrail.Table, edits []c
 	return nil
 }
 
-// stands reports whether the parent that was seen still has its key, its title and the value that is referred to.
+// stands reports whether the parent that was seen still has its key, and the value that is referred to.
 func (p parentCheck) stands(ctx context.Context, child *tabletrail.Table, column string, seen reference) (bool, error) {
 	parent, err := p.parentTable(child, column, seen)
 	if errors.Is(err, tabletrail.ErrNoTable) {
@@ -156,7 +155,7 @@ func (p parentCheck) stands(ctx context.Context, child *tabletrail.Table, column
 		return err == nil && parent.Name == child.Name, err // the same call may add it, and the foreign key has the last word
 	}
 	i := slices.IndexFunc(parent.Columns, func(c tabletrail.Column) bool { return c.Name == seen.Column })
-	if i < 0 || !sameCell(cellOf(row.Values[i]), seen.Value) || !p.exact && !keepsTitle(parent.Schema, row, seen.Title) {
+	if i < 0 || !sameCell(cellOf(row.Values[i]), seen.Value) {
 		return false, nil
 	}
 	if _, ok := p.witnesses[parent.Name]; !ok {

@@ -22,13 +22,6 @@ func titleOf(schema *tabletrail.Schema, row *tabletrail.Row) string {
 	return strings.Join(words, " ")
 }
 
-// keepsTitle reports whether a row is called as it was. One that can have no name may have gained words after those.
-func keepsTitle(schema *tabletrail.Schema, row *tabletrail.Row, was string) bool {
-	title := titleOf(schema, row)
-	_, err := schema.Position("name")
-	return title == was || err != nil && strings.HasPrefix(title, was+" ")
-}
-
 // refers reports whether a column is part of a foreign key.
 func refers(schema *tabletrail.Schema, column int) bool {
 	for _, fk := range schema.ForeignKeys {

@@ -389,7 +389,6 @@ function prepare(edit, strayed) {
   if (edit.kind === "add" && !edit.exact && edit.toggled && edit.cells.every((cell) => cell.value === null)) return false; // a refused row was cleared
   referAbove(edit);
   if (edit.kind !== "add" && (!row.key || row.gone)) edit.problem = "That row is no longer in the table.";
-  if (edit.kind === "set" && !edit.exact) edit.called ??= row.title;
   if (edit.kind === "set" && edit.aim === undefined) edit.aim = aimAt(row);
   if (edit.kind === "set") edit.cells.forEach((cell) => (cell.was = cell.was === undefined ? asSeen(row, cell.position) : cell.was));
   return !edit.problem;
@@ -425,7 +424,6 @@ function takeOver(edit, row, strayed) {
     }
     // The other columns of a picked parent go only with the value that was picked.
     const kept = strayed.has(earlier) ? [] : others.filter((cell) => !cell.picked || earlier.kind === "add");
-    edit.called ??= earlier.called;
     edit.aim ??= earlier.aim;
     if (earlier.kind === "add") {
       edit.kind = "add";
@@ -439,10 +437,10 @@ function takeOver(edit, row, strayed) {
 }
 
 /** @param {RowEdit} edit */
-function asRequest({ kind, row, cells, columns, seen, exact, anyway, called, aim }) {
+function asRequest({ kind, row, cells, columns, seen, exact, anyway, aim }) {
   if (kind === "remove") return { key: row.key, remove: seen };
   const given = kind === "add" && !exact ? cells.filter((cell) => cell.value !== null) : cells; // a blank cell gets its default
-  return { key: kind === "set" ? row.key : undefined, anyway, called, sighting: aim?.sighting, cells: given.map(({ position, value, was, pasted, parent }) => ({ column: columns[position].name, value, was, pasted, parent })) };
+  return { key: kind === "set" ? row.key : undefined, anyway, sighting: aim?.sighting, cells: given.map(({ position, value, was, pasted, parent }) => ({ column: columns[position].name, value, was, pasted, parent })) };
 }
 
 /**
@@ -463,9 +461,8 @@ function noteProblem(edit, problem) {
  * @param {Edit} edit
  */
 function noteStrayed(edit) {
-  const title = edit.aim?.title ?? edit.called;
+  const title = edit.aim?.title;
   edit.problem = `This was typed for ${title ? `“${title}”` : "the row that had this key"}, and the key may belong to another row now. Look at the row before you save it.`;
-  edit.called = "";
   edit.aim = null;
 }
 
@@ -486,7 +483,6 @@ function keepOutcome(edit, { row: stored, before, referred }) {
   if (!stored) return;
   // The person's own edit changes what a refused value knows this row by.
   for (const other of refused.flatMap((entry) => entry.block ?? entry).filter((other) => other.row === row)) {
-    if (other.called === row.title) other.called = stored.title;
     if (other.aim && (edit.kind === "add" || other.aim.sighting === edit.aim?.sighting)) other.aim = aimAt(stored);
   }
   Object.assign(row, { seen: stored.seen, new: stored.new, changed: stored.changed, name: stored.name, title: stored.title, sighting: stored.sighting, former: undefined });

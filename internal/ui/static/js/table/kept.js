@@ -22,15 +22,15 @@ function nameOf(edit) {
  * @param {Edit} edit
  * @returns {Edit}
  */
-function plain({ table, columns, kind, cells, row, seen, called, aim, problem, wrong, stale, disputed, exact, block }) {
-  return { table, columns, kind, cells, row, seen, called, aim, problem, wrong, stale, disputed, exact, block: block?.map(plain) };
+function plain({ table, columns, kind, cells, row, seen, aim, problem, wrong, stale, disputed, exact, block }) {
+  return { table, columns, kind, cells, row, seen, aim, problem, wrong, stale, disputed, exact, block: block?.map(plain) };
 }
 
 /**
- * Spells what can change while an edit stays refused: its row's key, title and sighting, and the corrections that are being typed.
+ * Spells what can change while an edit stays refused: its row's key and sighting, and the corrections that are being typed.
  * @param {Edit} entry
  */
-const stateOf = (entry) => JSON.stringify((entry.block ?? [entry]).map(({ row, called, aim, cells }) => [row?.key, called, aim, cells.map((cell) => cell.correction)]));
+const stateOf = (entry) => JSON.stringify((entry.block ?? [entry]).map(({ row, aim, cells }) => [row?.key, aim, cells.map((cell) => cell.correction)]));
 
 /** Returns the refused edits that only this tab has. */
 export const unkept = () => refused.filter((edit) => kept.get(edit) !== stateOf(edit));

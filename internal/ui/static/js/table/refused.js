@@ -41,13 +41,13 @@ export function spellEdit(edit) {
  * @returns {Edit}
  */
 function again(edit, changed = new Map()) {
-  const { table, columns, row, kind, seen, anyway, called, aim } = edit;
+  const { table, columns, row, kind, seen, anyway, aim } = edit;
   // The other columns of a picked parent go only with the value that was picked.
   const cells = edit.cells.filter((cell) => changed.size === 0 || !cell.picked || kind === "add")
     .map((cell) => (changed.has(cell) ? { ...cell, value: changed.get(cell) ?? null, pasted: false } : cell))
     // A key that is typed again stands for the row that has it now.
     .map((cell) => ({ ...cell, correction: undefined, amends: undefined, ...(cell.correction !== undefined && { title: undefined, parent: undefined, from: undefined }) }));
-  return { table, columns, row, kind, seen, anyway, cells, called, aim, exact: edit.exact && changed.size === 0, problem: "" };
+  return { table, columns, row, kind, seen, anyway, cells, aim, exact: edit.exact && changed.size === 0, problem: "" };
 }
 
 /**

@@ -71,42 +71,6 @@ export function shareRows(edits) {
 }
 
 /**
- * Returns the rows that alone had a name which has gone to another key. An import that renumbers rows records no moves,
- * nor did the scripts of earlier releases, so this is the only sign of those.
- * Other texts raise no doubt, since people move a note or a day from row to row.
- * @param {Row[]} shown
- * @param {Map<string, Row>} current by key
- * @param {Column[]} columns
- */
-function rowsInDoubt(shown, current, columns) {
-  const position = columns.findIndex((column) => !column.key && column.name.toLowerCase() === "name");
-  const nameOf = (/** @type {Row | undefined} */ row) => row?.cells[position];
-  const names = new Set([...current.values()].map(nameOf));
-  return [...Map.groupBy(shown.filter((row) => row.key), nameOf)]
-    .filter(([name, rows]) => name && rows.length === 1 && names.has(name) && nameOf(current.get(rows[0].key)) !== name)
-    .map(([, rows]) => rows[0]);
-}
-
-/**
- * Returns the latest sightings of the uncommitted rows that have changed, and are surely those that the person saw.
- * After a commit, such a row is known only by the cells that it was committed with.
- * @param {string} table
- * @param {Row[]} shown
- * @param {Map<string, Row>} current by key
- * @param {AbortSignal} signal
- * @returns {Promise<[Row, Aim][]>}
- */
-async function followNew(table, shown, current, signal) {
-  const changed = shown.flatMap((row) => {
-    const now = current.get(row.key);
-    return now?.new && now.sighting !== aimAt(row).sighting ? [{ row, now }] : [];
-  });
-  const rows = changed.map(({ row }) => ({ key: row.key, sighting: aimAt(row).sighting }));
-  const known = rows.length > 0 ? await call("known", { table, rows }, signal) : [];
-  return changed.filter((_, n) => known[n]).map(({ row, now }) => [row, { ...aimAt(row), sighting: now.sighting }]);
-}
-
-/**
  * Returns the rows to draw for some that were found, and after them the refused new rows. No edit may be on its way.
  * @param {string} table
  * @param {RowsPage} page
@@ -130,11 +94,8 @@ export async function keepInPlace(table, shown, found, signal) {
   for (const row of keys.length > 0 ? await call("reread", { table, keys }, signal) : []) {
     if (row) current.set(row.key, row);
   }
-  const followed = await followNew(table, shown, current, signal);
   return () => {
-    for (const [row, aim] of followed) row.former = aim;
     const unsaved = new Set(refusedRows(table, found.columns));
-    for (const row of [...rowsInDoubt(shown, current, found.columns), ...shown.filter(({ gone }) => gone)]) row.former = { ...aimAt(row), sighting: "unknown" };
     const kept = shown.filter((row) => row.key || unsaved.has(row));
     for (const row of kept.filter(({ key }) => key)) {
       const now = current.get(row.key);

@@ -1,4 +1,4 @@
-// Faults that are known and not mended. Each test says what should happen, and is expected to fail.
+// The page knows a row by its ID, whatever becomes of its key and its cells.
 // CONTROL=1 leaves the trigger out.
 import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
@@ -7,9 +7,8 @@ import { test } from "node:test";
 import { commit, query, rig, run } from "./rig.js";
 
 const control = Boolean(process.env.CONTROL);
-const known = { todo: true };
 
-test("Ctrl+Z puts a site back after a new site gets its km and is committed", known, async (t) => {
+test("Ctrl+Z puts a site back after a new site gets its km and is committed", async (t) => {
   const { database, open } = await rig(t);
   const dir = database("ana", `CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT, km INTEGER); INSERT INTO sites (id, name) VALUES (1, 'Weir');
     CREATE TABLE samples (code TEXT PRIMARY KEY, site INTEGER REFERENCES sites)`);
@@ -39,7 +38,7 @@ const trades = {
 };
 
 for (const [what, { before, trade }] of Object.entries(trades)) {
-  test(`a half-typed value is refused after ${what} has made two committed rows trade keys`, known, async (t) => {
+  test(`a half-typed value is refused after ${what} has made two committed rows trade keys`, async (t) => {
     const { root, database, open } = await rig(t);
     const dir = database("ana", "CREATE TABLE t (id INTEGER PRIMARY KEY, depth INTEGER, n INTEGER); INSERT INTO t (id, depth) VALUES (1, 10), (2, 20)");
     if (before) commit(dir, before);
@@ -54,7 +53,7 @@ for (const [what, { before, trade }] of Object.entries(trades)) {
   });
 }
 
-test("a half-typed value is saved after a colleague has taken back the deletion of another, edited row", known, async (t) => {
+test("a half-typed value is saved after a colleague has taken back the deletion of another, edited row", async (t) => {
   const { database, share, open } = await rig(t);
   const dir = database("ana", "CREATE TABLE t (id INTEGER PRIMARY KEY, depth INTEGER, n INTEGER); INSERT INTO t (id, depth) VALUES (1, 10), (2, 20)");
   const [ben] = share(dir, "ben");
