@@ -75,7 +75,7 @@ test("a click accepts the site that a filter has come to stand for, but not for 
   const filters = JSON.stringify([{ column: "site", op: "is", value: "1" }]);
   const { page, type, see, kept, inGrid } = await open(dir, `#/table?${new URLSearchParams({ name: "samples", filters })}`);
   await inGrid();
-  commit(dir, "UPDATE sites SET name = 'Upper weir'");
+  commit(dir, "DELETE FROM sites; INSERT INTO sites VALUES (1, 'Upper weir')");
   await see("Upper weir", page.locator(".chips"));
   await type("S0{Tab}");
   await page.locator(".editable tfoot td").first().click();

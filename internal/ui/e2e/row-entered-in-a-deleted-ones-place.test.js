@@ -65,12 +65,11 @@ test("a half-typed value is refused after its row was deleted and another import
 });
 
 test("a half-typed value is saved after a colleague has put its row back as it was, and edited it", async (t) => {
-  const { root, database, share, open } = await rig(t);
+  const { database, share, open } = await rig(t);
   const dir = database("ana", plot);
   const [ben] = share(dir, "ben");
   run(ben, "sql", "DELETE FROM t WHERE id = 2");
-  writeFileSync(join(root, "again.csv"), "id,depth\n2,20\n");
-  run(ben, "import", "t", join(root, "again.csv"));
+  run(ben, "sql", "INSERT INTO t (id, depth) VALUES (2, 20)");
   run(ben, "sql", "UPDATE t SET depth = 21");
   run(ben, "sync", "-m", "Deeper");
   const { cell, type, kept } = await open(dir);

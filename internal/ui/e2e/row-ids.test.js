@@ -1,7 +1,7 @@
 // The page knows a row by its ID, whatever becomes of its key and its cells.
 // CONTROL=1 leaves the trigger out.
 import assert from "node:assert/strict";
-import { writeFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { commit, query, rig, run } from "./rig.js";
@@ -32,6 +32,12 @@ const trades = {
     trade(dir, root) {
       writeFileSync(join(root, "plots.csv"), "id,depth,n\n1,20,\n2,10,\n");
       run(dir, "import", "--replace", "t", join(root, "plots.csv"));
+    },
+  },
+  "a committed import": {
+    trade(dir, root) {
+      trades["an import"].trade(dir, root);
+      run(dir, "commit", "-m", "Import");
     },
   },
   "a revert": { before: retype, trade: (dir) => void run(dir, "revert", "HEAD") },
@@ -75,4 +81,19 @@ test("a half-typed value is saved after a colleague has taken back the deletion 
   await type("{Enter}");
   await kept();
   assert.deepEqual(query(dir, "SELECT * FROM t WHERE id = 2"), ["2,21,5"]);
+});
+
+test("a half-typed value is saved after an edited export has changed its row", async (t) => {
+  const { root, database, open } = await rig(t);
+  const dir = database("ana", "CREATE TABLE t (id INTEGER PRIMARY KEY, depth INTEGER, n INTEGER); INSERT INTO t (id, depth) VALUES (1, 10), (2, 20)");
+  const file = join(root, "t.csv");
+  run(dir, "export", "t", file);
+  writeFileSync(file, readFileSync(file, "utf8").replace("1,10,", "1,11,"));
+  const { cell, type, kept } = await open(dir);
+  await cell(0, 2).click();
+  await type("5");
+  run(dir, "import", "--update", "t", file);
+  await type("{Enter}");
+  await kept();
+  assert.deepEqual(query(dir, "SELECT * FROM t"), ["1,11,5", "2,20,"]);
 });

@@ -34,8 +34,7 @@ test("a half-typed value is saved after a second import has changed only other r
   await type("5");
   writeFileSync(file, "id,depth,n\n1,11,\n2,20,\n");
   run(dir, "import", "--replace", "t", file);
-  run(dir, "sql", "UPDATE t SET depth = 21 WHERE id = 2");
   await type("{Enter}");
   await kept();
-  assert.deepEqual(query(dir, "SELECT * FROM t"), ["1,11,", "2,21,5"]);
+  assert.deepEqual(query(dir, "SELECT * FROM t"), ["1,11,", "2,20,5"]);
 });
