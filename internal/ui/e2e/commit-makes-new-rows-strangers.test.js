@@ -25,12 +25,14 @@ test("new rows that a script has corrected, as the grid shows, take values after
 test("a new row's corrected key can be redone after a commit", async (t) => {
   const { database, open } = await rig(t);
   const dir = database("ana", "CREATE TABLE t (id TEXT PRIMARY KEY, n INTEGER)");
-  const { type, saved, caughtUp, inGrid } = await open(dir);
+  const { page, type, kept, safety, inGrid } = await open(dir);
   await inGrid();
-  for (const keys of [`a{Tab}4{Enter}{ArrowUp}b{Tab}${commitKeys}`, `{Control+z}{Control+z}${commitKeys}`, "{Control+y}{Control+y}"]) {
+  for (const [keys, rows] of /** @type {[string, string[]][]} */ ([["a{Tab}4{Enter}{ArrowUp}b{Tab}", ["b,4"]], ["{Control+z}{Control+z}", []], ["{Control+y}{Control+y}", ["b,4"]]])) {
     await type(keys);
-    await saved();
-    await caughtUp();
+    await kept();
+    assert.deepEqual(await page.locator(".refused [role=alert]").allInnerTexts(), []);
+    assert.deepEqual(query(dir, "SELECT * FROM t"), rows);
+    await type(commitKeys);
+    if (commitKeys) await safety("Only on this laptop");
   }
-  assert.deepEqual(query(dir, "SELECT * FROM t"), ["b,4"]);
 });
