@@ -21,3 +21,6 @@ I expected it to end W83 for imports too, and the browser test said otherwise. A
 The cost is a needless refusal when a plain import and an edit of the row both come while one is typing in it. The value stays in the list, and **Save** stores it.
 
 A row that is renamed is now the same row. If somebody swaps two sites by retyping their names, a value goes to the ID that was selected, as a merge would take it.
+
+A commit gives a new row whose key was corrected another ID, so that its first key is forgotten. The page then took it for a stranger, and refused Ctrl+Z. The test of that passed all the same, since undoing and redoing nothing also ends where it began, and it failed only once, under load.
+It now checks each step. A row that is just as it was seen, and was born in the same commit, counts as that row.

@@ -71,8 +71,11 @@ func (w *Witness) See(key []byte) (Sighting, error) {
 // may have given its key to another since, that takes a row which is just as it was.
 func (w *Witness) Knows(seen Sighting, key []byte) (bool, error) {
 	now, err := w.See(key)
-	if err != nil || now.Table != seen.Table || !table.SameRowID(now.Row, seen.Row) {
+	if err != nil || now.Table != seen.Table {
 		return false, err
+	}
+	if !table.SameRowID(now.Row, seen.Row) {
+		return isReborn(seen, now, key), nil
 	}
 	if now.Content == seen.Content || now.Commit == seen.Commit && slices.Equal(now.Imports, seen.Imports) {
 		return true, nil
@@ -87,6 +90,13 @@ func (w *Witness) Knows(seen Sighting, key []byte) (bool, error) {
 	gained, errGained := w.doubts(then, w.head, now.Imports)
 	lost, errLost := w.doubts(w.head, then, seen.Imports)
 	return slices.Equal(gained, lost), errors.Join(errGained, errLost)
+}
+
+// isReborn reports whether a row is a new one whose key was corrected, and that its commit has given another ID.
+func isReborn(seen, now Sighting, key []byte) bool {
+	was, errWas := table.ParseRowID(seen.Row)
+	is, errIs := table.ParseRowID(now.Row)
+	return errWas == nil && errIs == nil && now.Content == seen.Content && was.First != string(key) && was.Birth.Stem() == is.Birth.Stem()
 }
 
 // doubts names, in order, all that may have given keys to other rows unseen: in the commits that head has and other
