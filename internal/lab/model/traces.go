@@ -81,12 +81,21 @@ func (m *Model) bereaved(at Viewpoint, got Version, answers []Answer, says map[F
 			latest := records[m.plain(child)].latest
 			_, isDecided := says[m.plain(child)]
 			isKept := !e.Unlinked && says[m.plain(exists(child.Value))] && m.wasTakenWith(answers, child)
-			if isKept && !isDecided && latest == (words{no: e.bit}) && !m.Has(got, child) && !m.isAskedAbout(answers, child) {
+			if isKept && !isDecided && latest == (words{no: e.bit}) && !m.hasParent(got, child.Row) && !m.isAskedAbout(answers, child) {
 				faults = append(faults, Fault{Harm: Halved, Fact: child, by: e.bit})
 			}
 		}
 	}
 	return faults
+}
+
+func (m *Model) hasParent(v Version, row string) bool {
+	for f := range v.facts {
+		if f.Column == Parent && m.Same(f.Row, row) {
+			return true
+		}
+	}
+	return false
 }
 
 // wasTakenWith reports whether each answer that took a side with a child's parent has found that child there.
