@@ -1,15 +1,14 @@
-// Faults that are known and not mended. Each test says what should happen, and is expected to fail.
+// The page knows a row by its ID, whatever becomes of its key and its cells.
 // CONTROL=1 leaves the trigger out.
 import assert from "node:assert/strict";
-import { writeFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { commit, query, rig, run } from "./rig.js";
 
 const control = Boolean(process.env.CONTROL);
-const known = { todo: true };
 
-test("Ctrl+Z puts a site back after a new site gets its km and is committed", known, async (t) => {
+test("Ctrl+Z puts a site back after a new site gets its km and is committed", async (t) => {
   const { database, open } = await rig(t);
   const dir = database("ana", `CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT, km INTEGER); INSERT INTO sites (id, name) VALUES (1, 'Weir');
     CREATE TABLE samples (code TEXT PRIMARY KEY, site INTEGER REFERENCES sites)`);
@@ -35,11 +34,17 @@ const trades = {
       run(dir, "import", "--replace", "t", join(root, "plots.csv"));
     },
   },
+  "a committed import": {
+    trade(dir, root) {
+      trades["an import"].trade(dir, root);
+      run(dir, "commit", "-m", "Import");
+    },
+  },
   "a revert": { before: retype, trade: (dir) => void run(dir, "revert", "HEAD") },
 };
 
 for (const [what, { before, trade }] of Object.entries(trades)) {
-  test(`a half-typed value is refused after ${what} has made two committed rows trade keys`, known, async (t) => {
+  test(`a half-typed value is refused after ${what} has made two committed rows trade keys`, async (t) => {
     const { root, database, open } = await rig(t);
     const dir = database("ana", "CREATE TABLE t (id INTEGER PRIMARY KEY, depth INTEGER, n INTEGER); INSERT INTO t (id, depth) VALUES (1, 10), (2, 20)");
     if (before) commit(dir, before);
@@ -54,7 +59,7 @@ for (const [what, { before, trade }] of Object.entries(trades)) {
   });
 }
 
-test("a half-typed value is saved after a colleague has taken back the deletion of another, edited row", known, async (t) => {
+test("a half-typed value is saved after a colleague has taken back the deletion of another, edited row", async (t) => {
   const { database, share, open } = await rig(t);
   const dir = database("ana", "CREATE TABLE t (id INTEGER PRIMARY KEY, depth INTEGER, n INTEGER); INSERT INTO t (id, depth) VALUES (1, 10), (2, 20)");
   const [ben] = share(dir, "ben");
@@ -76,4 +81,19 @@ test("a half-typed value is saved after a colleague has taken back the deletion 
   await type("{Enter}");
   await kept();
   assert.deepEqual(query(dir, "SELECT * FROM t WHERE id = 2"), ["2,21,5"]);
+});
+
+test("a half-typed value is saved after an edited export has changed its row", async (t) => {
+  const { root, database, open } = await rig(t);
+  const dir = database("ana", "CREATE TABLE t (id INTEGER PRIMARY KEY, depth INTEGER, n INTEGER); INSERT INTO t (id, depth) VALUES (1, 10), (2, 20)");
+  const file = join(root, "t.csv");
+  run(dir, "export", "t", file);
+  writeFileSync(file, readFileSync(file, "utf8").replace("1,10,", "1,11,"));
+  const { cell, type, kept } = await open(dir);
+  await cell(0, 2).click();
+  await type("5");
+  run(dir, "import", "--update", "t", file);
+  await type("{Enter}");
+  await kept();
+  assert.deepEqual(query(dir, "SELECT * FROM t"), ["1,11,5", "2,20,"]);
 });
