@@ -18,6 +18,8 @@ type ResolveOptions struct {
 	Take string
 	// Value, if Take is empty, gives the value for each picked cell. A conflict that is not about one cell is then an error.
 	Value func(Column) (Value, error)
+	// Key goes with "both", for a conflict in a row that both sides added. Their row gets it, and takes their children along.
+	Key []Value
 	// A row is settled if it passes both Filter and Pick, which may be nil.
 	Filter ConflictFilter
 	Pick   func(*Conflict) bool
@@ -77,6 +79,13 @@ func (db *DB) Resolve(ctx context.Context, o ResolveOptions) (ResolveResult, err
 	}
 	resolution := query.Resolution{
 		Take: o.Take, Value: o.valueFor, Filter: query.ConflictFilter(o.Filter), ID: o.ID, DryRun: o.DryRun, Confirm: db.forWork(o.Confirm),
+	}
+	if o.Key != nil {
+		key, err := json.Marshal(o.Key)
+		if err != nil {
+			return ResolveResult{}, err
+		}
+		resolution.Key = value.TextBytes(key)
 	}
 	if o.Pick != nil {
 		resolution.Pick = func(row conflict.Row) bool { return o.Pick(conflictOf(row)) }

@@ -75,6 +75,8 @@ type Resolution struct {
 	// If it is empty, Value gives each row's value.
 	Take  string
 	Value func(*table.Catalog, conflict.Row) (value.Value, error)
+	// Key is NULL, or goes with conflict.TakeBoth as its Answer's value.
+	Key value.Value
 	// A row is settled if it passes both Filter and Pick, which may be nil.
 	Filter ConflictFilter
 	Pick   func(conflict.Row) bool
@@ -340,7 +342,7 @@ func (s *Session) settleRound(ctx context.Context, r Resolution, rows iter.Seq2[
 	next := s.txn.state.clone()
 	next.inserts = repo.Inserts{}
 	for row, err := range rows {
-		answer := conflict.Answer{Take: r.Take, Unseen: r.unseen, Sweeping: r.sweeps(), Unnamed: !r.names()}
+		answer := conflict.Answer{Take: r.Take, Value: r.Key, Unseen: r.unseen, Sweeping: r.sweeps(), Unnamed: !r.names()}
 		if err == nil && r.Take == "" {
 			answer.Value, err = r.Value(catalog, row)
 		}

@@ -199,6 +199,8 @@ func (t *conflictTable) update(ctx context.Context, s *State, id []byte, set map
 	take, taking := set[t.take]
 	v, setting := set[t.take+1]
 	switch {
+	case len(set) == 2 && table.Fold(string(take.Bytes())) == conflict.TakeBoth && setting:
+		return settle(ctx, s, id, conflict.Answer{Take: conflict.TakeBoth, Value: v.Clone(), Unnamed: t.of == nil})
 	case len(set) > 2 || len(set) == 2 && taking != setting || !taking && !setting:
 		return errors.New("only take and value can be set in a conflict row")
 	case setting && !take.IsNull() && !v.IsNull():

@@ -1,6 +1,7 @@
 package ui
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 
@@ -18,41 +19,39 @@ func keepBothRows(ctx context.Context, db *tabletrail.DB, in struct {
 	if err != nil {
 		return result, err
 	}
-	script, err := keepBothScript(ctx, state, in.Filter, in.Key)
+	o, err := keepingBoth(ctx, state, in.Filter, in.Key)
 	if err != nil {
 		return result, err
 	}
-	session := db.Session(tabletrail.SessionOptions{Confirm: func(before, after *tabletrail.State) error {
+	o.DryRun = in.Seen == ""
+	o.Confirm = func(before, after *tabletrail.State) error {
 		if err := before.RequireVersion(state.Version()); err != nil {
 			return err
 		}
-		return result.approve(ctx, before, after, script, in.Seen)
-	}})
-	defer session.Close()
-	_, err = session.Run(ctx, script, (*tabletrail.Rows).Close)
-	return result, unlessTried(err)
+		return unlessTried(result.approve(ctx, before, after, fmt.Sprint(o.ID, o.Key), in.Seen))
+	}
+	_, err = db.Resolve(ctx, o)
+	return result, err
 }
 
-func keepBothScript(ctx context.Context, state *tabletrail.State, filter clashFilter, typed []cell) (string, error) {
+// keepingBoth returns the answer for the first clash that a filter picks.
+func keepingBoth(ctx context.Context, state *tabletrail.State, filter clashFilter, typed []cell) (o tabletrail.ResolveOptions, err error) {
 	picks := filter.in(state.Working())
 	for c, err := range state.Conflicts(ctx) {
 		if err != nil {
-			return "", err
+			return o, err
 		}
 		if !picks(c) {
 			continue
 		}
 		t, err := state.Working().Table(c.Table)
 		if err != nil {
-			return "", err
+			return o, err
 		}
 		key, err := freeKey(state.Working(), t, typed)
-		if err != nil {
-			return "", err
-		}
-		return state.KeepBothScript(ctx, c, key)
+		return tabletrail.ResolveOptions{Take: "both", ID: bytes.Clone(c.ID), Key: key}, err
 	}
-	return "", fmt.Errorf("the clashes have changed since you looked, so %w", tabletrail.ErrStale)
+	return o, fmt.Errorf("the clashes have changed since you looked, so %w", tabletrail.ErrStale)
 }
 
 // freeKey reads a typed key, which no row may have.

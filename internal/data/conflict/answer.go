@@ -35,6 +35,7 @@ type Answer struct {
 	// Take names a side, which puts what the row involves as that side has it. If it is empty, Value counts.
 	Take string
 	// Value is a cell's, or for a delete conflict a JSON object or NULL. One that the row can't hold is refused.
+	// With TakeBoth it is NULL, or a new key for their row.
 	Value value.Value
 	// Unseen says that nobody has looked at the row, which follows from other answers. It is not stored.
 	Unseen bool
@@ -52,12 +53,12 @@ func (e UnnamedError) Error() string {
 	return fmt.Sprintf("the conflict rows of %[1]s take only an answer that names that table, as resolve --table %[1]s does", e.Table)
 }
 
-// refusalBy returns why a conflict row stays open for another answer, or nil.
-func (a Answer) refusalBy(c *record.Conflict) error {
-	switch {
-	case table.Fold(a.Take) == TakeBoth && !c.HasTwoRows():
-		return fmt.Errorf("%s: %w", c, ErrOneRow)
-	case a.Unnamed && c.Table != nil && c.Table.IsReserved():
+// refusalOf returns why a conflict row stays open for another answer, or nil.
+func (o *Open) refusalOf(c *record.Conflict, a Answer) error {
+	if err := o.requireTwoRows(c, a); err != nil {
+		return fmt.Errorf("%s: %w", c, err)
+	}
+	if a.Unnamed && c.Table != nil && c.Table.IsReserved() {
 		return UnnamedError{c.Table.Name}
 	}
 	return nil
@@ -85,7 +86,7 @@ func (o *Open) Settle(ctx context.Context, e *table.Editor, id []byte, answer An
 	if c == nil {
 		return e, err
 	}
-	if err := answer.refusalBy(c); err != nil { // now, and not when its turn is played
+	if err := o.refusalOf(c, answer); err != nil { // now, and not when its turn is played
 		return e, err
 	}
 	if answer.Adds() {
@@ -135,6 +136,9 @@ func (o *Open) carryOut(ctx context.Context, c *record.Conflict, answer Answer) 
 	case Base.String():
 		return o.take(ctx, c, Base)
 	case TakeBoth:
+		if answer.parts(c) {
+			return o.part(ctx, c, answer.Value)
+		}
 		return o.keepBoth(ctx, c)
 	case TakeAdd:
 		return o.add(ctx, c)
@@ -213,21 +217,29 @@ func parseRow(l *table.Layout, v value.Value) (row rowops.Row, err error) {
 	values := make([]value.Value, len(l.Columns))
 	for _, name := range slices.Sorted(maps.Keys(fields)) {
 		i := l.Position(name)
-		text := string(fields[name])
 		if i < 0 {
 			return rowops.Row{}, fmt.Errorf("there is no column %s", name)
 		}
-		if text == "null" {
-			continue
-		}
-		_ = json.Unmarshal(fields[name], &text) // anything but a string is read as it is spelled
-		if values[i], err = l.Columns[i].Type.Parse([]byte(text)); err != nil {
-			return rowops.Row{}, fmt.Errorf("column %s: %w", name, err)
+		if values[i], err = parseField(l.Columns[i], fields[name]); err != nil {
+			return rowops.Row{}, err
 		}
 	}
 	row.Data = l.AppendCells(nil, values)
 	row.Key, err = l.AppendKey(nil, values)
 	return row, err
+}
+
+// parseField reads a column's value from JSON.
+func parseField(column table.Column, field json.RawMessage) (v value.Value, err error) {
+	text := string(field)
+	if text == "null" {
+		return v, nil
+	}
+	_ = json.Unmarshal(field, &text) // anything but a string is read as it is spelled
+	if v, err = column.Type.Parse([]byte(text)); err != nil {
+		return v, fmt.Errorf("column %s: %w", column.Name, err)
+	}
+	return v, nil
 }
 
 // settle carries out a choice for a conflict that is not over a constraint.

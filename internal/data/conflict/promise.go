@@ -129,6 +129,8 @@ func (o *Open) isKept(ctx context.Context, p promise) (bool, error) {
 	}
 	side, isSide := p.side()
 	switch {
+	case p.parts(c):
+		return true, nil // it is refused unless both rows can be put
 	case c.InCell():
 		return o.hasCell(ctx, c, p.cell(c))
 	case c.Kind.IsConstraint() && !isSide:

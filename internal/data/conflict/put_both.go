@@ -20,6 +20,21 @@ const TakeBoth = "both"
 // ErrOneRow refuses to keep both sides of a conflict that is not between two rows. It leaves the merge as it was.
 var ErrOneRow = errors.New("both can be kept only where the sides have a row under different keys, or changed different rows of a tangle")
 
+// requireTwoRows refuses TakeBoth where it is no answer.
+func (o *Open) requireTwoRows(c *record.Conflict, answer Answer) error {
+	switch {
+	case table.Fold(answer.Take) != TakeBoth:
+		return nil
+	case answer.parts(c):
+		return o.requireFreeKey(c, answer)
+	case !answer.Value.IsNull():
+		return errors.New("a new key is only for a row that both sides added")
+	case !c.HasTwoRows():
+		return ErrOneRow
+	}
+	return nil
+}
+
 // keepBoth adds their side of a conflict to ours.
 func (o *Open) keepBoth(ctx context.Context, stored *record.Conflict) error {
 	if !stored.HasTwoRows() {

@@ -149,12 +149,13 @@ func (o *Open) isAskedAbout(l *table.Layout, key []byte, column int) (bool, erro
 	if column < 0 {
 		c.Kind = record.Delete
 	}
-	for _, cursor := range [...]*tree.Cursor{o.conflicts.IDs(), o.log.Cursor()} {
-		if found := cursor.Seek(c.Place()) && bytes.HasPrefix(cursor.Key(), c.Place()); found || cursor.Err() != nil {
-			return found, cursor.Err()
-		}
-	}
-	return false, nil
+	open, errOpen := hasPrefix(o.conflicts.IDs(), c.Place())
+	answered, err := o.hasResolutionAt(c.Place())
+	return open || answered, errors.Join(errOpen, err)
+}
+
+func hasPrefix(keys *tree.Cursor, prefix []byte) (bool, error) {
+	return keys.Seek(prefix) && bytes.HasPrefix(keys.Key(), prefix), keys.Err()
 }
 
 // lacksAnotherParent reports whether one of the keeper's children has gone with another parent too, which stays deleted.

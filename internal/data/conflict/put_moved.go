@@ -24,6 +24,8 @@ type placement struct {
 	follows bool
 	// orphaned says that its parent goes.
 	orphaned bool
+	// parted says that Was is two rows, of which Now is only one.
+	parted bool
 }
 
 // A placer carries out placements all at once, so that rows can take each other's keys.
@@ -170,7 +172,7 @@ func (p *placer) put(ctx context.Context, row *placement, types func(*table.Layo
 		}
 	}
 	now := row.Now
-	if id := now.ID(); row.Was.Is(id) { // a side may lack some of the row's births
+	if id := now.ID(); row.Was.Is(id) && !row.parted { // a side may lack some of the row's births
 		now.Data = table.WithID(now.Key, now.Data, rowops.JoinIDs(id, row.Was.ID()))
 	}
 	return p.write(ctx, l, now, values, from)

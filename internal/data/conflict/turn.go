@@ -38,7 +38,7 @@ type fit struct {
 
 // staysInPlace reports whether an answer makes no row come or go, and changes no definition.
 func (f fit) staysInPlace() bool {
-	return f.kind == record.Cell || f.kind == record.Rule || standsAlone(f.conflict) && f.takes(Ours)
+	return f.kind == record.Cell && !f.parts(f.conflict) || f.kind == record.Rule || standsAlone(f.conflict) && f.takes(Ours)
 }
 
 // mayRescue reports whether an answer may keep a parent, and so bring back its children.

@@ -29,13 +29,7 @@ func (l laptop) keepBoth(table string, key int64) error {
 		if c.Table != table || c.Kind != "cell" {
 			continue
 		}
-		script, err := state.KeepBothScript(l.Context(), c, []tabletrail.Value{typed})
-		if err != nil {
-			return err
-		}
-		session := l.db.Session(tabletrail.SessionOptions{})
-		defer session.Close()
-		_, err = session.Run(l.Context(), script, (*tabletrail.Rows).Close)
+		_, err = l.db.Resolve(l.Context(), tabletrail.ResolveOptions{Take: "both", ID: c.ID, Key: []tabletrail.Value{typed}})
 		return err
 	}
 	l.Fatal("no clash in " + table)
@@ -66,7 +60,7 @@ func TestKeepingBothLeavesEachSampleAtItsOwnSite(t *testing.T) {
 		_, err := curator.db.Review(t.Context(), tabletrail.ReviewOptions{})
 		curator.ok(err)
 		curator.exec("UPDATE trail_conflicts SET take = 'ours' WHERE row_key = '[1]'")
-		curator.wantRefusal(curator.keepBoth("sites", 3), "samples [2] hangs on this row, and clashes too")
+		curator.wantRefusal(curator.keepBoth("sites", 3), "the row with id = 2 hangs on this row, and clashes too")
 		curator.ok(curator.keepBoth("samples", 3))
 		curator.ok(curator.keepBoth("sites", 3))
 		curator.finish()
@@ -133,4 +127,43 @@ func TestKeepingBothFollowsOurNewNames(t *testing.T) {
 	curator.ok(curator.keepBoth("places", 3))
 	curator.want("SELECT label, title FROM jars JOIN places ON places.id = site", "ben,mill")
 	curator.want("SELECT * FROM places", "1,weir / 2,ford / 3,mill")
+}
+
+func TestKeepingBothPartsTheChildrenThatHaveTheirParentInTheirKey(t *testing.T) {
+	fleet := newFleet(t, sitesWithChildren+"; ALTER TABLE finds ADD n COUNTER", "ana", "ben")
+	const plot = "INSERT INTO plots VALUES (2, 'A'); INSERT INTO finds VALUES "
+	fleet["ana"].sync(anasFord+plot+"(2, 'A', 'mayfly', 4)", "landed")
+	fleet["ben"].sync(bensMill+plot+"(2, 'A', 'mayfly', 7), (2, 'A', 'midge', 1)", "in-review")
+	curator := fleet["curator"].review(3)
+	curator.exec("UPDATE trail_conflicts SET take = 'both', value = '[3]' WHERE column_name = 'name'")
+	curator.finish()
+	curator.want("SELECT * FROM finds", "2,A,mayfly,4 / 3,A,mayfly,7 / 3,A,midge,1")
+}
+
+func TestKeepingBothTellsTheAuthorOfTheNewKey(t *testing.T) {
+	fleet := newFleet(t, sitesWithChildren, "ana", "ben")
+	fleet["ana"].sync(anasFord, "landed")
+	fleet["ben"].sync(bensMill, "in-review")
+	curator := fleet["curator"].review(2)
+	curator.ok(curator.keepBoth("sites", 6))
+	curator.finish()
+	report, err := fleet["ben"].db.Sync(t.Context(), tabletrail.SyncOptions{})
+	curator.ok(err)
+	if told := strings.Join(report.Notes, "\n"); !strings.Contains(told, `kept both rows; yours is {"id":6,"name":"mill"`) {
+		t.Errorf("Ben was told %q", told)
+	}
+}
+
+func TestWorkOnARowThatWasKeptUnderAnotherKeyDoesNotReachOurs(t *testing.T) {
+	for _, work := range []string{"UPDATE sites SET name = 'old mill' WHERE id = 2", "INSERT INTO samples VALUES (1, 2, 'ben')"} {
+		fleet := newFleet(t, sitesWithChildren, "ana", "ben")
+		fleet["curator"].ok(fleet["curator"].db.SetRule(t.Context(), "hold", "backlog"))
+		fleet["curator"].sync("UPDATE sites SET bank = NULL", "landed")
+		fleet["ana"].sync(anasFord, "landed")
+		fleet["ben"].sync(bensMill, "in-review")
+		curator := fleet["curator"].review(2)
+		curator.ok(curator.keepBoth("sites", 3))
+		curator.finish()
+		fleet["ben"].sync(work, "in-review")
+	}
 }
