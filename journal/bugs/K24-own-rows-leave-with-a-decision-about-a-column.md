@@ -9,4 +9,4 @@
 - **Builds.** A gap in K22's fix, and no regression. 3d332976 and 0.3.0 fail the script, and its control too, which is K22.
 - **Rank** as K22's. The sync says something false, and a row that is typed again is there twice later.
 
-It is open. There was no time to try a fix.
+It is mended: see [answers-by-id.md](../answers-by-id.md).

@@ -1,6 +1,6 @@
 # O60. `ours` doubles a row that was renumbered in a review with 0.1.0
 
-**Open.** It was a lead from a tester, a model.
+**Mended** by reopening such a review: see [answers-by-id.md](../answers-by-id.md). The rest is as 0.4.0 had it. It was a lead from a tester, a model.
 
 A curator renumbers a parent in a review that 0.1.0 has open, and upgrades. `ours` for a foreign key then points a child back at that parent's old key, and brings the parent back there. `resolve` says "brought back", and the row is in the table twice.
 

@@ -1,6 +1,6 @@
 # R105: a kept parent's children stay deleted
 
-This is open. It was a known issue without a test, and its finder is not recorded here.
+This is mended: see [answers-by-id.md](../answers-by-id.md). The rest is as 0.4.0 had it. It was a known issue without a test, and its finder is not recorded here.
 
 **How it shows.** Ben deletes the weir, and its samples go by cascade. Ana has edited the weir, so the site and the samples wait. A curator keeps the weir with `resolve --ours`, and the samples leave `main`. The review says "3 deleted", but neither it nor a conflict row names the samples.
 

@@ -9,4 +9,4 @@
 - **Likeliest cure.** Let a stored `base` count as `ours` where the base is only doubted, and ours equals the true one. List the true base in such a row.
 - **Builds.** No regression: 0.3.0 and 3d332976 have it.
 
-It is open. There was no time to try a fix.
+It is mended: see [cards.md](../cards.md).

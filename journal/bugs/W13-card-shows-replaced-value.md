@@ -26,4 +26,4 @@
 
 **Cost.** Each listing of a review reads its stored answers. That was not measured.
 
-`reviews/resolve-ours-leaves-a-later-sum-that-it-does-not-list` shows what remains, and is expected to fail.
+That remainder has since been mended: see [cards.md](../cards.md).

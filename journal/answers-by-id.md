@@ -1,0 +1,46 @@
+# Answers go by the rows' IDs
+
+This ends R105, O60, K22 and K24.
+
+## Finding a row
+
+An answer must find one row in the sides and in the working set, under whichever keys. That took routes through the recorded moves, and a test of likeness wherever a trail was cut: `bridge.go` had 330 lines.
+A row is now sought under the key that it had, then under its first, and then under the keys of the moved rows in one diff, which is read once for a statement. Each candidate is checked by its ID, so a stale hint does no harm.
+
+I made three mistakes.
+
+- I keyed the list of edits by hand on the first key alone. A new row under a renumbered row's old key then shared its entries, and two scripts failed.
+- I stopped noting the keys of a tangle's rows, taking that for part of the moves. Two curators' answers about one tangle then no longer met. The note is back.
+- `both` for a row that each side has under another key must give one of them a new ID. The next answer then found that row in neither side, and deleted it. The new ID is derived from the old, so it can be recognised.
+
+## A parent and its children (R105)
+
+A curator kept a parent that a sync had deleted, and its children stayed deleted, since nobody else had changed them.
+
+| design | why not, or why |
+| --- | --- |
+| A conflict row for each child | Tried twice for 0.4.0: see [its entry](bugs/R105-kept-parents-children-stay-deleted.md). One site gives thousands, and without IDs a moved child was doubled |
+| Make the children members of a tangle | The merge would read every child of every deleted parent that clashes, and would still miss a parent that a new child brings back. Not built |
+| **Bring them back with the answer** | Chosen. It works for every kind of conflict, in both directions, and for `SET NULL` |
+
+A child comes back if the base and the side with the parent have it, the other side lacks it, and no conflict row of its own or edit has dealt with it. One that was deleted by hand before its parent comes back too, and is named.
+While the conflict is open the tables lack the children, and the conflict row doesn't list them.
+
+## Two rows under one key
+
+The page kept both by a script of SQL, which inserted their row anew and told children apart by likeness, in 546 lines. The author was told that the other row had won. With IDs it would have been worse: the row that stayed would have kept both births,
+so that later work on theirs reached ours. It is now an answer, in about 240 lines. A child with the parent in its key is parted with it, which the script refused.
+
+## An older release's open merge (O60)
+
+Continuing one needed the old moves, a guess at what had been edited, and a converter for the first format. Now its sources are merged again, and a row that shows the same three sides gets its old answer.
+Carrying edits by hand over by key was the other choice, but a renumbering by 0.1.0 reads as a deletion and a new row, which is O60 itself. So they go on a branch. The price is that the curator makes them again, and that counts which 0.1.0 had added up silently are asked about.
+
+## A laptop whose review waits (K22, K24)
+
+Such a laptop goes on only if it has done nothing but decide. That was worked out by making each merge again and comparing rows, which missed another cell of a decided row, and any row of a table whose column was decided.
+The open merge knows whether it was edited, so its commit now records that. A merge of an older release counts as edited.
+
+## The needless clashes
+
+R2, R21, M92, R64, R103 and C2 are as they were. Each would need a case of its own.
