@@ -142,6 +142,12 @@ func (t *turn) merge(ctx context.Context) (err error) {
 	if !t.series.inTurn {
 		return nil
 	}
+	return t.check(ctx, drops)
+}
+
+// check looks at what the turn's merge has found, less the open drops that it started with. It may have to start again.
+func (t *turn) check(ctx context.Context, drops *record.Ledger) error {
+	b := t.series.batch
 	tables, found := b.merger.State()
 	t.series.first.follow(b.tables.Catalog(), tables.Catalog())
 	for c, err := range drops.All(nil) {

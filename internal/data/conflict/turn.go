@@ -86,17 +86,22 @@ func (t *turn) settle(ctx context.Context) error {
 			return err
 		}
 	}
+	t.noteAnswers(tables.Catalog())
+	b.enter(t.playedTurn, tables)
+	return nil
+}
+
+// noteAnswers tells the series what the turn's answers have changed.
+func (t *turn) noteAnswers(catalog *table.Catalog) {
 	for _, r := range t.carried {
 		t.series.effects.add(r)
 		for _, f := range r.fits {
 			t.series.closed.add(f)
-		}
-		if slices.ContainsFunc(r.fits, func(f fit) bool { return !f.staysInPlace() || f.mayRescue(tables.Catalog()) }) {
-			b.opened = &t.open.opened
+			if !f.staysInPlace() || f.mayRescue(catalog) {
+				t.series.batch.opened = &t.open.opened
+			}
 		}
 	}
-	b.enter(t.playedTurn, tables)
-	return nil
 }
 
 // identify tells a conflict in a cell which row it is in, since later turns may give that another key.

@@ -49,15 +49,23 @@ func (o *Open) previewed(ctx context.Context, answered []fit) (*Open, error) {
 	if err := next.takeEditsOver(ctx, o, played, answered); err != nil {
 		return nil, err
 	}
-	var broke bool
-	if next.conflicts.BrokenConstraints() > 0 {
-		broke, err = next.hasBrokenSince(o.conflicts)
-	}
-	if broke || err != nil || next.Count() != expected || expected == 0 {
-		return nil, cmp.Or(err, errNoPreview) // the rows break or mend a constraint, and only the turns can tell whose that is
+	if next.Count() != expected || expected == 0 {
+		return nil, errNoPreview // the rows break or mend a constraint, and only the turns can tell whose that is
 	}
 	next.Previewed = true
-	return next, nil
+	return next, next.requireNoneBrokenSince(o.conflicts)
+}
+
+// requireNoneBrokenSince returns errNoPreview if a constraint is broken that an earlier ledger lacks.
+func (o *Open) requireNoneBrokenSince(earlier *record.Ledger) error {
+	if o.conflicts.BrokenConstraints() == 0 {
+		return nil
+	}
+	broke, err := o.hasBrokenSince(earlier)
+	if broke {
+		return cmp.Or(err, errNoPreview)
+	}
+	return err
 }
 
 // previewRows changes the rows of some answers, and the conflicts in those.
