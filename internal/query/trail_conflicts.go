@@ -196,11 +196,19 @@ func (t *conflictTable) rows(ctx context.Context, s *State, given []value.Value)
 }
 
 func (t *conflictTable) update(ctx context.Context, s *State, id []byte, set map[int]value.Value) error {
+	take := set[t.take]
+	v, setting := set[t.take+1]
+	if len(set) == 2 && setting && table.Fold(string(take.Bytes())) == conflict.TakeBoth {
+		return settle(ctx, s, id, conflict.Answer{Take: conflict.TakeBoth, Value: v.Clone(), Unnamed: t.of == nil})
+	}
+	return t.updateOne(ctx, s, id, set)
+}
+
+// updateOne is update for an answer that is either a side or a value.
+func (t *conflictTable) updateOne(ctx context.Context, s *State, id []byte, set map[int]value.Value) error {
 	take, taking := set[t.take]
 	v, setting := set[t.take+1]
 	switch {
-	case len(set) == 2 && table.Fold(string(take.Bytes())) == conflict.TakeBoth && setting:
-		return settle(ctx, s, id, conflict.Answer{Take: conflict.TakeBoth, Value: v.Clone(), Unnamed: t.of == nil})
 	case len(set) > 2 || len(set) == 2 && taking != setting || !taking && !setting:
 		return errors.New("only take and value can be set in a conflict row")
 	case setting && !take.IsNull() && !v.IsNull():

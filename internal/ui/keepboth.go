@@ -28,7 +28,7 @@ func keepBothRows(ctx context.Context, db *tabletrail.DB, in struct {
 		if err := before.RequireVersion(state.Version()); err != nil {
 			return err
 		}
-		return unlessTried(result.approve(ctx, before, after, fmt.Sprint(o.ID, o.Key), in.Seen))
+		return unlessTried(result.approve(ctx, before, after, fmt.Sprintf("%x %v", o.ID, o.Key), in.Seen))
 	}
 	_, err = db.Resolve(ctx, o)
 	return result, err
