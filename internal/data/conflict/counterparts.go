@@ -84,10 +84,13 @@ func (o *Open) seek(ctx context.Context, from *versionReader, l *table.Layout, s
 		return rowops.Row{}, err
 	}
 	keys := o.moved.keys[rowName{l.ID, id.First}]
-	if !l.Pinned && id.MovedFrom(sought.Key) {
+	if id.MovedFrom(sought.Key) {
 		keys = append(slices.Clip(keys), []byte(id.First))
 	}
 	for _, key := range keys {
+		if l.NewRow().Reset(key, nil) != nil {
+			continue // the table has had another key since
+		}
 		if row, err := get(key); err != nil || row.Is(id) {
 			return row, err
 		}

@@ -27,7 +27,7 @@ type rescue struct {
 }
 
 // rescueChildren is for a row that an answer has put or left in the working set. It returns the rows that this has placed.
-func (o *Open) rescueChildren(ctx context.Context, l *table.Layout, parent rowops.Row) (placed []*placement, err error) {
+func (o *Open) rescueChildren(ctx context.Context, l *table.Layout, parent rowops.Row, lacking [3]bool) (placed []*placement, err error) {
 	if o.InTurn || parent.Data == nil || !takesChildrenAlong(o.editor.Catalog(), l) {
 		return nil, nil
 	}
@@ -37,7 +37,7 @@ func (o *Open) rescueChildren(ctx context.Context, l *table.Layout, parent rowop
 	}
 	var versions [3]rowops.Row
 	for side := range r.sides {
-		if r.sides[side], err = o.side(ctx, Side(side)); err == nil {
+		if r.sides[side], err = o.side(ctx, Side(side)); err == nil && !lacking[side] {
 			versions[side], err = o.rowThen(ctx, r.sides[side], l, parent)
 		}
 		if err != nil {

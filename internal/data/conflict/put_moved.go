@@ -24,6 +24,8 @@ type placement struct {
 	follows bool
 	// orphaned says that its parent goes.
 	orphaned bool
+	// lacking has the sides that a conflict shows without the row. An ID from before format 5 may be another row's there.
+	lacking [3]bool
 	// parted says that Was is two rows, of which Now is only one.
 	parted bool
 }
@@ -76,7 +78,7 @@ func (o *Open) place(ctx context.Context, chosen []*placement, types func(*table
 func (p *placer) withRescued(ctx context.Context, chosen []*placement) ([]*placement, error) {
 	all := slices.Clip(p.all)
 	for _, row := range chosen {
-		rescued, err := p.rescueChildren(ctx, p.currentTable(row.table), row.Now)
+		rescued, err := p.rescueChildren(ctx, p.currentTable(row.table), row.Now, row.lacking)
 		if err != nil {
 			return nil, err
 		}

@@ -86,6 +86,7 @@ func (o *Open) placementsOf(ctx context.Context, c *record.Conflict, members []r
 	}
 	for _, m := range members {
 		p := &placement{table: m.Table, Change: rowops.Change{Now: m.Sides[chosen.side]}}
+		p.lacking = sidesLacking(m)
 		if p.Was, err = o.ourRow(ctx, m); err != nil {
 			return nil, err
 		}
@@ -104,6 +105,13 @@ func (o *Open) placementsOf(ctx context.Context, c *record.Conflict, members []r
 		placements = append(placements, p)
 	}
 	return placements, nil
+}
+
+func sidesLacking(m record.Member) (lacking [3]bool) {
+	for side, row := range m.Sides {
+		lacking[side] = row.Data == nil
+	}
+	return lacking
 }
 
 // ourRow returns what the working set has of a conflict's row. If ours lacked it, another answer may have brought it back.
@@ -133,7 +141,7 @@ func (o *Open) leaveRow(ctx context.Context, stored *record.Conflict) error {
 	}
 	row, err := o.rowOf(ctx, c)
 	if err == nil {
-		_, err = o.rescueChildren(ctx, c.Table, row)
+		_, err = o.rescueChildren(ctx, c.Table, row, sidesLacking(c.Rows()[0]))
 	}
 	return err
 }
