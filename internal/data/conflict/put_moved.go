@@ -24,6 +24,10 @@ type placement struct {
 	follows bool
 	// orphaned says that its parent goes.
 	orphaned bool
+	// lacking has the sides that a conflict shows without the row. An ID from before format 5 may be another row's there.
+	lacking [3]bool
+	// parted says that Was is two rows, of which Now is only one.
+	parted bool
 }
 
 // A placer carries out placements all at once, so that rows can take each other's keys.
@@ -74,7 +78,7 @@ func (o *Open) place(ctx context.Context, chosen []*placement, types func(*table
 func (p *placer) withRescued(ctx context.Context, chosen []*placement) ([]*placement, error) {
 	all := slices.Clip(p.all)
 	for _, row := range chosen {
-		rescued, err := p.rescueChildren(ctx, p.currentTable(row.table), row.Now)
+		rescued, err := p.rescueChildren(ctx, p.currentTable(row.table), row.Now, row.lacking)
 		if err != nil {
 			return nil, err
 		}
@@ -170,7 +174,7 @@ func (p *placer) put(ctx context.Context, row *placement, types func(*table.Layo
 		}
 	}
 	now := row.Now
-	if id := now.ID(); row.Was.Is(id) { // a side may lack some of the row's births
+	if id := now.ID(); row.Was.Is(id) && !row.parted { // a side may lack some of the row's births
 		now.Data = table.WithID(now.Key, now.Data, rowops.JoinIDs(id, row.Was.ID()))
 	}
 	return p.write(ctx, l, now, values, from)
