@@ -142,10 +142,21 @@ func (t *turn) merge(ctx context.Context) (err error) {
 	if !t.series.inTurn {
 		return nil
 	}
+	return t.check(ctx, drops)
+}
+
+// check looks at what the turn's merge has found, less the open drops that it started with. It may have to start again.
+func (t *turn) check(ctx context.Context, drops *record.Ledger) error {
+	b := t.series.batch
 	tables, found := b.merger.State()
 	t.series.first.follow(b.tables.Catalog(), tables.Catalog())
-	if err := removeAll(found, drops); err != nil {
-		return err
+	for c, err := range drops.All(nil) {
+		if err == nil {
+			err = found.Remove(c)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	if err := t.completeFootprint(ctx, found); err != nil {
 		return err
@@ -343,19 +354,6 @@ func (o *Open) markMasked(ctx context.Context) error {
 		if err == nil && !holds && (c.Key != nil || c.Aspects&record.OfDependency != 0) {
 			stored.Masked = true
 			err = o.conflicts.Update(stored)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// removeAll takes some conflicts out of a ledger.
-func removeAll(from, conflicts *record.Ledger) error {
-	for c, err := range conflicts.All(nil) {
-		if err == nil {
-			err = from.Remove(c)
 		}
 		if err != nil {
 			return err
