@@ -178,7 +178,7 @@ interface Calls {
   unsettle: [{ seen: string }, {}];
   history: [{ from: string; find?: string }, { commits: SpineEntry[]; names: Record<string, string>; newer: boolean }];
   commits: [{ from: string; skip: number }, { commits: Entry[]; more: boolean }];
-  export: [{ table?: string; query?: string; all?: boolean; files: boolean; name: string }, { rows: number; tables?: number; files?: number; name: string; notes?: string[]; address: string }];
+  export: [{ table?: string; query?: string; all?: boolean; files: boolean; plain: boolean; name: string }, { rows: number; tables?: number; files?: number; name: string; notes?: string[]; address: string }];
   merged: [{ commit: string }, Entry[]];
   diff: [DiffRef, DiffSummary];
   "diff-rows": [DiffRef & { table: string; deleted: boolean; skip: number }, TableChanges];

@@ -149,7 +149,9 @@ test("a search that ignores accents gives its total, and its rows are exported b
   await type("{Control+f}jose");
   await see("123 in all", page.locator(".paging"));
   await press("Export");
-  const lines = readFileSync(await (await download(laptop, "csv")).path(), "utf8").trim().split("\n").slice(1);
+  await page.getByLabel("leave out the column trail_row").check();
+  const [headings, ...lines] = readFileSync(await (await download(laptop, "csv")).path(), "utf8").trim().split(/\r?\n/);
+  assert.equal(headings, "id,n,who");
   assert.equal(lines.length, 123);
   assert.ok(lines.every((line) => line.includes("José")));
 

@@ -25,7 +25,7 @@ const comesBack = "You can edit the file and import it later: only what you edit
 async function askFormat({ title, stem, what, formats, hint, search }) {
   const format = select(formats);
   const extent = select([["found", "Only the rows that were found"], ["all", "The whole table"]], search ? "found" : "all");
-  const files = h("input", { type: "checkbox" });
+  const [files, plain] = [h("input", { type: "checkbox" }), h("input", { type: "checkbox" })];
   const hasFiles = now.tables.some((t) => t.files && (what.table ?? t.name) === t.name);
   let exporting = new AbortController();
   const stop = () => exporting.abort();
@@ -34,13 +34,14 @@ async function askFormat({ title, stem, what, formats, hint, search }) {
     exporting = new AbortController();
     await allSent();
     const query = search && extent.value === "found" && await call("found-query", { table: stem, ...search }, exporting.signal);
-    const done = await call("export", { ...(query ? { query } : what), name: `${stem}.${format.value}`, files: files.checked }, exporting.signal);
+    const done = await call("export", { ...(query ? { query } : what), name: `${stem}.${format.value}`, files: files.checked, plain: plain.checked }, exporting.signal);
     const { rows, tables, notes, address, name } = done;
     h("a", { href: address, download: name }).click();
     const beside = `${tables ? ` of ${count(tables, "table")}` : ""}${done.files ? ` and ${count(done.files, "file")}` : ""}`;
     toast(notes ? "note" : "good", `Exported ${count(rows, "row")}${beside} to ${name}.`, notes?.map((note) => h("p", {}, reword(note.replace("--files", `“${withFiles}”`)))));
   }
-  const body = h("div", "stack", search && labelled("Which rows", extent), labelled("Format", format, hint), hasFiles && h("label", "inline", files, withFiles));
+  const body = h("div", "stack", search && labelled("Which rows", extent), labelled("Format", format, hint), hasFiles && h("label", "inline", files, withFiles),
+    h("label", "inline", plain, "It won't come back, so leave out the column trail_row"));
   await ask({ title, body, confirm: "Export", action, stop });
 }
 

@@ -100,7 +100,6 @@ export function rowsBeneath(table, pane, signal, toggled) {
     element.hidden = false;
     sections.forEach((section) => addLevel(top, section));
     toggle.ariaExpanded = "true";
-    pane.rows.act(pane.rows.showLead);
     toggled();
     return levels[1];
   }
@@ -121,7 +120,9 @@ export function rowsBeneath(table, pane, signal, toggled) {
   function goTo(level) {
     if (!level) return;
     level.pane.rows.goToBlank(level.pane.showFound);
-    level.pane.element.parentElement?.scrollIntoView({ block: "nearest" });
+    const show = () => level.pane.element.parentElement?.scrollIntoView({ block: "nearest" });
+    level.pane.rows.act(() => (level.above?.pane.rows.showLead(), show()));
+    show();
   }
 
   /**

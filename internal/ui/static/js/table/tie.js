@@ -35,7 +35,10 @@ export function tieOf({ link, page }, table, columnsAbove) {
     return findOwn(columns).flatMap((position, n) => {
       const row = positions[n] < 0 ? undefined : above;
       const from = { table, row, position: positions[n], column: columnsAbove()[positions[n]]?.name ?? "" };
-      return position < 0 ? [] : [{ position, value: row ? latestCell(row, from.position).value : null, title: positions.length === 1 ? row?.name : undefined, from }];
+      const value = row ? latestCell(row, from.position).value : null;
+      // A name spells out a key that wasn't made up, which the cell shows anyway.
+      const title = value && row?.name.includes(value) ? row.title : row?.name;
+      return position < 0 ? [] : [{ position, value, title: positions.length === 1 ? title : undefined, from }];
     });
   }
 
