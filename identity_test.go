@@ -47,6 +47,12 @@ func playSteps(t *testing.T, db *tabletrail.DB, steps string) {
 		switch verb, rest, _ := strings.Cut(step, " "); verb {
 		case "commit":
 			must(db.Commit(t.Context(), "Step"))
+		case "branch":
+			check(db.Switch(t.Context(), rest, true))
+		case "switch":
+			check(db.Switch(t.Context(), rest, false))
+		case "merge":
+			must(db.Merge(t.Context(), "", rest))
 		case "undo":
 			must(db.Undo(t.Context(), tabletrail.UndoOptions{}))
 		case "revert":
@@ -117,6 +123,29 @@ func TestACommittedTableCannotTakeTheNameOfOneThatIsLongGone(t *testing.T) {
 	playSteps(t, db, "ALTER TABLE u RENAME TO v | commit | ALTER TABLE v RENAME TO u; DROP TABLE t | commit")
 	if _, err := db.Exec(t.Context(), "ALTER TABLE u RENAME TO t"); err == nil || !strings.Contains(err.Error(), "once called t") {
 		t.Errorf("the rename gives %v", err)
+	}
+}
+
+// The rows of two first loads have no marks to tell them apart.
+func TestAnEditNeverReachesTheFirstLoadOfAnotherTable(t *testing.T) {
+	load := func(name, rows string) string {
+		return fmt.Sprintf("CREATE TABLE %s (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO %[1]s SELECT *, NULL FROM (VALUES %s)", name, rows)
+	}
+	start := "branch ben | " + load("t", "(1, 'bay')") + " | commit | switch main | " + load("t", "(1, 'weir'), (2, 'marsh')") +
+		" | commit | branch cy | UPDATE t SET note = 'dry' WHERE id = 1 | commit | switch main | "
+	other := load("u", "(1, 'marsh'), (2, 'weir')")
+	for _, steps := range []string{
+		other + " | commit | ALTER TABLE t RENAME TO o; ALTER TABLE u RENAME TO t | commit | DROP TABLE o | commit",
+		"ALTER TABLE t RENAME TO o | commit | " + other + "; ALTER TABLE u RENAME TO t | commit | DROP TABLE o | commit",
+		"DELETE FROM t WHERE id = 1 | commit | merge ben",
+	} {
+		for range 6 { // which table's ID is kept is a matter of chance
+			db := newDB(t, "CREATE TABLE first (id INTEGER)")
+			playSteps(t, db, start+steps+" | merge cy")
+			if one(db.SQL(), "SELECT count(*) FROM t WHERE note IS NOT NULL") != int64(0) || must(must(db.State()).CountConflicts(t.Context())) == 0 {
+				t.Fatalf("%s\ndoesn't clash with the note", steps)
+			}
+		}
 	}
 }
 

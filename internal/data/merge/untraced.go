@@ -40,6 +40,9 @@ func (s *step) lostTrack(ctx context.Context, p *tablePlan, side Side) (bool, er
 	if p.Rekeyed && !p.Layout.Pinned || p.Sides[side] != nil && s.version(side).Facts.Refilled(p.Sides[side].ID) {
 		return true, nil
 	}
+	if was, now := p.Sides[Base], p.Sides[side]; was != nil && now != nil && was.ID != now.ID && !now.Keyless() {
+		return true, nil // another table has its name, and their rows without marks may have the same keys by chance
+	}
 	past, err := s.pastOf(side)
 	if err != nil {
 		return false, err

@@ -12,6 +12,7 @@ import (
 	"tabletrail/internal/data/merge/schemaops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/tree"
 )
 
 // Align returns a blank plan for each table that any side has.
@@ -123,7 +124,37 @@ func (m *merger) planSharedTable(ctx context.Context, p *Table) error {
 	if p.Sides[Ours].Keyless() && base != nil && (p.Sides[Ours].ID != base.ID || p.Sides[Theirs].ID != base.ID) {
 		return m.planRealignment(ctx, p)
 	}
+	return m.planUnion(ctx, p)
+}
+
+// planUnion is for a table that each side has made. A row without a mark from one of them may come under the key of one
+// that the other has deleted. An ID that neither has then makes later merges doubt such rows.
+func (m *merger) planUnion(ctx context.Context, p *Table) error {
+	if p.Sides[Base] != nil || p.Sides[Ours].ID == p.Sides[Theirs].ID || p.Sides[Ours].Keyless() {
+		return nil
+	}
+	joins := Theirs
+	if p.schema.ID == p.Sides[Theirs].ID {
+		joins = Ours
+	}
+	rows, errJoins := m.Rows(ctx, p, joins)
+	others, err := m.Rows(ctx, p, joins.Other())
+	if err := errors.Join(errJoins, err); err != nil {
+		return err
+	}
+	for c, err := range tree.Diff(others, rows) {
+		if err != nil || c.New != nil && table.BirthOf(c.New) == 0 {
+			p.schema.ID = p.jointID()
+			return err
+		}
+	}
 	return nil
+}
+
+// jointID returns an ID that follows from those of both sides.
+func (p *Table) jointID() table.ID {
+	ids := slices.Sorted(slices.Values([]table.ID{p.Sides[Ours].ID, p.Sides[Theirs].ID}))
+	return table.ID(chunk.Sum(fmt.Append(nil, ids)).Short())
 }
 
 // isUnmatched reports whether the sides' rows of a table are known to have no common base. A table that both have made may
@@ -164,9 +195,8 @@ func (m *merger) planRealignment(ctx context.Context, p *Table) error {
 		}
 	}
 	// The merged rows have the base's keys. An identity that no side has makes later merges line them up too.
-	ids := slices.Sorted(slices.Values([]table.ID{p.Sides[Ours].ID, p.Sides[Theirs].ID}))
 	p.Materialize = true
-	p.schema.ID = table.ID(chunk.Sum(fmt.Append(nil, ids)).Short())
+	p.schema.ID = p.jointID()
 	return nil
 }
 
