@@ -52,9 +52,11 @@ So a birth starts with four bytes that its commit lists, and the index of histor
 
 - **The first key leaked.** A row that was imported under a person's number, and got a pseudonym before the commit, kept that number in its mark. A commit now gives such a row its present key as its first.
   The search was a second diff, and made large scattered commits cost 25 s in place of 18. Writers that know they moved nothing now say so, and the commit skips it.
-- **Rows without a key were matched one by one.** A rebuild with `SELECT n * 2` made 10 into 20, which then took the old 20's ID, and a colleague's note. Two rows that traded values before a rebuild did the same. Now all the committed rows must come back in their order, or none does.
+- **Rows without a key were matched one by one.** A rebuild with `SELECT n * 2` made 10 into 20, which then took the old 20's ID, and a colleague's note. Two rows that traded values before a rebuild did the same. Now all the committed rows must come back, or none does, and in their order unless they were copied unedited.
 - **A rebuild took its IDs from the committed table.** After a rename in the same commit, it then looked like a new table, or lost a column. The working set now remembers the table as it was dropped.
 - **Undo made old work look new.** A commit of 0.4.0 that was undone and committed again had format 5's stamp, and rows without marks. Such a commit now says so, and merges doubt the tables in which it may have passed keys on.
+- **Two first loads have the same IDs.** Without marks, site 1 of any table is the same row. If one table took another's name by renames, or two sides each made it, a note landed on a stranger's row.
+  Marking first loads would have ended that for a quarter more bytes, but not for the tables of earlier releases. A merge now doubts unmarked rows where the table's ID differs from the base's, and a table that two sides made gets a third ID.
 - **A photo was sent again.** Marks made edits look larger, so a commit chose to hold its table whole. They pack to almost nothing, and no longer count there.
 
 ## What it costs

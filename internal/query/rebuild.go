@@ -43,12 +43,12 @@ func (s *Session) finishFilling(ctx context.Context, m *modification) error {
 	}
 	due := false
 	if at := head.Catalog.PositionOf(m.table.ID); at < 0 {
-		due = m.noteCopy(head.Catalog)
-	} else if due, err = m.refillsKeyless(head.At(at)); err != nil {
-		return err
+		due, err = m.noteCopy(ctx, head)
+	} else {
+		due, err = m.refillsKeyless(head.At(at))
 	}
-	if !due {
-		return nil
+	if !due || err != nil {
+		return err
 	}
 	data, err := m.next.Editor.Snapshot(ctx)
 	if err == nil {
@@ -61,16 +61,19 @@ func (s *Session) finishFilling(ctx context.Context, m *modification) error {
 }
 
 // noteCopy records from which committed tables the INSERT has filled a new one, and reports whether there are any.
-func (m *modification) noteCopy(committed *table.Catalog) (isCopy bool) {
-	catalog := m.next.Editor.Catalog()
-	read := namedIn(catalog, m.SourceQuery(), map[string]bool{})
-	for _, l := range catalog.Tables {
-		if read[table.Fold(l.Name)] && committed.Has(l.ID) {
-			m.next.Work.NoteCopy(m.table.ID, l.ID)
+func (m *modification) noteCopy(ctx context.Context, head table.Snapshot) (isCopy bool, err error) {
+	now, err := m.next.Editor.Snapshot(ctx)
+	if err != nil {
+		return false, err
+	}
+	read := namedIn(now.Catalog, m.SourceQuery(), map[string]bool{})
+	for _, t := range now.Tables() {
+		if at := head.Catalog.PositionOf(t.ID); at >= 0 && read[table.Fold(t.Name)] {
+			m.next.Work.NoteCopy(m.table.ID, t.ID, t.Rows.Root() != head.At(at).Rows.Root())
 			isCopy = true
 		}
 	}
-	return isCopy
+	return isCopy, nil
 }
 
 // refillsKeyless reports whether the INSERT found a table without a key with fewer rows than it was committed with.

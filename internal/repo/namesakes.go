@@ -18,14 +18,24 @@ import (
 
 // NoteCopy records that a table which isn't committed has been filled from one that is. If it takes that one's name, it
 // takes its ID, even if the original is kept under another name.
-func (w *Work) NoteCopy(copied, original table.ID) {
+func (w *Work) NoteCopy(copied, original table.ID, isEdited bool) {
 	w.Facts = w.Facts.WithOnce(history.Field{Tag: history.TagFilledFrom, Table: copied, Bytes: []byte(original)})
+	if isEdited {
+		w.Facts = w.Facts.WithMark(history.TagFilledFrom, original)
+	}
 }
 
 func (w *Work) isCopy(copied, original table.ID) bool {
-	return slices.ContainsFunc(w.Facts, func(f history.Field) bool {
-		return f.Tag == history.TagFilledFrom && f.Table == copied && string(f.Bytes) == string(original)
-	})
+	return slices.ContainsFunc(w.copiesOf(original), func(f history.Field) bool { return f.Table == copied })
+}
+
+// wasCopiedUnedited reports whether a table has been copied, and only ever as it was committed.
+func (w *Work) wasCopiedUnedited(original table.ID) bool {
+	return len(w.copiesOf(original)) > 0 && !w.Facts.Marks(history.TagFilledFrom, original)
+}
+
+func (w *Work) copiesOf(original table.ID) history.Fields {
+	return w.Facts.Without(func(f history.Field) bool { return f.Tag != history.TagFilledFrom || string(f.Bytes) != string(original) })
 }
 
 // noteAltered records each committed table that a catalog declares otherwise, in place of its last version under that name.

@@ -14,7 +14,7 @@ import (
 
 // A table without a key has no place at which to compare a new row. So once a query has filled it, each row that it made
 // is looked for among the committed rows that are gone. Of several that are equal, any is as good as another.
-// They must all be found, and in their order: if any has been changed, one may have come to equal another.
+// They must all be found: if any has been changed, one may have come to equal another.
 
 // A homecoming is a new row that equals a committed one.
 type homecoming struct {
@@ -23,7 +23,7 @@ type homecoming struct {
 }
 
 // FindReturned returns the tables with such rows of the named one as the committed rows again. They get their hidden
-// keys back too.
+// keys back too, if they are in their order. Another order may mean that rows have traded values, unless they were copied unedited.
 func (w *Work) FindReturned(ctx context.Context, data table.Snapshot, name string) (table.Snapshot, error) {
 	head, err := w.Repo.Graph.Snapshot(ctx, w.Head)
 	if err != nil {
@@ -38,13 +38,17 @@ func (w *Work) FindReturned(ctx context.Context, data table.Snapshot, name strin
 	if len(returned) == 0 || err != nil {
 		return data, err
 	}
-	if !slices.IsSortedFunc(returned, func(a, b homecoming) int { return bytes.Compare(a.to, b.to) }) {
+	inOrder := slices.IsSortedFunc(returned, func(a, b homecoming) int { return bytes.Compare(a.to, b.to) })
+	if !inOrder && !w.wasCopiedUnedited(now.ID) {
 		return data, nil
 	}
 	editor := data.Edit()
 	rows, err := editor.Table(name)
 	for i := 0; i < len(returned) && err == nil; i++ {
 		h := returned[i]
+		if !inOrder {
+			h.to = h.from
+		}
 		err = errors.Join(rows.Carry(h.from, nil), rows.Carry(h.to, table.WithID(h.to, h.cells, h.id)))
 	}
 	if err != nil {
