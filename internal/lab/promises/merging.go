@@ -26,6 +26,8 @@ type question struct {
 	Source, Table, Row, Column string
 	// Rule is what a conflict row of that kind says of theirs.
 	Rule string
+	// Closed is 1 if the row has ours as its base.
+	Closed int
 }
 
 func (q question) place() ledger.Place {
@@ -39,7 +41,7 @@ func (q question) where() string {
 
 func (l *laptop) questions() []question {
 	return query[question](l, `SELECT DISTINCT source, table_name AS "table", `+placeRow+` AS "row", coalesce(column_name, '') AS "column",
-		iif(kind = 'rule', theirs, '') AS "rule" FROM trail_conflicts WHERE NOT (`+aboutAKey+`) ORDER BY 3, 2, 4`)
+		kind IN ('cell', 'delete') AND base IS ours AND (base NOT NULL OR column_name <> 'n') AS closed, iif(kind = 'rule', theirs, '') AS "rule" FROM trail_conflicts WHERE NOT (`+aboutAKey+`) ORDER BY 3, 2, 4`)
 }
 
 // noteMerge records the merge that has just been made of ours and theirs, open or not. theirs is "" if there were several.
@@ -146,7 +148,7 @@ func (l *laptop) answerAboutKeys() (answers []ledger.Answer) {
 func (l *laptop) answer(open []question, name string) (answers []ledger.Answer) {
 	var statements []string
 	for _, q := range open {
-		a := ledger.Answer{Source: l.headOf(q.Source), Place: q.place(), Take: l.drawTake(q), Whole: strings.Contains(q.Rule, allElse)}
+		a := ledger.Answer{Source: l.headOf(q.Source), Place: q.place(), Take: l.drawTake(q), Whole: strings.Contains(q.Rule, allElse), Closed: q.Closed == 1}
 		if at := slices.IndexFunc(answers, func(a ledger.Answer) bool { return a.Place.Row == "" }); at >= 0 && hasWhole(open) {
 			a.Take = answers[at].Take
 		}

@@ -177,6 +177,11 @@ func firstQuestion(ctx context.Context, open *conflict.Open, w *repo.Work, whole
 	return first, nil
 }
 
+func hasOursAsBase(row conflict.Row) bool {
+	base := slices.Index(conflicts.Columns(), "base")
+	return row.Values[base].Equal(row.Values[base+1])
+}
+
 func textIn(row conflict.Row, column string) string {
 	if v := row.Values[slices.Index(conflicts.Columns(), column)]; !v.IsNull() {
 		return string(v.Bytes())
@@ -203,6 +208,7 @@ func placeOfConflict(row conflict.Row) ledger.Place {
 func (p *process) answer(ctx context.Context, w *repo.Work, open *conflict.Open, q question) (ledger.Answer, error) {
 	key := p.laptop.newKey()
 	answer := ledger.Answer{Place: q.place, Take: p.drawTake(q, key), Whole: q.whole}
+	answer.Closed = q.rows[0].Revised && textIn(q.rows[0], "kind") != "rule" && hasOursAsBase(q.rows[0])
 	given := conflict.Answer{Take: string(answer.Take)}
 	if answer.Take == ledger.Value {
 		if q.place.Column != "status" {

@@ -30,6 +30,9 @@ type Answer struct {
 	Value string `json:",omitempty"`
 	// Whole says that a rule's conflict row warned that nothing of the source can land without what it holds.
 	Whole bool `json:",omitempty"`
+	// Closed says that the conflict row had ours as its base. It asked only because an answer for an earlier source had
+	// settled that row, and its theirs was what the merge would give.
+	Closed bool `json:",omitempty"`
 }
 
 // merge adds a node for each parent after the first, since a merge of many ends as merging one at a time would.
@@ -46,11 +49,12 @@ func (l *Ledger) merge(hash string, c Commit) (n *node) {
 		}
 	}
 	ours := l.history(c.Parents[0])
+	settled := map[Place]bool{}
 	for _, source := range c.Parents[1:] {
 		m := l.meet(ours, l.history(source))
 		n = l.newNode(hash, m.both)
 		n.author = c.Author
-		turn := &step{meeting: m, node: n, deed: c.Deed, answers: answers[l.byHash[source]], held: m.heldByRules(c.Reviews)}
+		turn := &step{meeting: m, node: n, deed: c.Deed, answers: answers[l.byHash[source]], held: m.heldByRules(c.Reviews), settled: settled}
 		if l.takesAll[source] {
 			l.want(NoSideIsPicked, turn.wasWarned(), "%.12s drops all of a branch, and no conflict row said that it would", hash)
 			turn.deed.Rejects = true
@@ -59,10 +63,15 @@ func (l *Ledger) merge(hash string, c Commit) (n *node) {
 			l.rejections = append(l.rejections, rejection{node: n, left: m.theirs.minus(m.ours)})
 		}
 		turn.run()
+		for p, a := range turn.answers {
+			settled[rowOf(p)] = settled[rowOf(p)] || a.Take != Ours
+		}
 		ours = n.history
 	}
 	return n
 }
+
+func rowOf(p Place) Place { return Place{Table: p.Table, Row: p.Row} }
 
 // A step merges one parent.
 type step struct {
@@ -71,6 +80,8 @@ type step struct {
 	deed    Deed
 	answers map[Place]Answer
 	held    map[*story]Clash
+	// settled has the rows that answers for earlier sources have changed.
+	settled map[Place]bool
 }
 
 func (m *step) run() {
@@ -119,7 +130,7 @@ func (m *step) eventAt(s *story) *event {
 	answer, answered := m.answers[s.Place]
 	m.count(clash, answered)
 	m.want(NoSideIsPicked, answered || clash != Must, "the merge %.12s picked a side for %v", m.node.hash, s.Place)
-	m.want(OnlyClashesWait, !answered || clash != Never, "the merge %.12s had a conflict row for %v, which doesn't clash", m.node.hash, s.Place)
+	m.want(OnlyClashesWait, !answered || m.mayAsk(answer, clash), "the merge %.12s had a conflict row for %v, which doesn't clash", m.node.hash, s.Place)
 	m.want(RulesHold, ruled || answered || !m.deed.Reviews || m.held[s] != Must, "the review %.12s took %v, and never asked about the rule", m.node.hash, s.Place)
 
 	var e *event
@@ -139,6 +150,11 @@ func (m *step) eventAt(s *story) *event {
 		e.trusted = true
 	}
 	return e
+}
+
+// mayAsk reports whether the conflict row of an answer had a reason.
+func (m *step) mayAsk(a Answer, clash Clash) bool {
+	return clash != Never || a.Closed && m.settled[rowOf(a.Place)]
 }
 
 // letsThrough reports whether theirs brings anything at a place that a rule may hold. Ours may have the write already, from a
@@ -218,6 +234,9 @@ func (m *step) reject(s *story) *event {
 func (m *step) decide(s *story, a Answer) *event {
 	kept, lost := s.at(m.ours), s.at(m.theirs)
 	e := &event{take: a.Take, knew: kept.in.or(lost.in), trusted: m.deed.Curator}
+	if a.Take == Theirs && a.Closed && s.isCount {
+		return e // both sides' changes stand
+	}
 	switch a.Take {
 	case Add:
 		e.write = m.addedAgain(s)
