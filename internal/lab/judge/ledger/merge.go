@@ -159,14 +159,14 @@ func (m *step) count(clash Clash, answered bool) {
 }
 
 // keepOut returns the event that leaves out what the merge drops, or nil if that is out already. A decision that the
-// other side made too, and has gone on from, gives way. A write that the base holds back comes with its review branch,
-// though it was turned down on another.
+// other side made too, and has gone on from, gives way, and two sides that show the same writes keep those.
+// A write that the base holds back comes with its review branch, though it was turned down on another.
 func (m *step) keepOut(s *story) *event {
 	ours, theirs := m.sides(s)
 	if ours.repeats(theirs) {
 		ours, theirs = theirs, ours
 	}
-	if theirs.repeats(ours) {
+	if theirs.repeats(ours) || ours.live.equals(theirs.live) {
 		merged := s.at(m.both)
 		if merged.live.equals(ours.live) {
 			return nil
