@@ -14,3 +14,7 @@ The tester of the fixes of moves and recovery, a model, found that one bad bit i
 A home that 0.3.0 moved gets that file when somebody runs `remote home` with both hosts in reach.
 
 `emptied-former-home-becomes-a-second-home` shows what is left, and is expected to fail.
+
+## Since 0.5.0
+
+Only a curator may recover a home of which nothing is left, so the script passes. A curator who missed the move could still do it.

@@ -10,3 +10,7 @@
 In that one case the copy's rules judge the home's work on the branch together with the sync, so `most-rows` may hold it there. Telling copies of every branch of the home would end that, but would change what each laptop takes for the survey's branches.
 
 `copied-stick-sums-a-settled-side-branch` shows that case, and is expected to fail.
+
+## Since 0.5.0
+
+It went with its feature: see [one judge](../one-judge.md).

@@ -8,4 +8,8 @@
 - **Script.** `guards/curators-merge-from-the-stick-is-held-if-carried-from-a-side-branch.sh`.
 - **Likeliest cure.** Run them for each shared branch in the cargo. For Carla's own unsent merge, leave the loads that it accepts behind until she syncs that branch.
 
-It is open. No fix was tried, since the cure reshapes `carry_merged.go` for every branch, and there was no time to test that.
+It was open in 0.4.0. No fix was tried, since the cure reshapes `carry_merged.go` for every branch, and there was no time to test that.
+
+## Since 0.5.0
+
+It went with its feature: see [one judge](../one-judge.md).

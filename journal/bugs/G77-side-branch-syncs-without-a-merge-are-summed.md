@@ -9,4 +9,8 @@
 - **Builds.** A gap in G74's fix, and no regression. 3d332976 and 0.3.0 fail the script another way: the rows don't reach `north`, and nothing waits.
 - **Rank** 3.
 
-It is open. There was no time to try a fix.
+It was open in 0.4.0. There was no time to try a fix.
+
+## Since 0.5.0
+
+It is mended, since side branches are not judged.

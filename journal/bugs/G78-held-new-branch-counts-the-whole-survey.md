@@ -9,4 +9,8 @@
 - **Builds.** 3d332976 and 0.3.0 have it.
 - **Rank** 4.
 
-It is open. There was no time to try a fix.
+It was open in 0.4.0. There was no time to try a fix.
+
+## Since 0.5.0
+
+It went with its feature: see [one judge](../one-judge.md).

@@ -12,3 +12,7 @@
 The two listings first came one after the other. `TestSavingComesFirstWhenReadsAreCapped` then failed in about one run of five, against one of 27 without the fix.
 The simulation draws its faults from the clock, so a longer first push gives the storm other ones. One laptop then had a poll dropped, and waited almost 2 s more for an answer, apparently throttled.
 With the listings side by side, which saves a round trip, 44 runs of 44 passed. That is another draw, and the slow tail under a cap on reads is still there.
+
+## Since 0.5.0
+
+It is mended. A new host gets its manifest before any pack, so a host with packs and no manifest is always refused.

@@ -10,3 +10,7 @@
 After a recovery that work can still wait again, as a deleted branch can come back. If every deleted head counted there, waiting work would be dropped once somebody had tried it on a branch since deleted.
 
 `reviewed-work-waits-again-after-recovery` shows that, and is expected to fail.
+
+## Since 0.5.0
+
+It went with its feature: see [one judge](../one-judge.md).

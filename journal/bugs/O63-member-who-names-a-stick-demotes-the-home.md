@@ -1,4 +1,4 @@
-# O63: a member who named a stick converted the real host, and made it a carrier (partly open)
+# O63: a member who named a stick converted the real host, and made it a carrier
 
 - **Found by** the tester of the operator's tools, a model.
 - **How it showed.** In a survey of 0.2.0, a member whose `origin` was the stick named that the home, and synced with the real host. Its rules then applied no more.
@@ -7,4 +7,8 @@
 - **Tests.** `member-who-names-stick-converts-and-demotes-home`. `member-who-names-absent-stick-converts-home` is expected to fail.
 - **Cost.** A member who upgrades early, and has the home's folder in reach, waits for a curator on the stick too.
 
-**Still open.** If the real host is a folder, and the stick that he named is unplugged, he still converts the host. A first version refused that too, and so stopped a crew that upgrades in the field, which looks just the same (`TestUpgradeAsksWhichOfSeveralRemotesIsTheHome`).
+**Open in 0.4.0.** If the real host is a folder, and the stick that he named is unplugged, he still converts the host. A first version refused that too, and so stopped a crew that upgrades in the field, which looks just the same (`TestUpgradeAsksWhichOfSeveralRemotesIsTheHome`).
+
+## Since 0.5.0
+
+It is mended. That crew is refused too, until a curator has converted the home.

@@ -15,3 +15,7 @@ The tester of the core, a model, found it.
 The rejection still takes the merged commits of `main` out of `lab`, and a later merge into `main` asks about them. Nothing in a commit says which branch it was made for, so they can't be told from a private branch that the rejected sync brought.
 
 `reviews/rejection-on-side-branch-takes-out-merged-main` shows that, and is expected to fail.
+
+## Since 0.5.0
+
+It went with its feature: see [one judge](../one-judge.md).
