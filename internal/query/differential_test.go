@@ -80,6 +80,7 @@ func TestOuterJoinKeepsARowThatNoLikeMatches(t *testing.T) {
 }
 
 func TestRandomSQLAgreesWithSQLite(t *testing.T) {
+	long.Only(t)
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"tabletrail/internal/data/merge"
+	"tabletrail/internal/lab/long"
 )
 
 var (
@@ -53,6 +54,7 @@ type fieldwork struct {
 const keys = 5
 
 func TestRandomHistoriesLoseNoEdit(t *testing.T) {
+	long.Only(t)
 	eachSeed(t, func(l *lab, random *rand.Rand) {
 		l.exec("CREATE TABLE t (id INTEGER PRIMARY KEY, c0_ INT, c1_ INT); CREATE TABLE z (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO z VALUES (1, 0)").commit()
 		f := &fieldwork{lab: l, random: random, knows: map[string]knowledge{}, columns: 2}

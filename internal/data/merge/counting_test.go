@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"tabletrail/internal/data/merge"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/repo"
 )
 
@@ -71,6 +72,7 @@ const censusTables = `CREATE TABLE a (id INTEGER PRIMARY KEY, n COUNTER); INSERT
 	CREATE TABLE found (id INTEGER PRIMARY KEY, n COUNTER, name TEXT); CREATE TABLE loose (id INTEGER, n COUNTER)`
 
 func TestRandomHistoriesCountEachSightingOnce(t *testing.T) {
+	long.Only(t)
 	for name, s := range map[string]season{
 		"reverts, restores and typed totals": {undoing: true},
 		"restores from other branches":       {undoing: true, copying: true},

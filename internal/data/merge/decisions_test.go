@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tabletrail"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/repo"
 )
 
@@ -143,6 +144,7 @@ func TestOursLeavesOutARowThatTheCuratorDeleted(t *testing.T) {
 }
 
 func TestAClashOfPhotosIsToldInOneShortLine(t *testing.T) {
+	long.Only(t)
 	fleet := newFleet(t, "CREATE TABLE p (id INTEGER PRIMARY KEY, photo BLOB); INSERT INTO p VALUES (1, zeroblob(9000000)), (2, NULL)", "ana", "ben")
 	fleet["ana"].sync("UPDATE p SET photo = zeroblob(iif(id = 1, 9000001, 1000))", "landed")
 	fleet["ben"].sync("DELETE FROM p WHERE id = 1; UPDATE p SET photo = zeroblob(1000) || x'01'", "in-review")

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tabletrail/internal/data/merge"
+	"tabletrail/internal/lab/long"
 )
 
 // familyBase has parents with names that never change, and children that carry the name of each parent that they were given.
@@ -101,6 +102,7 @@ func TestChildrenWaitWithAChainOfMoves(t *testing.T) {
 
 // Parents move among a few keys, and their children may follow them. No child may change parents, before review or after.
 func TestSplitKeepsChildrenWithMovedParents(t *testing.T) {
+	long.Only(t)
 	const move = "UPDATE sites SET id = $y WHERE id = $x"
 	statements := []string{
 		move, move, move, "UPDATE sites SET id = 9 WHERE id = $y; " + move + "; UPDATE sites SET id = $x WHERE id = 9",

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tabletrail/internal/data/merge"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/repo"
 )
 
@@ -41,6 +42,7 @@ func TestAKeyThatWasUsedAgainUnderAnotherTypeClashes(t *testing.T) {
 
 // Only main is indexed. So the same work is done on main and on another branch, and merged with the same from elsewhere.
 func TestAMergeComesOutAlikeWithAndWithoutTheIndex(t *testing.T) {
+	long.Only(t)
 	for seed := range uint64(60) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -11,6 +11,7 @@ import (
 
 	"tabletrail/internal/data/merge"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/repo"
 )
 
@@ -76,6 +77,7 @@ func (l *lab) migrate(random *rand.Rand, branch string) {
 // Whatever two sides do to rows, definitions and constraints: the directions agree on whether they clash, a clean
 // merge is valid and the same both ways, and taking either side throughout ends with valid tables.
 func TestRandomMigrationsAlwaysEndValid(t *testing.T) {
+	long.Only(t)
 	eachSeed(t, func(l *lab, random *rand.Rand) {
 		l.exec(migrationBase).commit()
 		sides := []string{"ana", "ben", "caz"}

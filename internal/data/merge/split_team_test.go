@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/repo"
 )
 
@@ -211,6 +212,7 @@ func (s *team) wanted() string {
 }
 
 func TestEveryEditIsKeptUnderBothRules(t *testing.T) {
+	long.Only(t)
 	for seed := range *splitSeeds / 3 {
 		for _, hold := range []string{"rows", "backlog"} {
 			t.Run(fmt.Sprint(seed, hold), func(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"tabletrail/internal/data/rules"
 	"tabletrail/internal/data/split"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/repo"
 )
 
@@ -228,6 +229,7 @@ func forSeeds(t *testing.T, play func(*lab, *rand.Rand)) {
 }
 
 func TestSplitChangesNothingForTheCurator(t *testing.T) {
+	long.Only(t)
 	forSeeds(t, func(l *lab, random *rand.Rand) {
 		l.exec(splitBase).commit()
 		definitions := random.IntN(2) == 0
@@ -242,6 +244,7 @@ func TestSplitChangesNothingForTheCurator(t *testing.T) {
 
 // A laptop that is closed once it is saved never hears of the split, and may edit, delete or take back what is held.
 func TestReviewShowsTheLastWordOfALaptopThatHasNotHeard(t *testing.T) {
+	long.Only(t)
 	forSeeds(t, func(l *lab, random *rand.Rand) {
 		l.exec(splitBase).commit()
 		workAtRandom(l, random, "ana", false)
@@ -295,6 +298,7 @@ func (h *host) meetInLandedRows(own, other *history.Commit) bool {
 // Laptops of every kind of change meet each other's splits, in turn. Each commit that comes of it must keep its constraints.
 // Holding a whole backlog is the last resort, and must be rare.
 func TestSplitsOfSplitsStaySound(t *testing.T) {
+	long.Only(t)
 	var wholes atomic.Uint64
 	t.Cleanup(func() {
 		t.Logf("%d backlogs waited whole", wholes.Load())

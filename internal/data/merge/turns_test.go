@@ -11,6 +11,7 @@ import (
 	"tabletrail/internal/base/disk/crashfs"
 	"tabletrail/internal/data/conflict"
 	"tabletrail/internal/data/merge"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/query"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/repo"
@@ -209,10 +210,12 @@ func reviewInGroups(l *lab, side merge.Side, groups [][]string) (reviews []revie
 
 // Whatever the branches did, and whatever their names: a review of all at once ends as reviewing them one at a time does.
 func TestRandomReviewsOfManyEqualOneAtATime(t *testing.T) {
+	long.Only(t)
 	eachSeed(t, func(l *lab, random *rand.Rand) { compareReviews(l, workApart(l, random, reviewStatement)) })
 }
 
 func TestRandomReviewsOfManyWithMovesEqualOneAtATime(t *testing.T) {
+	long.Only(t)
 	statement := func(random *rand.Rand, definitions bool) string {
 		if random.IntN(4) > 0 {
 			return reviewStatement(random, definitions)
@@ -264,6 +267,7 @@ func checkTold(l *lab, branch string) {
 // With another side for each branch, and the branches decided in any order, a review still ends with valid tables, and
 // nothing goes unannounced.
 func TestRandomReviewsWithMixedDecisionsEndValid(t *testing.T) {
+	long.Only(t)
 	eachSeed(t, func(l *lab, random *rand.Rand) {
 		laptops := workApart(l, random, reviewStatement)
 		for _, order := range orders(laptops) {

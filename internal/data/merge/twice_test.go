@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tabletrail/internal/data/merge"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/repo"
 )
 
@@ -39,6 +40,7 @@ func doTwice(l *lab, start, what string, setsCounts bool, do func()) {
 }
 
 func TestRandomMigrationsDecidedOrUndoneTwice(t *testing.T) {
+	long.Only(t)
 	eachSeed(t, func(l *lab, random *rand.Rand) {
 		l.exec(migrationBase).commit()
 		for _, side := range []string{"ana", "ben", "caz"} {

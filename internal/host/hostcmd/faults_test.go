@@ -159,6 +159,7 @@ func (r *rig) awaitVerdicts(running []int) {
 // A write is on a bare majority. Then one of its holders forgets it and the others
 // go down, which leaves a majority that has never heard of it.
 func TestForgetfulMajorityRefuses(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for _, c := range []struct {
 		name  string
@@ -211,6 +212,7 @@ func TestForgetfulMajorityRefuses(t *testing.T) {
 
 // A disk of another cluster has the longer log. It may be from before clusters had an identity, and so may the others.
 func TestDiskOfAnotherClusterIsRefused(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for name, unmarked := range map[string][]int{"all marked": nil, "stranger unmarked": {0}, "others unmarked": {1, 2}} {
 		t.Run(name, func(t *testing.T) {
@@ -264,6 +266,7 @@ func TestCutOffLeaderRefuses(t *testing.T) {
 }
 
 func TestLostCopiesAreMadeAgain(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	r := newRig(t, 5)
 	body := func(i int) []byte { return bytes.Repeat([]byte{byte(i)}, i*i*400) }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tabletrail/internal/bucket"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/repo"
 )
 
@@ -39,6 +40,7 @@ func smallEdit(seed uint64) func(context.Context, *repo.Repo) error {
 }
 
 func TestNoQueryOrEditPaysForASync(t *testing.T) {
+	long.Only(t)
 	Bubble(t, func(t *testing.T) {
 		writer := Found(t, bucket.NewMemory(), Noise(1, 0, 12_000, 900))
 		l := writer.Clone()

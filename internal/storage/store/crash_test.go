@@ -11,6 +11,7 @@ import (
 	"tabletrail/internal/base/disk"
 	"tabletrail/internal/base/disk/crashfs"
 	"tabletrail/internal/base/must"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -121,6 +122,7 @@ func wantUsable(t *testing.T, fsys *crashfs.FS, roots ...chunk.Hash) {
 }
 
 func TestCrashAtEveryWritePoint(t *testing.T) {
+	long.Only(t)
 	for _, sc := range scenarios {
 		t.Run(sc.name, func(t *testing.T) {
 			t.Parallel()
