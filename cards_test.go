@@ -201,7 +201,10 @@ func answerAtRandom(t *testing.T, db *tabletrail.DB, random *rand.Rand) {
 }
 
 func TestADeletionThatMeetsTwoEditsGivesWhatTheCardShows(t *testing.T) {
-	const deletion, note, thirty, forty = "DELETE FROM samples", "UPDATE samples SET note = 'b'", "UPDATE samples SET n = 30", "UPDATE samples SET n = 40"
+	const deletion = "DELETE FROM samples"
+	const note = "UPDATE samples SET note = 'b'"
+	const thirty = "UPDATE samples SET n = 30"
+	const forty = "UPDATE samples SET n = 40"
 	for name, story := range map[string]struct {
 		work  [3]string
 		first string // Dan's card gets this answer first, if any

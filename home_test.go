@@ -142,7 +142,8 @@ func TestACopyOfABucketServersFolderIsNotTheHome(t *testing.T) {
 	for range 2 { // each server is started twice
 		for dir, isHome := range map[string]bool{town: true, camp: false} {
 			endpoint, stop := start(dir)
-			if ben := cloneAs(t, "ben", "s3://surveys/rivers", endpoint); isHome {
+			ben := cloneAs(t, "ben", "s3://surveys/rivers", endpoint)
+			if isHome {
 				ben.wantRole("origin", true)
 			} else {
 				ben.wantClosed("origin")

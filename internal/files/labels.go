@@ -193,7 +193,9 @@ func (im *importer) newLabelling(ctx context.Context, c *claim) (*labelling, err
 // restart comes before each scan. l may be nil.
 func (l *labelling) restart() {
 	if l != nil {
-		l.seen, l.beside, l.skipped = newRanks(l.count), newRanks(l.count), newRanks(l.count)
+		l.seen = newRanks(l.count)
+		l.beside = newRanks(l.count)
+		l.skipped = newRanks(l.count)
 	}
 }
 

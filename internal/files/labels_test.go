@@ -58,7 +58,9 @@ func TestAnExportComesBackExactlyOnAnyLaptop(t *testing.T) {
 		labels, ids := d.labels("t.csv"), random.Perm(30)
 		var rows, want, marked []string
 		for i, label := range labels {
-			id, n, mark := i+1, 1+random.IntN(2), ""
+			id := i + 1
+			n := 1 + random.IntN(2)
+			mark := ""
 			switch random.IntN(4) {
 			case 0:
 				continue
@@ -183,7 +185,8 @@ func TestAFilteredExportDeletesOnlyItsOwnRows(t *testing.T) {
 				d.discard()
 			}
 			check()
-			if d.forgetFiles(); c.isNamedElsewhere {
+			d.forgetFiles()
+			if c.isNamedElsewhere {
 				check()
 			} else {
 				d.refuse("t", "back.csv", replace, "only the laptop that exported it")

@@ -288,7 +288,8 @@ func (o *overwriting) searchLoads(head *origin.Record, committed tree.Tree) erro
 	for change, err := range tree.Diff(o.current, o.rows) {
 		if err == nil && change.Old != nil && !o.written[maphash.Bytes(o.seed, change.Key)] {
 			row, rowErr := origin.Row(o.layout, committed, change.Key)
-			if err = rowErr; row != nil {
+			err = rowErr
+			if row != nil {
 				err = o.weigh(s, change.Key, nil, row)
 			}
 		}

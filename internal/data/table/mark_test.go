@@ -33,7 +33,9 @@ func TestAMarkHoldsAnyIDUnderAnyKey(t *testing.T) {
 }
 
 func TestAJoinedRowIsEachOfItsParts(t *testing.T) {
-	a, b, c := RowID{Birth: 2, First: "k"}, RowID{Birth: 5, First: "k"}, RowID{Birth: 8, First: "k"}
+	a := RowID{Birth: 2, First: "k"}
+	b := RowID{Birth: 5, First: "k"}
+	c := RowID{Birth: 8, First: "k"}
 	joined := b.Join(a)
 	if joined != a.Join(b) || !joined.Is(a) || !b.Is(joined) || joined.Is(c) || a.Is(b) || !joined.ByQuery() || a.Is(RowID{Birth: 2, First: "l"}) {
 		t.Errorf("the joined ID is %v", joined)

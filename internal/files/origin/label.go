@@ -29,7 +29,9 @@ const (
 	rowsSize   = 6
 	checkSize  = 3
 
-	wholeLetter, partLetter, divider = 'v', 'w', 'z'
+	wholeLetter = 'v'
+	partLetter  = 'w'
+	divider     = 'z'
 
 	digits    = "bcdfghjklmnpqrst"
 	hexDigits = "0123456789abcdef"

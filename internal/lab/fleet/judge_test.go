@@ -286,7 +286,8 @@ func TestALaptopThatDidNotStartBehindIsWrong(t *testing.T) {
 		trial := newTrial(nil, plan, []Report{{Samples: []Sample{{Laptop: "late", Outcome: Landed, Had: c.had}}}}, 0)
 		trial.record.Commits = commits
 		trial.stale = c.stale
-		if trial.checkBehind(); len(trial.Wrong) > 0 != c.wrong {
+		trial.checkBehind()
+		if len(trial.Wrong) > 0 != c.wrong {
 			t.Errorf("%+v: %q", c, trial.Wrong)
 		}
 	}

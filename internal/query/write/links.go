@@ -100,7 +100,8 @@ func (t *Table) act(action string, orphan *table.Violation, row Row) error {
 	if cells == nil {
 		return cmp.Or(err, errGone)
 	}
-	if work := t.writer.work; row.Key == nil { // so that a split holds the cascade with its cause
+	work := t.writer.work
+	if row.Key == nil { // so that a split holds the cascade with its cause
 		work.Facts = work.Facts.WithCascade(link)
 	}
 	return t.actOn(child, cells, action, orphan, row)

@@ -81,7 +81,8 @@ func (l *laptop) upgrade() {
 	l.old = nil
 	isFirst := !l.upgraded
 	l.upgraded = true
-	if office := l.laptops[people[0]]; isFirst && l.story.hasRules() {
+	office := l.laptops[people[0]]
+	if isFirst && l.story.hasRules() {
 		office.upgrade()
 		office.sync("")
 	}
