@@ -263,3 +263,21 @@ test("two rows that were given one unique value make one card, and one piece of 
   await his.see("settled 1 clash", his.page.getByRole("status", { name: "News of your work" }));
   assert.equal(await his.page.locator(".clash").count(), 1);
 });
+
+test("two visits that are both kept each keep their count, and the second author is told his new key", async (t) => {
+  const visit = (/** @type {number} */ n) => `INSERT INTO visits VALUES (10, 1, ${n}, 99); INSERT INTO counts VALUES (10, 'mayfly', ${n})`;
+  const { dir, ben, open, page, see, press, type } = await desk(t, visit(3), visit(4));
+  await press("They are two rows: keep both…", page.locator(".clash").filter({ has: page.locator("h2", { hasText: "visits" }) }));
+  await type("{Control+a}11{Enter}");
+  await press("Keep both rows");
+  await see("Everything is settled", page.locator(".placeholder"));
+  run(dir, "sync", "-m", "Two visits");
+  const his = await open(ben, "#/decisions?mine=yes");
+  await his.press("Sync");
+  const card = his.page.locator(".clash").filter({ has: his.page.locator("h2", { hasText: "visits" }) });
+  await card.first().waitFor();
+  await his.shot("kept-both");
+  await his.see(/kept both rows.*id 11/, card);
+  assert.doesNotMatch(await his.page.locator("main").innerText(), /yours was/);
+  assert.deepEqual(query(ben, "SELECT id, low, n FROM visits JOIN counts ON visit = id ORDER BY id"), ["10,3,3", "11,4,4"]);
+});

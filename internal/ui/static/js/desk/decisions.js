@@ -1,10 +1,21 @@
 // What curators decided.
 import { call, latest } from "../api.js";
-import { address, button, fill, h, placeholder, select } from "../dom.js";
-import { person, showCell, subject, when } from "../format.js";
-import { clashCard, nullIsUnclear, sideNames, sides } from "./clash.js";
+import { address, button, fill, h, placeholder, rowsAddress, select } from "../dom.js";
+import { person, showCell, subject, visible, when } from "../format.js";
+import { clashCard, nullIsUnclear, sideNames, sides, spellKey } from "./clash.js";
 import { ruledAuthors, whatIsRuled } from "./ruled.js";
 import { rejectionCard } from "./rules.js";
+
+/**
+ * Says under which key a person's own row is, after both rows were kept.
+ * @param {Decision} decision
+ */
+function whereOwnIs({ mine, key, lines, table }) {
+  const own = key.map(({ column }) => ({ column, value: mine && lines.find((line) => line.column === column)?.sides[sides.indexOf(mine)] || "" }));
+  if (own.length === 0 || own.some(({ value }) => !value)) return undefined;
+  const href = rowsAddress(table, own.map(({ column }) => column), own.map(({ value }) => value));
+  return ["; yours is ", h("a", { href }, h("b", {}, visible(spellKey(own))))];
+}
 
 /**
  * Says what stood in the end, which need not be the side that was taken first.
@@ -14,7 +25,7 @@ import { rejectionCard } from "./rules.js";
 function outcome(decision) {
   const { take, mine, kept, fate, result, settable, lines, source } = decision;
   if (fate) return fate === "deleted" ? "deleted the row" : "brought the row back";
-  if (take === "both") return "kept both rows";
+  if (take === "both") return ["kept both rows", whereOwnIs(decision)];
   /** @param {Cell} cell */
   const show = (cell) => h("b", {}, showCell(cell, lines[0].type));
   const stood = settable && !(result === null && nullIsUnclear(decision)) && [": ", show(result)];
@@ -41,7 +52,8 @@ function ruledDecisionCard(decision) {
 function decisionCard(decision) {
   const { by, mine, kept } = decision;
   if (decision.kind === "rule") return ruledDecisionCard(decision);
-  return clashCard(decision,
+  const wasAddedTwice = decision.take === "both" && decision.absent[0];
+  return clashCard(wasAddedTwice ? { ...decision, about: "Two people each added a row with this key" } : decision,
     (side) => h("div", "row", kept[sides.indexOf(side)] && h("span", "chip added", "Kept"), side === mine && h("span", "chip", "Yours")),
     h("p", {}, h("b", { title: by.author }, person(by.author)), " ", outcome(decision), " · ",
       h("a", { href: address("history", { commit: by.commit }) }, when(by.date))));
