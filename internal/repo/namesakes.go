@@ -35,7 +35,9 @@ func (w *Work) wasCopiedUnedited(original table.ID) bool {
 }
 
 func (w *Work) copiesOf(original table.ID) history.Fields {
-	return w.Facts.Without(func(f history.Field) bool { return f.Tag != history.TagFilledFrom || string(f.Bytes) != string(original) })
+	return w.Facts.Without(func(f history.Field) bool {
+		return f.Tag != history.TagFilledFrom || string(f.Bytes) != string(original)
+	})
 }
 
 // noteAltered records each committed table that a catalog declares otherwise, in place of its last version under that name.
