@@ -11,7 +11,7 @@ type Traces struct {
 	Cleared []Fact
 	// Cascaded has the parents of children that a foreign key's action deleted, or left without one.
 	Cascaded []Fact
-	// Unlinked says that the commit has dropped that foreign key again. A kept parent then needn't bring them back.
+	// Unlinked says that the commit has dropped that foreign key again. A kept parent doesn't bring them back, which is a known fault.
 	Unlinked bool
 	// Withdrawn has the values that a revert took out of work that waits. Their cells held something else all the while.
 	Withdrawn []Fact

@@ -72,7 +72,7 @@ type world struct {
 	made []string
 	born map[string][]tabletrail.Identity
 	// typedTwice says that two copies of a folder have each inserted one row. No query gives rows new keys after that,
-	// since nothing would tie its copy of the one to the other.
+	// since it is a known fault that the row then ends up twice.
 	typedTwice bool
 	// files has the file that each person uses.
 	files map[string]*file
