@@ -26,6 +26,9 @@ const (
 // ImportOptions say how to import a file. The zero value adds its rows, and works out the rest or refuses to guess.
 type ImportOptions struct {
 	Mode ImportMode
+	// Source names where the file was downloaded from, such as a form. Only what it has added or changed since its last
+	// download comes in, on any laptop. It remembers its table, whose name may then be empty, and the other options.
+	Source string
 	// Key names the key's columns, and Types maps headings to SQL types, for a table that has yet to be made.
 	Key   []string
 	Types map[string]string
@@ -158,7 +161,7 @@ func (o *ImportOptions) Answer(a Answer) {
 func (o *ImportOptions) forFiles() files.ImportOptions {
 	converted := files.ImportOptions{
 		Mode: files.Mode(o.Mode), Key: o.Key, Types: o.Types, Base: o.Base, SameAs: o.SameAs, Removed: o.Removed, ExactKeys: o.ExactKeys,
-		Respelled: o.Respelled, DryRun: o.DryRun, Name: o.Name, Format: files.Format(o.Format), Null: o.Null, Ignore: o.Ignore, Skip: o.Skip,
+		Source: o.Source, Respelled: o.Respelled, DryRun: o.DryRun, Name: o.Name, Format: files.Format(o.Format), Null: o.Null, Ignore: o.Ignore, Skip: o.Skip,
 		Files: o.Files, Decimal: o.Decimal, Dates: o.Dates, Thousands: o.Thousands, Columns: o.Columns, MissingFiles: o.MissingFiles,
 		Hints: grid.Hints{
 			Encoding: o.Encoding, Separator: o.Separator, Quotes: grid.Quotes(o.Quotes),

@@ -31,6 +31,9 @@ A FILE of - is standard input. A key that is already in the table is an error, u
 With either, an export is merged against the rows that its column trail_row names, so it doesn't undo newer work.
 Cells that both changed become conflict rows, and the exit code is 3. A file sets a count, and never adds to it.
 Any other file does what the flags say, and asks before it overwrites or deletes what somebody else wrote.
+With --source, the file is a form server's download, such as ODK Central's zip or Kobo's workbook. Only what the source
+has added or changed since the last one comes in. TABLE and the other flags are remembered.
+
 With --all in place of TABLE, the edits in every table of a file that export --all made are merged in the same way, and together.
 
 Nothing is guessed silently: where the result depends on something that the file doesn't say, such as the version
@@ -38,16 +41,20 @@ that it began as, the error lists the flags that settle it.`,
 		Example: `  tabletrail import sites sites.csv --key site_id
   tabletrail import samples edited.xlsx --update --dry-run
   tabletrail import counts from-r.csv --null NA --dates dmy
+  tabletrail import --source households households.zip
   tabletrail import --all survey.gpkg`,
-		Args: func(cmd *cobra.Command, args []string) error { return fileArgs(f.all)(cmd, args) },
+		Args: func(cmd *cobra.Command, args []string) error {
+			return fileArgs(f.all || f.Source != "" && len(args) == 1)(cmd, args)
+		},
 		RunE: a.inDB(func(ctx context.Context, db *tabletrail.DB, args []string) error {
 			suitAnImport()
-			return a.runImport(ctx, db, args[0], args[len(args)-1], &f)
+			return a.runImport(ctx, db, strings.Join(args[:len(args)-1], ""), args[len(args)-1], &f)
 		}),
 	}
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	flags.BoolVar(&f.all, "all", false, "merge the edits in a file that export --all made")
+	flags.StringVar(&f.Source, "source", "", "the `name` of the form or list that the file is the newest download of")
 	flags.StringSliceVar(&f.Key, "key", nil, "the key's `columns`, for a new table")
 	flags.StringArrayVar(&f.types, "type", nil, "a new table's column type, as `COLUMN=TYPE`, in place of a guess")
 	flags.BoolVar(&f.update, "update", false, "overwrite the file's columns in rows that have its keys")
@@ -74,8 +81,9 @@ that it began as, the error lists the flags that settle it.`,
 	flags.StringVar(&f.Files, "files", "", "the `folder` in which the paths of a FILE column start, if not the file's own")
 	flags.StringVar(&f.MissingFiles, "missing-files", "", "the `fate` of a FILE cell whose file is not there: skip leaves the cell as it is")
 	flags.BoolVar(&f.Verbatim, "verbatim", false, "take cells as they stand: keep a row of totals and an apostrophe before a formula, and take 7 for 007 as an edit")
-	cmd.PreRunE = func(*cobra.Command, []string) error {
-		return usageIf(f.update && f.replace, "give either --update or --replace")
+	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
+		return cmp.Or(usageIf(cmd.Flags().Changed("source") && f.Source == "", "--source needs a name"),
+			usageIf(f.update && f.replace, "give either --update or --replace"))
 	}
 	return cmd
 }

@@ -72,6 +72,9 @@ func withoutZeros(number []byte) []byte {
 // read returns a cell as a value of type t, which may share memory with the cell.
 func (s *sheet) read(cell *grid.Cell, t value.Type) (value.Value, error) {
 	v, err := s.readValue(cell, t)
+	if isPadded(cell) && isNumeric(t.Kind) {
+		s.hasPadded.Store(true)
+	}
 	if len(s.nulls) > 0 && err == nil && isNumeric(t.Kind) && s.isNullNumber(v) {
 		return value.Value{}, nil
 	}

@@ -50,7 +50,7 @@ func (im *importer) refuseOmitted(_ context.Context, d *draft) error {
 		c := d.layout.Columns[i]
 		return d.layout.InKey(i) || c.Default == "" || strings.EqualFold(c.Default, "NULL")
 	})
-	if d.format != JSONL || im.Verbatim || d.Added == 0 || len(columns) == 0 {
+	if d.format != JSONL || im.Verbatim || im.feed != nil || d.Added == 0 || len(columns) == 0 {
 		return nil
 	}
 	for p, err := range d.pairs(d.base, false) {

@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"hash/maphash"
@@ -21,6 +22,8 @@ type draft struct {
 	current tree.Tree
 	// earlier is set if the file is a later save of one that was imported. base then has the edits of that.
 	earlier *earlierSaves
+	// feed is set for a source's download.
+	feed *feed
 	// inserts says that a key which the base has is an error, and deletes that the rows which the file lacks go.
 	inserts, deletes bool
 	overlay          *overlay
@@ -85,7 +88,8 @@ func (im *importer) draft(ctx context.Context, earlier *earlierSaves) (*draft, e
 
 func (im *importer) draftOnce(ctx context.Context, earlier *earlierSaves) (d *draft, err error) {
 	s := im.sheet
-	d = &draft{base: im.base.rows, current: im.table.Rows, earlier: earlier, inserts: im.Mode == Insert, deletes: im.deletes(), seed: maphash.MakeSeed()}
+	d = &draft{base: im.base.rows, current: im.table.Rows, earlier: earlier, feed: im.feed,
+		inserts: im.Mode == Insert, deletes: im.deletes(), seed: maphash.MakeSeed()}
 	if earlier != nil {
 		d.base = earlier.rows
 		s.went = earlier.went
@@ -94,7 +98,7 @@ func (im *importer) draftOnce(ctx context.Context, earlier *earlierSaves) (d *dr
 		return nil, err
 	}
 	d.odd = newOddKeys(im.table.Layout)
-	isKnown := im.base.record != nil || s.labels != nil
+	isKnown := im.base.record != nil || s.labels != nil || im.feed != nil
 	d.overlay = newOverlay(s, im.Mode != Replace || isKnown) // an export may be older than a column
 	if d.batch, err = s.load(ctx, im.work.Repo.Env, d.deletes || isKnown); err != nil {
 		return nil, err
@@ -103,9 +107,12 @@ func (im *importer) draftOnce(ctx context.Context, earlier *earlierSaves) (d *dr
 		err = d.match(ctx, d.base, func(key []byte) bool { return d.drops(key) || d.earlier.hasAdded(key) })
 	}
 	if err == nil {
+		if im.feed != nil {
+			d.readKeys() // which can't be done while the rows are being read
+		}
 		err = d.apply(ctx)
 	}
-	if err != nil {
+	if err := cmp.Or(err, d.err); err != nil {
 		d.close()
 		return nil, err
 	}
@@ -156,7 +163,7 @@ func (d *draft) had(key []byte) bool {
 
 // drops reports whether the base's row with this key is deleted, given that no row of the file is that one.
 func (d *draft) drops(key []byte) bool {
-	return !d.departed[string(key)] && (d.deletes && d.had(key) || d.earlier.takesBack(key))
+	return !d.departed[string(key)] && (d.deletes && d.had(key) || d.earlier.takesBack(key) || d.feed != nil && d.leftRepeat(key))
 }
 
 func (d *draft) close() {

@@ -31,6 +31,8 @@ const (
 // ImportOptions say how to import a file. The zero value adds its rows, and works out the rest or refuses to guess.
 type ImportOptions struct {
 	Mode Mode
+	// Source names where the file was downloaded from. Its last download is then the base, and its options are remembered.
+	Source string
 	// Key names the key's columns, and Types maps headings to SQL types, for a table that has yet to be made.
 	Key   []string
 	Types map[string]string
@@ -93,7 +95,7 @@ func (o *ImportOptions) check() error {
 		return setting.Errorf("%v is standard or none, not %q", setting.Quotes, o.Quotes)
 	case !slices.Contains([]spelling.Order{"", spelling.DayFirst, spelling.MonthFirst, spelling.YearFirst}, spelling.Order(o.Dates)):
 		return setting.Errorf("%v is dmy, mdy or ymd, not %q", setting.Dates, o.Dates)
-	case o.Mode == Insert && o.Base != "":
+	case o.Mode == Insert && o.Base != "" && o.Source == "":
 		return setting.Errorf("%v needs %v or %v", setting.Base, setting.Update, setting.Replace)
 	case !slices.Contains([]string{"", KeepRemoved, DeleteRemoved}, o.Removed):
 		return setting.Errorf("%v is keep or delete, not %q", setting.Removed, o.Removed)
@@ -147,6 +149,20 @@ type Imported struct {
 	Notes []string `json:"notes,omitempty"`
 }
 
+// include adds the notes of one table's import and, if it is to be listed, its counts.
+func (all *Imported) include(one *Imported, isListed bool) {
+	for _, note := range one.Notes {
+		all.Notes = append(all.Notes, one.Table+": "+note)
+	}
+	if isListed {
+		all.Tables = append(all.Tables, &Imported{Table: one.Table, Counts: one.Counts, Columns: one.Columns, Base: one.Base, DryRun: one.DryRun})
+		all.Rows += one.Rows
+		all.Added += one.Added
+		all.Changed += one.Changed
+		all.Deleted += one.Deleted
+	}
+}
+
 // ImportFile is Import from a file.
 func ImportFile(ctx context.Context, r *repo.Repo, name, path string, o ImportOptions) (*Imported, error) {
 	file, err := os.Open(path)
@@ -171,6 +187,9 @@ func Import(ctx context.Context, r *repo.Repo, name string, from io.Reader, o Im
 	defer done()
 	if isInvitation(data) {
 		return nil, errInvitation
+	}
+	if o.Source != "" {
+		return importSource(ctx, r, name, data, o)
 	}
 	return inWork(ctx, r, &o, func(w *repo.Work, who repo.Authorship) (*Imported, error) {
 		job := &importer{ImportOptions: o, work: w, who: who, path: origin.FullPath(o.Name), result: Imported{Table: name, DryRun: o.DryRun}}

@@ -25,9 +25,9 @@ import (
 // Ignore name may start with a table and a dot, and is otherwise for every table. Base is only for the tables whose labels
 // name a version that is not here.
 func ImportAll(ctx context.Context, r *repo.Repo, from io.Reader, o ImportOptions) (*Imported, error) {
-	if o.Mode == Update || len(o.Key)+len(o.Types)+len(o.Skip) > 0 || o.Sheet+o.Removed != "" {
-		return nil, o.Spell.Reword(setting.Errorf("%v, %v, %v, %v, %v and %v are for the import of one table",
-			setting.Update, setting.Removed, setting.Key, setting.Type, setting.Skip, setting.Sheet))
+	if o.Mode == Update || len(o.Key)+len(o.Types)+len(o.Skip) > 0 || o.Sheet+o.Removed+o.Source != "" {
+		return nil, o.Spell.Reword(setting.Errorf("%v, %v, %v, %v, %v, %v and %v are for the import of one table",
+			setting.Update, setting.Removed, setting.Key, setting.Type, setting.Skip, setting.Sheet, setting.Source))
 	}
 	o.Mode = Replace
 	if err := o.Check(); err != nil {
@@ -277,18 +277,7 @@ func (j *wholeImport) finish(ctx context.Context) error {
 		if err := im.finish(ctx); err != nil {
 			return err
 		}
-		one := &im.result
-		for _, note := range one.Notes {
-			all.Notes = append(all.Notes, one.Table+": "+note)
-		}
-		if im.laid.edits() == 0 {
-			continue
-		}
-		all.Tables = append(all.Tables, &Imported{Table: one.Table, Counts: one.Counts, Base: one.Base, DryRun: one.DryRun})
-		all.Rows += one.Rows
-		all.Added += one.Added
-		all.Changed += one.Changed
-		all.Deleted += one.Deleted
+		all.include(&im.result, im.laid.edits() > 0)
 	}
 	all.Notes = append(all.Notes, j.Spell.Texts(j.notes)...)
 	return nil

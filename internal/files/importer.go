@@ -32,6 +32,8 @@ type importer struct {
 	table   table.Table // as it was before
 	records origin.Records
 	base    base
+	// feed is set for a source's download.
+	feed *feed
 	// opened is set for a table of a file that is open already.
 	opened *grid.File
 	// laid is the file laid over its base, once that has been done.
@@ -64,6 +66,12 @@ func (im *importer) close() {
 // finish remembers an import that has been taken.
 func (im *importer) finish(ctx context.Context) error {
 	im.result.Notes = im.Spell.Texts(im.sheet.Notes)
+	if err := im.recordGuesses(); err != nil {
+		return err
+	}
+	if im.feed != nil {
+		return im.recordDownload(ctx, im.laid)
+	}
 	return im.remember(ctx, im.laid)
 }
 
@@ -92,11 +100,16 @@ func (im *importer) prepare(ctx context.Context, data *io.SectionReader) (err er
 	if len(s.Notes)+len(im.Ignore)+len(im.Skip) > 0 || s.Separator == 0 && s.format != JSONL {
 		im.stamp = "" // a workbook may have other sheets, formulas and comments
 	}
-	if s.fresh {
+	switch {
+	case im.feed != nil:
+		err = im.fitFeed(ctx)
+	case s.fresh:
 		im.result.ExportOf = s.Origin.Table
 		err = im.create(ctx)
-	} else {
-		err = im.findBase(ctx)
+	default:
+		if err = im.retypeAsTold(ctx); err == nil {
+			err = im.findBase(ctx)
+		}
 	}
 	if err != nil {
 		return err
@@ -108,6 +121,9 @@ func (im *importer) open(ctx context.Context, data *io.SectionReader, names dict
 	s := im.sheet
 	if s.format, err = formatToRead(im.Format, im.Name, data); err != nil {
 		return nil, err
+	}
+	if im.opened == nil && s.format == XLSX && isZipOfTables(data) {
+		return nil, setting.Errorf("it is a zip of tables: import a form's download with %v, or unpack it", setting.Source.To("NAME"))
 	}
 	s.File, done = im.opened, func() {}
 	if s.File == nil {
@@ -149,6 +165,9 @@ func (im *importer) nameColumns() (err error) {
 	}
 	if s.IsPart {
 		s.Notes = append(s.Notes, setting.Messagef("the file is one page of a longer download, and says that more rows follow"))
+	}
+	if im.feed != nil {
+		im.feed.narrow(&im.ImportOptions, s.Names)
 	}
 	if s.places, err = wanted(s.Names, im.Ignore); err != nil {
 		return err
@@ -245,7 +264,7 @@ func (im *importer) refuseRedesign(names dictionary) error {
 
 // lay lays the file over its base, and asks whatever the result depends on.
 func (im *importer) lay(ctx context.Context) error {
-	d, err := im.draftOfNewEdits(ctx)
+	d, err := im.draftOfWideEnough(ctx)
 	if err != nil {
 		return err
 	}
@@ -253,14 +272,15 @@ func (im *importer) lay(ctx context.Context) error {
 	if d.bad.any() {
 		return nil
 	}
-	if d.Added > 0 && !im.Verbatim {
+	if d.Added > 0 && !im.Verbatim && im.feed == nil {
 		if err := d.refuseTotals(ctx, im.table.Rows); err != nil {
 			return err
 		}
 	}
 	questions := []func(context.Context, *draft) error{
-		im.askRespelled, im.askRespelledRows, im.refuseShortened, im.askPassedKeys, im.askAlikeKeys, im.askAlikeGUIDs, im.askComputed, im.askOverwrites, im.askRemoved,
-		im.refuseLostCells, im.refuseRespelledNew, im.refusePercents, im.refuseOmitted,
+		im.askRespelled, im.askRespelledRows, im.refuseShortened, im.askPassedKeys, im.askRenumberedRepeats,
+		im.askAlikeKeys, im.askAlikeGUIDs, im.askComputed, im.askOverwrites, im.askRemoved,
+		im.refuseLostCells, im.refuseRespelledNew, im.refusePercents, im.refuseOmitted, im.askOlderDownload,
 	}
 	for _, ask := range questions {
 		if err := ask(ctx, d); err != nil {
@@ -271,5 +291,8 @@ func (im *importer) lay(ctx context.Context) error {
 	d.Notes = append(d.Notes, d.attachments.notes()...)
 	d.Notes = append(d.Notes, d.overlay.notes()...)
 	d.remark(d.Counts, !d.overlay.keeps && d.Changed > 0)
+	if im.feed != nil {
+		return d.adoptRows(ctx)
+	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
@@ -28,6 +29,9 @@ type sheet struct {
 	places []int   // for each of the file's columns, its position in the table, or ignored or unnamed
 	layout *table.Layout
 	fresh  bool // the table is being made from the file, so no key is made up
+	// guessed names the columns whose types this import has guessed. hasPadded says that a column of numbers was given 007.
+	guessed   []string
+	hasPadded atomic.Bool
 	// takesHashtags says that a row of nothing but hashtags is a row.
 	takesHashtags bool
 	// labelAt is the place of the file's labels, or -1. labels is set if they name rows of this table, and went maps those
@@ -76,17 +80,22 @@ func (s *sheet) each(ctx context.Context, restart func(), start func() rowVisito
 			return err
 		}
 	}
+	if _, err := s.survey(ctx, s.columnTypes()); err != nil {
+		return err
+	}
+	restart()
+	return s.scanRows(ctx, start)
+}
+
+// columnTypes returns the type of each of the file's columns that is one of the table's.
+func (s *sheet) columnTypes() []value.Type {
 	types := make([]value.Type, len(s.places))
 	for at, i := range s.places {
 		if i >= 0 {
 			types[at] = s.layout.Columns[i].Type
 		}
 	}
-	if _, err := s.survey(ctx, types); err != nil {
-		return err
-	}
-	restart()
-	return s.scanRows(ctx, start)
+	return types
 }
 
 // scan is File.Scan without the lines that are to be left out.

@@ -67,9 +67,11 @@ type step struct {
 	isOthers, isByHand, isInExport bool
 }
 
+func (im *importer) hasBase() bool { return im.Base != "" || im.base.record != nil || im.feed != nil }
+
 // askOverwrites returns a Question if a file without a base would undo work.
 func (im *importer) askOverwrites(ctx context.Context, d *draft) error {
-	if im.Mode == Insert || im.Base != "" || im.base.record != nil || d.edits() == 0 || im.table.Rows.Root().IsZero() {
+	if im.Mode == Insert || im.hasBase() || d.edits() == 0 || im.table.Rows.Root().IsZero() {
 		return nil
 	}
 	o := &overwriting{draft: d, im: im, touched: map[uint64]bool{}, added: map[uint64][]byte{}, written: map[uint64]bool{}}
@@ -95,7 +97,7 @@ func (im *importer) askOverwrites(ctx context.Context, d *draft) error {
 // askComputed returns a Question if a file without labels starts with the headings of a query that this laptop has
 // exported, and would overwrite cells under one that was computed.
 func (im *importer) askComputed(_ context.Context, d *draft) error {
-	if im.Base != "" || im.base.record != nil || d.Changed+d.Deleted == 0 {
+	if im.hasBase() || d.Changed+d.Deleted == 0 {
 		return nil
 	}
 	r := im.records.Last(func(r *origin.Record) bool {

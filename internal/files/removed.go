@@ -74,7 +74,7 @@ func (im *importer) askRemoved(_ context.Context, d *draft) error {
 // refuseLostCells is for a file without labels that lacks a column. A row that it deletes may be one that it adds, which
 // would then lose its cell there.
 func (im *importer) refuseLostCells(_ context.Context, d *draft) error {
-	if d.labels != nil || !d.deletes || d.Added == 0 || d.Deleted == 0 || len(d.overlay.columns) == len(d.layout.Columns) {
+	if d.labels != nil || d.feed != nil || !d.deletes || d.Added == 0 || d.Deleted == 0 || len(d.overlay.columns) == len(d.layout.Columns) {
 		return nil
 	}
 	var refusal error

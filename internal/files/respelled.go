@@ -37,7 +37,7 @@ func (im *importer) askRespelled(_ context.Context, d *draft) error {
 func (im *importer) askRespelledRows(_ context.Context, d *draft) error {
 	count, err := d.base.Count()
 	isCopy := count > d.matched && count-d.matched <= max(history.Bulk, d.Rows) // a short list is no copy of a large table
-	isSettled := im.ExactKeys || im.Verbatim || d.takesTexts || !im.hasLeft() && im.base.record == nil
+	isSettled := im.ExactKeys || im.Verbatim || im.feed != nil || d.takesTexts || !im.hasLeft() && im.base.record == nil
 	if err != nil || !isCopy || isSettled || len(d.newRows) == 0 {
 		return err
 	}

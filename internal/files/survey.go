@@ -247,6 +247,7 @@ func (s *sheet) designColumns(types []value.Type, profiles []profile) (columns [
 		}
 		if t.Kind == 0 {
 			t.Kind = profiles[at].guess(&s.conventions)
+			s.guessed = append(s.guessed, s.Names[at])
 			if s.explainText(t.Kind, &profiles[at]) {
 				nulls = append(nulls, profiles[at].evidence[notNumber])
 			}

@@ -187,7 +187,10 @@ func (im *importer) describeMerge() error {
 	if r := im.base.record; r != nil {
 		im.result.Base = r.String()
 	}
-	if d.earlier == nil && d.base.Root() != im.table.Rows.Root() {
+	if im.feed != nil {
+		im.result.Base = "the last download of " + im.Source
+	}
+	if d.earlier == nil && im.feed == nil && d.base.Root() != im.table.Rows.Root() {
 		d.Notes = append(d.Notes, setting.Messagef("took only what was edited since %s, and kept newer work", im.result.Base))
 	}
 	merged, err := im.work.Data.Table(im.table.Name)

@@ -152,3 +152,12 @@ func (w *Work) takeBackImports(from, to *history.Commit, tables ...table.ID) err
 	}
 	return nil
 }
+
+// Recorded returns the fields with a tag that the history and the working set have, oldest first.
+func (w *Work) Recorded(tag history.Tag) (fields history.Fields, err error) {
+	commits, err := w.taggedSince(nil, tag)
+	for _, c := range commits {
+		fields = append(fields, c.Fields.Tagged(tag)...)
+	}
+	return fields.With(w.Facts.Tagged(tag)...), err
+}

@@ -12,6 +12,8 @@ import (
 const (
 	TagImport       Tag = 17 // a file was imported into a table
 	TagImportUndone Tag = 18 // a revert or a restore took an import back
+	TagDownload     Tag = 94 // what was new in a download of a source; package files reads it
+	TagGuessed      Tag = 95 // the types that an import guessed for a table's columns
 )
 
 // MostSampled is how many rows an Import's Sample names.

@@ -39,6 +39,7 @@ var (
 	Sheet        = Setting{Name: "sheet"}
 	Skip         = Setting{Name: "skip"}
 	Thousands    = Setting{Name: "thousands"}
+	Source       = Setting{Name: "source"}
 	Type         = Setting{Name: "type"}
 	Update       = Setting{Name: "update"}
 	Verbatim     = Setting{Name: "verbatim"}

@@ -61,11 +61,24 @@ func Open(in grid.Input) (*grid.File, error) {
 	return f, nil
 }
 
-func (w *workbook) choose(in grid.Input) (*candidate, error) {
-	var names []string
+// Sheets returns the names of a workbook's sheets, in order.
+func Sheets(in grid.Input) ([]string, error) {
+	w, err := openWorkbook(in.Data)
+	if err != nil {
+		return nil, err
+	}
+	return w.sheetNames(), nil
+}
+
+func (w *workbook) sheetNames() (names []string) {
 	for _, s := range w.sheets {
 		names = append(names, s.name)
 	}
+	return names
+}
+
+func (w *workbook) choose(in grid.Input) (*candidate, error) {
+	names := w.sheetNames()
 	if at := in.NamedSheet(names); at >= 0 {
 		c := w.sample(in, w.sheets[at])
 		return c, c.err

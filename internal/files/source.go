@@ -1,0 +1,381 @@
+package files
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/files/origin"
+	"tabletrail/internal/files/setting"
+	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/tree"
+)
+
+// A source is a form server, or anything else whose whole list is downloaded again and again. Its base is its last
+// download, which the history has (source_past.go). So only what it has added or changed since comes in.
+
+// A sourceImport is the import of one download, which may have a table for each of a form's repeats.
+type sourceImport struct {
+	ImportOptions
+	work *repo.Work
+	who  repo.Authorship
+	// pasts are by part, and the form's own is under "".
+	pasts map[string]*sourcePast
+	// given are the user's options, without those that are remembered. matched has the headings in them that some part has.
+	given   ImportOptions
+	matched map[string]bool
+	parts   group
+	notes   []setting.Message
+}
+
+// A feed is what the import of one part knows of its source.
+type feed struct {
+	*part
+	source *sourceImport
+	// past is nil at first, and next is what the history is to say of this download.
+	past *sourcePast
+	next download
+	// rows are the part as it was last downloaded.
+	rows tree.Tree
+}
+
+func importSource(ctx context.Context, r *repo.Repo, name string, data *io.SectionReader, o ImportOptions) (*Imported, error) {
+	return inWork(ctx, r, &o, func(w *repo.Work, who repo.Authorship) (*Imported, error) {
+		j := &sourceImport{ImportOptions: o, given: o, work: w, who: who, matched: map[string]bool{}}
+		return j.run(ctx, name, data)
+	})
+}
+
+func (j *sourceImport) run(ctx context.Context, name string, data *io.SectionReader) (_ *Imported, err error) {
+	if name, err = j.recall(name); err != nil {
+		return nil, err
+	}
+	parts, done, err := j.unpack(ctx, data)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	defer func() {
+		for _, im := range j.parts {
+			im.close()
+		}
+	}()
+	for _, p := range parts {
+		if err := j.prepare(ctx, name, p, data); err != nil {
+			return nil, err
+		}
+	}
+	if err := j.refuseUnmatched(); err != nil {
+		return nil, err
+	}
+	conflicts, err := j.parts.take(ctx)
+	for _, im := range j.parts {
+		if refusal := im.sheet.bad.refusal(nil); refusal != nil {
+			return nil, im.feed.blame(refusal)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return j.finish(ctx, conflicts)
+}
+
+// recall reads the source's past, adds the options that it remembers, and returns the name of its table.
+func (j *sourceImport) recall(name string) (_ string, err error) {
+	if j.pasts, err = recallSource(j.work, j.Source); err != nil {
+		return "", err
+	}
+	var l *table.Layout
+	if past := j.pasts[""]; past != nil {
+		l = withID(j.work.Data.Catalog, past.table)
+	}
+	switch {
+	case l == nil: // it begins again
+		j.pasts = nil
+		name = cmp.Or(name, j.Source)
+	case name != "" && table.Fold(name) != table.Fold(l.Name):
+		return "", fmt.Errorf("the source %s feeds the table %s, and not %s: give this one another name", j.Source, l.Name, name)
+	case j.Base != "":
+		return "", setting.Errorf("%v is only for a source's first download, since each is the base of the next", setting.Base)
+	default:
+		name = l.Name
+		j.pasts[""].last.Options.addTo(&j.ImportOptions)
+	}
+	j.Mode = cmp.Or(j.Mode, Update)
+	j.MissingFiles = skipMissingFiles
+	return name, nil
+}
+
+func (j *sourceImport) prepare(ctx context.Context, name string, p *part, data *io.SectionReader) error {
+	f := &feed{part: p, source: j, past: j.pasts[p.name]}
+	im := &importer{ImportOptions: j.ImportOptions, work: j.work, who: j.who, feed: f, opened: p.file, result: Imported{Table: name, DryRun: j.DryRun}}
+	if p.file != nil {
+		im.Format = p.format
+	}
+	if p.name != "" {
+		im.result.Table = name + "_" + p.name
+		im.Key = nil
+		im.Skip = nil
+	}
+	if f.past != nil {
+		l := withID(j.work.Data.Catalog, f.past.table)
+		if l == nil {
+			j.notes = append(j.notes, setting.Messagef("passed over the repeat %s, whose table has been dropped", p.name))
+			return nil
+		}
+		im.result.Table = l.Name
+	} else if p.name != "" && p.isEmpty {
+		return nil
+	}
+	j.parts = append(j.parts, im)
+	err := im.prepare(ctx, data)
+	return f.blame(im.sheet.bad.refusal(err))
+}
+
+// blame names the repeat that an error is about.
+func (f *feed) blame(err error) error {
+	if err == nil || f.name == "" {
+		return err
+	}
+	return fmt.Errorf("the repeat %s: %w", f.name, err)
+}
+
+// narrow keeps the options that name headings to those which a part has. A heading may follow the part's name and a dot.
+func (f *feed) narrow(o *ImportOptions, headings []string) {
+	own := func(name string, among []string) (string, bool) {
+		heading, _ := strings.CutPrefix(name, f.name+".")
+		if f.name == "" {
+			heading = name
+		}
+		_, err := strconv.Atoi(heading)
+		isThere := findHeading(among, heading) >= 0 || err == nil && f.name == ""
+		f.source.matched[name] = f.source.matched[name] || isThere
+		return heading, isThere
+	}
+	pairs := func(all map[string]string, among []string) map[string]string {
+		kept := map[string]string{}
+		for name, to := range all {
+			if heading, isThere := own(name, among); isThere {
+				kept[heading] = to
+			}
+		}
+		return kept
+	}
+	ignored := f.rowNumbers(headings)
+	for _, name := range o.Ignore {
+		if heading, isThere := own(name, headings); isThere {
+			ignored = append(ignored, heading)
+		}
+	}
+	o.Ignore = ignored
+	o.Columns = pairs(o.Columns, headings)
+	o.Types = pairs(o.Types, slices.Concat(headings, slices.Collect(maps.Values(o.Columns))))
+}
+
+// refuseUnmatched refuses a heading in the user's options that no part has. One that is remembered may have left the form.
+func (j *sourceImport) refuseUnmatched() error {
+	for _, name := range slices.Concat(j.given.Ignore, slices.Sorted(maps.Keys(j.given.Columns)), slices.Sorted(maps.Keys(j.given.Types))) {
+		if !j.matched[name] {
+			return fmt.Errorf("the download has no column %q", name)
+		}
+	}
+	return nil
+}
+
+func (j *sourceImport) finish(ctx context.Context, conflicts int64) (*Imported, error) {
+	for _, im := range j.parts {
+		if err := im.finish(ctx); err != nil {
+			return nil, err
+		}
+	}
+	all := j.parts[0].result
+	if len(j.parts) > 1 {
+		all = Imported{DryRun: j.DryRun}
+		for _, im := range j.parts {
+			all.include(&im.result, true)
+		}
+	}
+	all.Conflicts = conflicts
+	all.Notes = append(all.Notes, j.Spell.Texts(j.notes)...)
+	return &all, nil
+}
+
+// fitFeed is findBase for a download. It makes the table, or adds to it what the form has gained.
+func (im *importer) fitFeed(ctx context.Context) (err error) {
+	f := im.feed
+	headings := slices.Clone(im.sheet.Names)
+	f.next = download{Source: im.Source, Part: f.name, IsNewTable: im.sheet.fresh, Headings: map[string]table.ID{}}
+	if f.past != nil {
+		maps.Copy(f.next.Headings, f.past.last.Headings)
+	}
+	if f.name == "" {
+		f.next.Options = optionsOf(&f.source.ImportOptions)
+	}
+	if im.sheet.fresh {
+		err = im.createFed(ctx)
+	} else {
+		err = im.refitFed(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	l := im.table.Layout
+	if l.Keyless() || slices.ContainsFunc(l.KeyColumns, func(i int) bool { return !slices.Contains(im.sheet.places, i) }) {
+		return fmt.Errorf("a source's rows are known by their keys, so %s needs a key, and the download must have it", l.Name)
+	}
+	for at, i := range im.sheet.places {
+		if i >= 0 {
+			f.next.Headings[headings[at]] = l.Columns[i].ID
+		}
+	}
+	return im.loadLastDownload(ctx)
+}
+
+// serverKeys are the headings under which ODK Central's CSV files, its OData and Kobo name a row for good.
+var serverKeys = []string{keyHeading, "__id", "_id"}
+
+// isKeyedBy returns a test of whether a heading is that of a table's key.
+func (f *feed) isKeyedBy(l *table.Layout) func(heading string) bool {
+	return func(heading string) bool { return f.next.Headings[heading] == l.Columns[l.KeyColumns[0]].ID }
+}
+
+func (im *importer) createFed(ctx context.Context) error {
+	s, mode := im.sheet, im.Mode
+	if at := slices.IndexFunc(serverKeys, func(key string) bool { return slices.Contains(s.Names, key) }); len(im.Key)+len(s.Key) == 0 && at >= 0 {
+		im.Key = serverKeys[at : at+1]
+	} else if len(im.Key)+len(s.Key) == 0 {
+		return setting.Errorf("a source's rows are known by their keys: name the column that tells them apart, with %v", setting.Key)
+	}
+	if err := im.typePhotos(ctx); err != nil {
+		return err
+	}
+	im.Mode = Insert
+	if err := im.create(ctx); err != nil {
+		return err
+	}
+	im.Mode = mode
+	schema := im.table.Clone()
+	im.referToParent(&schema)
+	l, err := table.Compile(schema)
+	if err != nil {
+		return err
+	}
+	w := im.work
+	data, err := w.Data.With(table.Table{Layout: l, Rows: im.table.Rows})
+	if err == nil {
+		w.Data, _, err = w.AdoptNamesakes(ctx, w.Data.Catalog, data)
+	}
+	if err == nil {
+		im.table, err = w.Data.Table(l.Name)
+	}
+	s.layout, s.fresh = im.table.Layout, false
+	return err
+}
+
+// refitFed pairs a download's columns with the table's as the last one's were, whatever those are called by now. It leaves
+// out the ones that have been dropped, and adds the ones that are new.
+func (im *importer) refitFed(ctx context.Context) error {
+	s, l := im.sheet, im.table.Layout
+	names := im.dictionary(nil)
+	var added []int
+	known := 0
+	for at, heading := range s.Names {
+		id, isKnown := im.feed.next.Headings[heading]
+		i := slices.IndexFunc(l.Columns, func(c table.Column) bool { return c.ID == id })
+		switch {
+		case s.places[at] < 0:
+		case i >= 0:
+			s.Names[at] = l.Columns[i].Name
+			known++
+		case isKnown:
+			s.places[at] = ignored
+		case names.find(heading) < 0:
+			added = append(added, at)
+		}
+	}
+	if len(added) > 0 && len(added) <= known { // otherwise it is hardly the same form
+		if err := im.addColumns(ctx, added); err != nil {
+			return err
+		}
+	}
+	if im.feed.past != nil {
+		im.Key = im.feed.source.given.Key
+		maps.DeleteFunc(im.Types, func(heading, _ string) bool { return im.feed.source.given.Types[heading] == "" })
+	}
+	if err := im.retypeAsTold(ctx); err != nil {
+		return err
+	}
+	if err := im.fit(im.dictionary(nil)); err != nil {
+		return err
+	}
+	_, err := im.widenGuesses(ctx)
+	return err
+}
+
+// addColumns gives the table a column for each of some of the file's. Its type is worked out once it has values.
+func (im *importer) addColumns(ctx context.Context, places []int) error {
+	schema := im.table.Clone()
+	var names []string
+	for _, at := range places {
+		name := im.sheet.Names[at]
+		c := table.Column{ID: table.NewID(), Name: name, Type: value.Type{Kind: value.KindText}}
+		if declared, isGiven := im.Types[name]; isGiven {
+			var err error
+			if c.Type, err = value.ParseType(declared); err != nil {
+				return setting.Errorf("%v: %w", setting.Type, err)
+			}
+		} else {
+			im.sheet.guessed = append(im.sheet.guessed, name)
+		}
+		schema.Columns = append(schema.Columns, c)
+		names = append(names, name)
+	}
+	im.sheet.Notes = append(im.sheet.Notes, setting.Messagef("added the columns that the source has gained: %s", some(names)))
+	return im.reshape(ctx, schema)
+}
+
+// adoptRows is for the rows that are new to the source, and that the table has already. They are those rows. Nothing says
+// which side is right where their cells differ, so the base gets no value there.
+func (d *draft) adoptRows(ctx context.Context) (err error) {
+	base, rows := d.base.Edit(), d.rows.Edit()
+	for change, err := range tree.Diff(d.base, d.rows) {
+		if err == nil && change.Old == nil {
+			err = d.adoptRow(change, base, rows)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if d.base, err = base.Flush(ctx); err == nil {
+		d.rows, err = rows.Flush(ctx)
+	}
+	return err
+}
+
+func (d *draft) adoptRow(change tree.Change, base, rows *tree.Editor) error {
+	cells, _, err := d.current.Get(change.Key)
+	if cells == nil {
+		return err
+	}
+	was, wasErr := origin.Decode(d.layout, change.Key, cells)
+	row, rowErr := origin.Decode(d.layout, change.Key, change.New)
+	if err := errors.Join(wasErr, rowErr); err != nil {
+		return err
+	}
+	for i := range row {
+		if !slices.Contains(d.places, i) {
+			row[i] = was[i]
+		} else if !row[i].Equal(was[i]) {
+			was[i] = value.Value{}
+		}
+	}
+	return errors.Join(base.Put(change.Key, d.layout.Recode(cells, was)), rows.Put(change.Key, d.layout.Recode(cells, row)))
+}

@@ -1,0 +1,370 @@
+package files
+
+import (
+	"archive/zip"
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"maps"
+	"math"
+	"os"
+	"path"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/files/grid"
+	"tabletrail/internal/files/origin"
+	"tabletrail/internal/files/setting"
+	"tabletrail/internal/storage/tree"
+)
+
+// A form's repeats are tables of their own. ODK Central downloads them as a zip of CSV files, beside a folder of media, and
+// Kobo as the sheets of a workbook. Both know a repeat's row only by its place under its parent, as in uuid:7f/member[2].
+
+// The headings of a row's key and its parent's. They are ODK's, and Kobo's repeats are given the same.
+const (
+	keyHeading    = "KEY"
+	parentHeading = "PARENT_KEY"
+)
+
+// A part is one table of a download.
+type part struct {
+	// name is that of a repeat, or empty. file is nil for a download that has one table, and has yet to be opened.
+	name   string
+	file   *grid.File
+	format Format
+	// keys are its rows', and parent is the part that has their parents. Both may be nil.
+	keys    map[string]bool
+	parent  *part
+	isEmpty bool
+	// hasMedia says that the download has the files which its cells name.
+	hasMedia bool
+	// submissions are the keys of the form's own rows.
+	submissions map[string]bool
+}
+
+// unpack returns a download's parts, each after its parent. The caller calls done when it has finished with them.
+func (j *sourceImport) unpack(ctx context.Context, data *io.SectionReader) (parts []*part, done func(), err error) {
+	done = func() {}
+	in := grid.Input{Data: data, Path: j.Name, TempDir: j.work.Repo.Env.TempDir(), Table: j.Source, Hints: j.Hints, Known: isServerKey}
+	switch format, _ := formatToRead(j.Format, j.Name, data); { // an error comes up again when it is opened
+	case format != XLSX:
+	case isZipOfTables(data):
+		var folder string
+		if folder, err = os.MkdirTemp(in.TempDir, "download"); err != nil {
+			return nil, nil, err
+		}
+		j.Files = cmp.Or(j.givenFiles(), folder)
+		parts, done, err = openZip(ctx, in, folder)
+	case j.Sheet == "":
+		parts, err = openKobo(ctx, in)
+	}
+	if err == nil && parts == nil {
+		return []*part{{}}, done, nil
+	}
+	if err == nil {
+		err = relate(ctx, parts)
+	}
+	if err != nil {
+		done()
+	}
+	return parts, done, err
+}
+
+// givenFiles returns the folder of files, unless that is only the download's own.
+func (j *sourceImport) givenFiles() string {
+	if j.Files == filepath.Dir(j.Name) {
+		return ""
+	}
+	return j.Files
+}
+
+func isServerKey(heading string) bool {
+	return slices.Contains(serverKeys, heading) || heading == koboIndex
+}
+
+// isZipOfTables reports whether a zip has CSV files at its top, as no workbook does.
+func isZipOfTables(data *io.SectionReader) bool {
+	archive, err := zip.NewReader(data, data.Size())
+	return err == nil && len(tablesIn(archive)) > 0
+}
+
+// tablesIn returns the names of a zip's tables without their ending, the shortest first. ODK's log of edits is none.
+func tablesIn(archive *zip.Reader) (names []string) {
+	for _, f := range archive.File {
+		if name, ok := strings.CutSuffix(f.Name, ".csv"); ok && !strings.Contains(name, "/") && !strings.HasSuffix(name, " - audit") {
+			names = append(names, name)
+		}
+	}
+	slices.SortFunc(names, func(a, b string) int { return cmp.Or(len(a)-len(b), cmp.Compare(a, b)) })
+	return names
+}
+
+// openZip unpacks ODK's zip into a folder, which done removes.
+func openZip(ctx context.Context, in grid.Input, folder string) (parts []*part, done func(), err error) {
+	closers := []func(){func() { _ = os.RemoveAll(folder) }}
+	done = func() {
+		for _, closer := range slices.Backward(closers) {
+			closer()
+		}
+	}
+	archive, err := zip.NewReader(in.Data, in.Data.Size())
+	if err == nil {
+		err = extract(ctx, in, archive, folder)
+	}
+	if err != nil {
+		return nil, done, err
+	}
+	names := tablesIn(archive)
+	for _, name := range names {
+		repeat, isRepeat := strings.CutPrefix(name, names[0]+"-")
+		p := &part{format: CSV, hasMedia: true}
+		if isRepeat {
+			p.name = strings.ReplaceAll(repeat, "~", "_")
+		} else if name != names[0] {
+			return nil, done, fmt.Errorf("the zip has both %s.csv and %s.csv, which are not a form and its repeat: import them one by one", names[0], name)
+		}
+		data, err := os.ReadFile(filepath.Join(folder, name+".csv"))
+		if err != nil {
+			return nil, done, err
+		}
+		in.Data = io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data)))
+		file, closer, err := CSV.open(ctx, in)
+		if err != nil {
+			return nil, done, fmt.Errorf("%s.csv: %w", name, err)
+		}
+		p.file = file
+		closers = append(closers, closer)
+		parts = append(parts, p)
+	}
+	return parts, done, nil
+}
+
+// extract writes a zip's tables and media. No name leads out of the folder, and no entry is longer than it says.
+func extract(ctx context.Context, in grid.Input, archive *zip.Reader, folder string) error {
+	root, err := os.OpenRoot(folder)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	if err := root.Mkdir("media", 0o700); err != nil {
+		return err
+	}
+	var size uint64
+	for _, f := range archive.File {
+		if dir := path.Dir(f.Name); !f.Mode().IsRegular() || dir != "media" && (dir != "." || path.Ext(f.Name) != ".csv") {
+			continue
+		}
+		size += min(f.UncompressedSize64, math.MaxInt64/2)
+		if err := cmp.Or(in.CheckCells(int64(size)), ctx.Err()); err != nil {
+			return err
+		}
+		if err := extractFile(root, f); err != nil {
+			return fmt.Errorf("%s in the zip: %w", grid.Show([]byte(f.Name)), err)
+		}
+	}
+	return nil
+}
+
+func extractFile(root *os.Root, f *zip.File) error {
+	from, err := f.Open()
+	if err != nil {
+		return err
+	}
+	defer from.Close()
+	to, err := root.OpenFile(f.Name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if errors.Is(err, fs.ErrExist) {
+		return refuseOtherContent(root, f)
+	}
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(to, from)
+	return errors.Join(err, to.Close())
+}
+
+// refuseOtherContent is for a name that a zip has twice, as when two phones have numbered their photos alike.
+func refuseOtherContent(root *os.Root, f *zip.File) error {
+	first, err := root.ReadFile(f.Name)
+	if err == nil && crc32.ChecksumIEEE(first) != f.CRC32 {
+		return errors.New("two different files have that name, and nothing says which row has which: download the form without its media")
+	}
+	return err
+}
+
+// eachText visits the texts that a file's rows have under some headings, in any order but one row at a time.
+func eachText(ctx context.Context, f *grid.File, headings []string, visit func(line int64, texts []string)) error {
+	var mu sync.Mutex
+	return f.Scan(ctx, func() grid.Visitor {
+		return func(line int64, cells []grid.Cell) error {
+			texts := make([]string, len(headings))
+			for n, heading := range headings {
+				if at := slices.Index(f.Names, heading); at >= 0 {
+					texts[n] = string(cells[at].AppendText(nil))
+				}
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			visit(line, texts)
+			return nil
+		}
+	})
+}
+
+// ownKey returns the heading of the key that the server gives a part's rows.
+func (p *part) ownKey() string {
+	if slices.Contains(p.file.Names, keyHeading) {
+		return keyHeading
+	}
+	return koboID
+}
+
+// relate finds each repeat's parent, and puts it after that.
+func relate(ctx context.Context, parts []*part) error {
+	parents := map[*part]string{}
+	for _, p := range parts {
+		p.keys = map[string]bool{}
+		p.submissions = parts[0].keys
+		err := eachText(ctx, p.file, []string{p.ownKey(), parentHeading}, func(_ int64, texts []string) {
+			p.keys[texts[0]] = true
+			parents[p] = texts[1]
+		})
+		if err != nil {
+			return (&feed{part: p}).blame(err)
+		}
+		p.isEmpty = len(p.keys) == 0
+	}
+	for _, p := range parts[1:] {
+		if at := slices.IndexFunc(parts, func(other *part) bool { return other != p && other.keys[parents[p]] }); at >= 0 {
+			p.parent = parts[at]
+		}
+	}
+	slices.SortStableFunc(parts[1:], func(a, b *part) int { return strings.Count(parents[a], "[") - strings.Count(parents[b], "[") })
+	return nil
+}
+
+// referToParent gives a repeat's new table a foreign key, if its parent's table has the server's key.
+func (im *importer) referToParent(schema *table.Schema) {
+	s := im.sheet
+	at := slices.IndexFunc(im.feed.source.parts, func(other *importer) bool { return other.feed.part == im.feed.parent })
+	column := slices.Index(s.Names, parentHeading)
+	if at < 0 || column < 0 || s.places[column] < 0 {
+		return
+	}
+	parent := im.feed.source.parts[at]
+	l := parent.table.Layout
+	if key := l.Columns[l.KeyColumns[0]]; len(l.KeyColumns) == 1 && parent.feed.isKeyedBy(l)(parent.feed.ownKey()) {
+		schema.Columns[s.places[column]].Type = key.Type
+		schema.ForeignKeys = []table.ForeignKey{{Columns: []string{parentHeading}, Parent: l.Name, OnDelete: "CASCADE", OnUpdate: "CASCADE"}}
+	}
+}
+
+var mediaName = regexp.MustCompile(`(?i)^[^/\\]+\.(jpe?g|png|gif|webp|heic|m4a|amr|mp3|wav|ogg|3gpp?|mp4|mov|webm|pdf)$`)
+
+// photoColumns returns the places of the columns in which every text is the name of a photo, a recording or the like.
+func (im *importer) photoColumns(ctx context.Context) (places []int, err error) {
+	s := im.sheet
+	if im.feed == nil || !im.feed.hasMedia {
+		return nil, nil
+	}
+	hasName, hasOther := map[int]bool{}, map[int]bool{}
+	err = eachText(ctx, s.File, s.Names, func(_ int64, texts []string) {
+		for at, text := range texts {
+			if text != "" && !hasOther[at] {
+				hasName[at] = true
+				hasOther[at] = !mediaName.MatchString(text)
+			}
+		}
+	})
+	return slices.DeleteFunc(slices.Collect(maps.Keys(hasName)), func(at int) bool { return hasOther[at] }), err
+}
+
+func (im *importer) typePhotos(ctx context.Context) error {
+	places, err := im.photoColumns(ctx)
+	for _, at := range places {
+		if name := im.sheet.Names[at]; findHeading(slices.Collect(maps.Keys(im.Types)), name) < 0 {
+			im.Types[name] = "FILE"
+		}
+	}
+	return err
+}
+
+// placeKey matches the key of a repeat's row. It has all of that but the row's number, and before that the submission's key.
+var placeKey = regexp.MustCompile(`^(([^/]+)/.*)\[(\d+)\]$`)
+
+// placeOfRow returns the parts of such a key, or nil.
+func (d *draft) placeOfRow(key []byte) []string {
+	if len(d.layout.KeyColumns) != 1 || !bytes.Contains(key, []byte("[")) {
+		return nil
+	}
+	row := d.layout.NewRow()
+	if row.Reset(key, nil) != nil {
+		return nil
+	}
+	return placeKey.FindStringSubmatch(string(row.Column(d.layout.KeyColumns[0]).Bytes()))
+}
+
+func keyOfPlace(siblings string, n int) []byte {
+	return value.AppendKey(nil, value.Text(fmt.Sprintf("%s[%d]", siblings, n)))
+}
+
+// leftRepeat reports whether a row that a download lacks has been taken out of a submission that it has.
+func (d *draft) leftRepeat(key []byte) bool {
+	place := d.placeOfRow(key)
+	return place != nil && (d.feed.submissions[place[2]] || d.holds(keyOfPlace(place[1], 1)))
+}
+
+// isOtherRepeat reports whether a repeat's row that a download changes may be another that has moved up to its place. One
+// that only gains values, as when a photo arrives, is the same.
+func (d *draft) isOtherRepeat(key, was, is []byte) bool {
+	if d.feed == nil || d.placeOfRow(key) == nil {
+		return false
+	}
+	before, beforeErr := origin.Decode(d.layout, key, was)
+	after, afterErr := origin.Decode(d.layout, key, is)
+	if d.err = cmp.Or(d.err, beforeErr, afterErr); d.err != nil {
+		return false
+	}
+	return slices.ContainsFunc(d.given(), func(i int) bool { return !before[i].IsNull() && !before[i].Equal(after[i]) })
+}
+
+// askRenumberedRepeats returns a Question if a file that is no source's changes a repeat's row, and lacks a later one.
+func (im *importer) askRenumberedRepeats(_ context.Context, d *draft) error {
+	if im.feed != nil || im.ExactKeys || d.labels != nil || d.Changed == 0 || len(d.odd.columns) == 0 {
+		return nil
+	}
+	for change, err := range tree.Diff(d.base, d.rows) {
+		place := d.placeOfRow(change.Key)
+		if err != nil || place == nil {
+			return err
+		}
+		if change.Old == nil || change.New == nil {
+			continue
+		}
+		n, _ := strconv.Atoi(place[3]) // which is digits
+		for d.holds(keyOfPlace(place[1], n)) {
+			n++
+		}
+		if _, isLacked, err := d.base.Get(keyOfPlace(place[1], n)); err != nil || isLacked {
+			return cmp.Or(err, im.renumbered(change.Key))
+		}
+	}
+	return d.err
+}
+
+func (im *importer) renumbered(key []byte) error {
+	why := setting.Messagef("the rows of a repeat seem to have been numbered again, since the file changes %s and lacks a later one. "+
+		"Other work could land on the wrong row: import a form's downloads with %v", im.table.DescribeKey(key), setting.Source)
+	return &Question{Kind: AskKeys, Why: im.Spell.Text(why), Choices: []Choice{keptKeys}}
+}
