@@ -55,6 +55,7 @@ func (e *exporter) writeWhole(ctx context.Context, draft string) error {
 	if err := sqlitefile.RefuseInUse(e.record.Path); err != nil {
 		return err
 	}
+	e.whole.Replaces = e.record.Path
 	return cmp.Or(e.whole.Write(ctx, draft), sqlitefile.RefuseInUse(e.record.Path))
 }
 

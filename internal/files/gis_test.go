@@ -164,3 +164,14 @@ func TestATableNamedLikeAnIndexIsImported(t *testing.T) {
 		w.expect("SELECT n FROM rtree_plots", "2")
 	})
 }
+
+func TestARowKeepsItsFeatureIDInTheNextExport(t *testing.T) {
+	d := newDB(t, "CREATE TABLE sites (code TEXT PRIMARY KEY, note TEXT); INSERT INTO sites (code) VALUES ('b'), ('c'), ('d')")
+	for _, sql := range []string{"SELECT 1", "DELETE FROM sites WHERE code = 'd'", "INSERT INTO sites (code) VALUES ('a')"} {
+		d.sql(sql)
+		d.export("sites", "sites.gpkg")
+	}
+	whole{d, "sites.gpkg"}.inFile("UPDATE sites SET note = fid")
+	d.load("sites", "sites.gpkg", update)
+	d.expect("SELECT * FROM sites", "'a','4' 'b','1' 'c','2'")
+}

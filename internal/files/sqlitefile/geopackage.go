@@ -40,6 +40,8 @@ type features struct {
 	least, most *Place
 	row         []value.Value
 	buffer      []byte
+	// ids is set if the file replaces another.
+	ids *featureIDs
 	// cut says that a timestamp has lost decimals.
 	cut bool
 }
@@ -55,6 +57,9 @@ func (f *features) rows(visit func([]value.Value) error) error {
 		}
 		if f.Geometry != "" {
 			f.row = append(f.row, f.point(row[f.Point.Longitude], row[f.Point.Latitude]))
+		}
+		if f.ids != nil {
+			f.row = append(f.row, f.ids.of(f.row))
 		}
 		return visit(f.row)
 	})

@@ -21,9 +21,11 @@ import (
 // A Whole is what a new file is to hold.
 type Whole struct {
 	// IsGeo makes it a GeoPackage.
-	IsGeo  bool
-	Tables []grid.Table
-	Views  []table.View
+	IsGeo bool
+	// Replaces is the path that the file will have, if that is known.
+	Replaces string
+	Tables   []grid.Table
+	Views    []table.View
 	// RowsOf passes to use the rows that a view has in the database.
 	RowsOf func(view string, use func(grid.Table) error) error
 	// Note is told of what the file can't hold as it is.
@@ -50,8 +52,8 @@ func (all Whole) Write(ctx context.Context, path string) (err error) {
 	}
 	nameParentColumns(w.layers)
 	steps := []func() error{
-		w.begin, w.surveyTables, w.createTables, w.fillTables, w.createIndexes, w.scatterKeys, w.watchKeys, w.createViews, w.commit,
-		func() error { return w.writeLabels(path) },
+		w.begin, w.surveyTables, w.createTables, func() error { return w.fillTables(ctx) },
+		w.createIndexes, w.scatterKeys, w.watchKeys, w.createViews, w.commit, func() error { return w.writeLabels(path) },
 	}
 	for _, step := range steps {
 		if err := step(); err != nil {
@@ -111,9 +113,9 @@ func (w *writer) createTables() error {
 	return nil
 }
 
-func (w *writer) fillTables() (err error) {
+func (w *writer) fillTables(ctx context.Context) (err error) {
 	for _, l := range w.layers {
-		if l.Seal, err = w.withPages(func() error { return w.fill(l) }); err != nil {
+		if l.Seal, err = w.withPages(func() error { return w.fill(ctx, l) }); err != nil {
 			return err
 		}
 	}
@@ -128,17 +130,25 @@ func number(conn *sqlite3.Conn, query string) (n int64, err error) {
 	return n, err
 }
 
-func (w *writer) fill(l *layer) error {
+func (w *writer) fill(ctx context.Context, l *layer) error {
 	if !w.IsGeo {
 		return insertRows(w.conn, l.Name, l.Names, l.Rows)
 	}
-	f := &features{layer: l}
+	f := &features{layer: l, ids: formerIDs(ctx, w.Replaces, l)}
 	names := l.Names
 	if l.Geometry != "" {
 		names = append(slices.Clip(names), l.Geometry)
 	}
+	if f.ids != nil {
+		names = append(slices.Clip(names), l.FeatureID)
+	}
 	if err := insertRows(w.conn, l.Name, names, f.rows); err != nil {
 		return err
+	}
+	if f.ids != nil { // so that the number of a row that has gone is never used again
+		if err := run(w.conn, "UPDATE sqlite_sequence SET seq = ? WHERE name = ?", value.Int(f.ids.highest), value.Text(l.Name)); err != nil {
+			return err
+		}
 	}
 	if f.cut {
 		w.Note(setting.Messagef("a GeoPackage has times to the millisecond, so some in %s are cut short; that is no edit when the file is imported", l.Name))
