@@ -211,6 +211,7 @@ func inWork(ctx context.Context, r *repo.Repo, o *ImportOptions, run func(*repo.
 		return nil, w.RequireClean()
 	}
 	before := w.Data
+	inserts := w.ResumeInserts()
 	who, err := repo.Sign(w.Metadata.Config)
 	if err != nil {
 		return nil, err
@@ -224,6 +225,9 @@ func inWork(ctx context.Context, r *repo.Repo, o *ImportOptions, run func(*repo.
 	}
 	if err != nil {
 		return nil, o.Spell.Reword(err)
+	}
+	if result.Changed+result.Deleted == 0 {
+		w.SuspendInserts(inserts) // it has moved no row
 	}
 	if o.Preview != nil {
 		err = o.Preview(result, before, w.Data)

@@ -35,6 +35,8 @@ type download struct {
 	Options sourceOptions `json:"options,omitzero"`
 	// Headings has the column of every heading that the part has ever had.
 	Headings map[string]table.ID `json:"headings"`
+	// Brought names the columns in which it had a value that the last one lacked. A commit must show some of each.
+	Brought map[table.ID]string `json:"brought,omitempty"`
 	// Schema is that of the trees.
 	Schema table.Schema `json:"schema"`
 
@@ -201,12 +203,30 @@ func (im *importer) recordDownload(ctx context.Context, d *draft) error {
 	l := d.layout
 	f.next.Import = origin.NewID()
 	f.next.Schema = table.Schema{ID: l.ID, Name: l.Name, Columns: l.Columns, Key: l.Key, Rekeyed: l.Rekeyed, Pinned: l.Pinned}
+	broughtErr := f.noteBrought(d)
 	text, err := json.Marshal(f.next)
-	if err := errors.Join(writtenErr, goneErr, err); err != nil {
+	if err := errors.Join(writtenErr, goneErr, broughtErr, err); err != nil {
 		return err
 	}
 	im.work.Facts = im.work.Facts.With(history.Field{Tag: history.TagDownload, Table: l.ID, Bytes: text, Trees: []chunk.Hash{written.Root(), gone.Root()}})
 	return im.work.RecordImport(history.Import{Table: l.ID, ID: f.next.Import})
+}
+
+func (f *feed) noteBrought(d *draft) error {
+	f.next.Brought = map[table.ID]string{}
+	given := d.given()
+	for change, err := range tree.Diff(f.rows, d.rows) {
+		before, after, _, decodeErr := decodeChange(d.layout, change, d.rows)
+		if err = cmp.Or(err, decodeErr); err != nil || len(f.next.Brought) == len(given) {
+			return err
+		}
+		for _, i := range given {
+			if after != nil && !after[i].IsNull() && (before == nil || !before[i].Equal(after[i])) {
+				f.next.Brought[d.layout.Columns[i].ID] = d.layout.Columns[i].Name
+			}
+		}
+	}
+	return nil
 }
 
 func (s sourceOptions) equal(other sourceOptions) bool {

@@ -133,6 +133,9 @@ func (w *Work) writeAlone(ctx context.Context, draft history.Draft, who Authorsh
 	if draft.Fields, err = w.withSamplesChecked(ctx, draft.Fields); err != nil {
 		return err
 	}
+	if draft.Fields, err = w.withDownloadsChecked(draft.Fields); err != nil {
+		return err
+	}
 	draft.Author = who.Author
 	draft.Time = who.Time
 	head, err := w.Repo.Graph.Write(ctx, draft)

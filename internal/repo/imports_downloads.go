@@ -1,0 +1,61 @@
+package repo
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
+)
+
+// A commit keeps a source's download as it came, since that is the base of the next. Whoever has dropped a table or a
+// column since the import, or emptied a whole column, may have meant those values to stay on this laptop.
+
+// withDownloadsChecked returns a commit's fields without the rows of a dropped table. It refuses to send such a column.
+func (w *Work) withDownloadsChecked(fields history.Fields) (history.Fields, error) {
+	downloads := fields.Tagged(history.TagDownload)
+	fields = fields.Without(func(f history.Field) bool { return f.Tag == history.TagDownload })
+	for _, f := range downloads {
+		at := slices.IndexFunc(w.Data.Catalog.Tables, func(l *table.Layout) bool { return l.ID == f.Table })
+		if at < 0 {
+			f.Trees = make([]chunk.Hash, len(f.Trees))
+		} else if err := refuseHiddenColumn(f, w.Data.At(at)); err != nil {
+			return nil, err
+		}
+		fields = fields.With(f)
+	}
+	return fields, nil
+}
+
+func refuseHiddenColumn(f history.Field, now table.Table) error {
+	var download struct {
+		Source  string              `json:"source"`
+		Brought map[table.ID]string `json:"brought"`
+	}
+	if err := json.Unmarshal(f.Bytes, &download); err != nil {
+		return fmt.Errorf("%w: the record of a download", chunk.ErrCorrupt)
+	}
+	hidden := download.Brought
+	row := now.NewRow()
+	cursor := now.Rows.Cursor()
+	for ok := cursor.Seek(nil); ok && len(hidden) > 0; ok = cursor.Next() {
+		if err := row.Reset(cursor.Key(), cursor.Value()); err != nil {
+			return err
+		}
+		for i, c := range now.Columns {
+			if !row.Column(i).IsNull() {
+				delete(hidden, c.ID)
+				delete(hidden, c.Remade)
+			}
+		}
+	}
+	if err := cursor.Err(); err != nil || len(hidden) == 0 {
+		return err
+	}
+	return fmt.Errorf("the column %s of %s has been dropped or emptied since the import of %s, and the commit would still send its values, "+
+		"as the base of the next download: restore the table, and import the download again with that column ignored",
+		slices.Min(slices.Collect(maps.Values(hidden))), now.Name, download.Source)
+}
