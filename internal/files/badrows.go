@@ -74,6 +74,9 @@ func (b *badRows) refusal(err error) error {
 	for _, row := range b.rows {
 		problems = append(problems, row.err)
 	}
+	if narrow, ok := errors.AsType[narrowGuess](err); ok && len(problems) > 0 {
+		return setting.Errorf("%w\n%v", listProblems(problems), narrow.advice)
+	}
 	_, asks := errors.AsType[*Question](err)
 	if err != nil && !errors.Is(err, errTooManyBad) && (!asks || !b.any()) {
 		problems = append(problems, err)

@@ -45,7 +45,7 @@ func (r ranks) encode() []byte {
 	return data
 }
 
-func isLabelColumn(heading string) bool { return table.Fold(heading) == grid.LabelColumn }
+func isLabelColumn(heading string) bool { return loose(heading) == loose(grid.LabelColumn) }
 
 // takeLabelColumn finds the file's labels, unless the table has a column of that name. A file whose labels the user
 // leaves out says nothing of its origin.

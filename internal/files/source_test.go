@@ -185,7 +185,7 @@ func TestAGuessedTypeIsWidened(t *testing.T) {
 	d.expect("SELECT depth, date(day), time(day) FROM t", "1.0,'2026-05-01','00:00:00' 1.5,'2026-05-02','10:30:00'")
 	d.refuse("declared", d.write("c.csv", "k,depth\nb,1.5\n"), ImportOptions{}, "1.5")
 	d.refuse("t", d.write("d.csv", "k,code\nc,7a\n"), ImportOptions{}, "7a", "--type code=TEXT")
-	d.refuse("t", d.write("d.csv", "k,code\nc,007\n"), ImportOptions{}, "007", "--type code=TEXT")
+	d.refuse("t", d.write("d.csv", "k,code\nc,007\n"), ImportOptions{}, "007", "--type code=TEXT", "--type code=INTEGER")
 	d.load("t", "d.csv", ImportOptions{Types: map[string]string{"code": "TEXT"}})
 	d.expect("SELECT code FROM t", "'7' NULL '007'")
 

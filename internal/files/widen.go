@@ -127,8 +127,7 @@ func (im *importer) widenGuesses(ctx context.Context) (bool, error) {
 	}
 	for _, i := range slices.Sorted(maps.Keys(needs)) {
 		if c := im.table.Columns[i]; needs[i].kind == value.KindText && im.feed == nil {
-			return false, setting.Errorf("%s, and the column's type %s was only guessed from an earlier file: correct the cell, or add %v%s",
-				s.cite(needs[i].witness), c.Type, setting.Type.To(shellWord([]byte(c.Name))+"=TEXT"), needs[i].otherWay(c))
+			return false, s.refuseNarrow(c, needs[i])
 		}
 		kinds[i] = needs[i].kind
 	}
@@ -178,11 +177,21 @@ type need struct {
 	isPadded bool
 }
 
-func (n need) otherWay(c table.Column) setting.Message {
-	if !n.isPadded {
-		return setting.Messagef("")
+// A narrowGuess is the error for a cell that only TEXT would hold. Its advice may instead follow a list of bad rows.
+type narrowGuess struct {
+	error
+	advice setting.Message
+}
+
+func (e narrowGuess) Unwrap() error { return e.error }
+
+func (s *sheet) refuseNarrow(c table.Column, n need) error {
+	name := shellWord([]byte(c.Name))
+	advice := setting.Messagef("the type of %s, %s, was only guessed from an earlier file: correct the file, or add %v", c.Name, c.Type, setting.Type.To(name+"=TEXT"))
+	if n.isPadded {
+		advice = setting.Messagef("%v; %v drops the zeros", advice, setting.Type.To(name+"="+c.Type.String()))
 	}
-	return setting.Messagef("; %v drops the zeros", setting.Type.To(shellWord([]byte(c.Name))+"="+c.Type.String()))
+	return narrowGuess{setting.Errorf("%s, but %v", s.cite(n.witness), advice), advice}
 }
 
 // isPadded reports whether a cell is a code such as 007, which a number would spoil.
