@@ -39,7 +39,12 @@ func Write(w io.Writer, t grid.Table) error {
 func appendString(dst, text []byte) []byte {
 	const hex = "0123456789abcdef"
 	dst = append(dst, '"')
-	for _, c := range text {
+	plain := 0
+	for plain < len(text) && text[plain] >= ' ' && text[plain] != '"' && text[plain] != '\\' {
+		plain++
+	}
+	dst = append(dst, text[:plain]...)
+	for _, c := range text[plain:] {
 		switch {
 		case c == '"' || c == '\\':
 			dst = append(dst, '\\', c)

@@ -30,7 +30,7 @@ func (g ordered) Fields() []pq.Field { return g.fields }
 // Write writes a whole table, with its label in the file's metadata. Timestamps are in microseconds, which R and
 // pandas read; a column that has a finer one is written as text.
 func Write(w io.Writer, t grid.Table) error {
-	const groupBytes, groupRows = 64 << 20, 1 << 20
+	const groupRows = 1 << 20
 	types, err := storedTypes(t)
 	if err != nil {
 		return err
@@ -42,26 +42,59 @@ func Write(w io.Writer, t grid.Table) error {
 	}
 	out := pq.NewWriter(w, pq.NewSchema(t.Name, root), pq.Compression(&snappy.Codec{}), pq.DataPageVersion(1),
 		pq.MaxRowsPerRowGroup(groupRows), pq.KeyValueMetadata(grid.LabelName, t.Label()))
-	one, size := []pq.Row{make(pq.Row, len(types))}, 0
-	err = t.Rows(func(row []value.Value) error {
-		for i, v := range row {
-			size += 8 + len(v.Bytes())
-			if v.IsNull() {
-				one[0][i] = pq.NullValue().Level(0, 0, i)
-			} else {
-				one[0][i] = valueOf(types[i], v).Level(0, 1, i)
-			}
-		}
-		if _, err := out.WriteRows(one); err != nil || size < groupBytes {
-			return err
-		}
-		size = 0
-		return out.Flush()
-	})
-	if err != nil {
+	b := &batch{out: out, types: types}
+	if err := t.Rows(b.add); err != nil {
+		return err
+	}
+	if err := b.flush(); err != nil {
 		return err
 	}
 	return out.Close()
+}
+
+// A batch collects rows, since the writer takes many at once faster than one by one.
+type batch struct {
+	out    *pq.Writer
+	types  []value.Type
+	rows   []pq.Row
+	values []pq.Value
+	texts  []byte
+	// size is roughly that of the row group so far.
+	size int
+}
+
+func (b *batch) add(row []value.Value) error {
+	const mostRows, mostBytes = 64, 1 << 20
+	for i, v := range row {
+		b.size += 8 + len(v.Bytes())
+		if v.IsNull() {
+			b.values = append(b.values, pq.NullValue().Level(0, 0, i))
+			continue
+		}
+		cell := valueOf(b.types[i], v)
+		if cell.Kind() == pq.ByteArray { // whose bytes last only until the next row
+			b.texts = append(b.texts, v.Bytes()...)
+			cell = pq.ByteArrayValue(b.texts[len(b.texts)-len(v.Bytes()):])
+		}
+		b.values = append(b.values, cell.Level(0, 1, i))
+	}
+	if b.rows = append(b.rows, b.values[len(b.values)-len(row):]); len(b.rows) < mostRows && len(b.texts) < mostBytes {
+		return nil
+	}
+	return b.flush()
+}
+
+func (b *batch) flush() error {
+	const groupBytes = 64 << 20
+	_, err := b.out.WriteRows(b.rows)
+	b.rows = b.rows[:0]
+	b.values = b.values[:0]
+	b.texts = b.texts[:0]
+	if err != nil || b.size < groupBytes {
+		return err
+	}
+	b.size = 0
+	return b.out.Flush()
 }
 
 func storedTypes(t grid.Table) ([]value.Type, error) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/xml"
 	"fmt"
+	"slices"
 	"strconv"
 	"unicode/utf16"
 	"unicode/utf8"
@@ -60,6 +61,9 @@ func appendRune(dst []byte, r rune) []byte {
 
 // appendEscaped appends any text as the content of a cell.
 func appendEscaped(dst, text []byte) []byte {
+	if !slices.ContainsFunc(text, func(c byte) bool { return c-'a' > 'z'-'a' }) { // as in a label
+		return append(dst, text...)
+	}
 	for at, r := range string(text) {
 		if r < ' ' && r != '\t' && r != '\n' || r == 0xfffe || r == 0xffff || r == '_' && startsEscape(text[at:]) {
 			dst = fmt.Appendf(dst, "_x%04X_", r)

@@ -12,7 +12,6 @@ import (
 	"time"
 	"unicode/utf16"
 
-	"github.com/klauspost/compress/flate"
 	"github.com/xuri/excelize/v2"
 
 	"tabletrail/internal/data/value"
@@ -37,7 +36,7 @@ func Write(w io.Writer, t grid.Table) (placeholders int64, err error) {
 		return 0, err
 	}
 	out := &filler{Writer: zip.NewWriter(w), rows: rows}
-	out.RegisterCompressor(zip.Deflate, func(w io.Writer) (io.WriteCloser, error) { return flate.NewWriter(w, 3) })
+	out.RegisterCompressor(zip.Deflate, func(w io.Writer) (io.WriteCloser, error) { return &deflater{out: w}, nil })
 	file.SetZipWriter(func(io.Writer) excelize.ZipWriter { return out })
 	err = file.Write(io.Discard)
 	return rows.placeholders, err

@@ -1,0 +1,45 @@
+# A file says where it came from
+
+This replaces the guesses of [spreadsheets.md](spreadsheets.md) and [rows-without-a-key.md](rows-without-a-key.md).
+
+## The problem
+
+An edited file can be merged only against the version that it began as, and only if each of its rows is known. Release 0.4.0 worked both out from the file's path and its likeness to the table. Each round of mending added cases, and five wrong values were still known. A row that is typed over and one that is replaced give the same bytes, so no rule could have ended that.
+
+| option | result |
+| --- | --- |
+| Stop guessing, and add nothing | 18 of 163 fault scripts failed, most with a value silently overwritten. |
+| A label in the file's properties | CSV has none, and it says nothing of single rows. |
+| A column with a label in every row | Chosen. It survives sorting, filtering, renaming and mailing. Programs that read exports see one more column. |
+
+A label names the commit, the table, the export and the row's rank. The rank is shorter than a key or an ID, and any laptop with the commit can look it up. A query's label also says how many rows were left out on either side, so a file that has lost a row still says which that was.
+
+A file with no label does what its flags say. The one guard is that it may not overwrite another person's value or put back a corrected one without `--base`.
+
+## Wrong guesses
+
+- Labels were first in base 32. A script that replaced `10` by `11` all through a sheet damaged them, as a person would. They now have only consonants.
+- I meant to put the column in every table of a whole SQLite file. That broke each `INSERT` without a list of columns. Tables with a key have triggers instead, which note changed keys.
+- I took a file at the same path for a later save of it. But every mailed `counts.xlsx` lands at the same path, and that silently picked a side. The import asks.
+- I hoped to tell a spreadsheet's `7` for `007` from a person's by the rest of the column. It always asks now.
+- The check for swapped keys was to go with the other guesses. A file without labels still needs it, and it only ever asks.
+
+## Sources
+
+A form server's download has every submission, with its slips, each night. Its base is the last download, which is no version of the table, since the office has corrected that. So no answer to `--base` was right from the third download on.
+
+Each import of a source records how its download differed from the last, in its commit. I thought of recording digests, which are smaller. But a conflict row needs the base's value, a column that changes its type changes every digest, and a digest of an age hides nothing. The price of values is that a cell which is corrected before its commit is still sent. A commit is refused where a whole column has gone.
+
+ODK Central and Kobo know a repeat's row only by its place. I first asked when the rows seemed to have moved up, but a nightly feed has nobody to ask. A row whose answers change is now a new row, so the office's work on the old one clashes. ODK's layout was read from its server's source. Kobo's has not been checked against a real download.
+
+## Size and speed
+
+The guesses' removal took `internal/files` from 20,566 lines to 18,021, without tests. Sources, repeats, wider types and the [new readings](readings.md) brought it back to about 20,200.
+
+These times are for 400,000 rows of six short columns, where a seventh weighs most. Each is the best of five runs on four cores of a busy machine.
+
+| | 0.4.0, seconds | now | ratio |
+| --- | --- | --- | --- |
+TABLE
+
+The label at first made a workbook 1.6 times slower and Parquet 1.3. The sheet is now compressed on several cores, and Parquet's writer takes rows in batches. SQLite files and queries remain slower: the first binds one more text for each row, and the second must find each of its rows in the table.
