@@ -36,10 +36,20 @@ ODK Central and Kobo know a repeat's row only by its place. I first asked when t
 
 The guesses' removal took `internal/files` from 20,566 lines to 18,021, without tests. Sources, repeats, wider types and the [new readings](readings.md) brought it back to about 20,200.
 
-These times are for 400,000 rows of six short columns, where a seventh weighs most. Each is the best of five runs on four cores of a busy machine.
+These times are for 400,000 rows of six short columns, where a seventh weighs most. Each is the best of five or nine runs on four cores of a busy machine, where the shortest vary by a third. The exports take more CPU time than before, apart from those with `--plain`.
 
 | | 0.4.0, seconds | now | ratio |
 | --- | --- | --- | --- |
-TABLE
+| import into a new table | 0.40 | 0.41 | 1.04 |
+| import of an edited export | 0.35 | 0.38 | 1.07 |
+| the same without a key | 2.37 | 0.42 | 0.18 |
+| import of a plain file with `--update` | 0.43 | 0.40 | 0.93 |
+| export to CSV | 0.095 | 0.095 | 1.00 |
+| to JSON Lines | 0.083 | 0.081 | 0.98 |
+| to xlsx | 0.81 | 0.52 | 0.65 |
+| to Parquet | 0.41 | 0.34 | 0.84 |
+| to GeoPackage | 0.61 | 0.70 | 1.15 |
+| one table to SQLite | 0.47 | 0.61 | 1.29 |
+| a query of half the rows to CSV | 0.42 | 0.59 | 1.40 |
 
-The label at first made a workbook 1.6 times slower and Parquet 1.3. The sheet is now compressed on several cores, and Parquet's writer takes rows in batches. SQLite files and queries remain slower: the first binds one more text for each row, and the second must find each of its rows in the table.
+The label at first made a workbook 1.6 times slower and Parquet 1.3. The sheet is now compressed on several cores, and Parquet's writer takes rows in batches. Reading the rows ahead on another core gained nothing, and was dropped. SQLite files and queries miss the goal of a tenth: the first binds one more text for each row, and the second must find each of its rows in the table.

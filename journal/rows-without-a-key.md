@@ -1,5 +1,7 @@
 # Which row of a file is which, without a key
 
+These guesses were later replaced by [labels](labels.md).
+
 Three passes of heuristics tried to say when an edited row is surely the old one. Each went by the row's place and by how many of its numbers had changed. Each left a file in which a colleague's edit landed on another thing, since a row that is overtyped and one that is replaced give the same bytes.
 
 ## The rule

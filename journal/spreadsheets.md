@@ -1,5 +1,7 @@
 # Old spreadsheets: which version did this file begin as?
 
+These guesses were later replaced by [labels](labels.md).
+
 ## The problem
 A sheet comes back days after it was exported. Laid over the table, it would silently undo everything since. A three-way merge avoids that,
 but only with the right base. Too new a base undoes work. Too old a base raises needless conflicts, and makes a `COUNTER` count twice.

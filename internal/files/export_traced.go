@@ -105,7 +105,7 @@ func (tr *trace) run(ctx context.Context, rows func(func([]value.Value) error) e
 		return errUntraced
 	}
 	values := make([]value.Value, len(tr.Columns))
-	err := readAhead(rows, func(row []value.Value) (err error) {
+	err := rows(func(row []value.Value) (err error) {
 		for n, i := range tr.shown {
 			values[i] = row[tr.places[n]]
 		}

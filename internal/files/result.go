@@ -107,8 +107,6 @@ func (e *exporter) withResult(ctx context.Context, name, sql string, use func(gr
 			return err
 		}
 	}
-	rows := t.Rows
-	t.Rows = func(visit func([]value.Value) error) error { return readAhead(rows, visit) }
 	t.Print = func(w io.Writer, appendRow func([]byte, []value.Value) []byte) error {
 		out := bufio.NewWriterSize(w, spoolBuffer)
 		err := t.Rows(func(row []value.Value) error {

@@ -46,7 +46,7 @@ func gridOf(ctx context.Context, t table.Table, labels *origin.Labeller) (g grid
 	g.Rows = func(visit func([]value.Value) error) error {
 		s := start()
 		defer s.task.End()
-		return readAhead(func(add func([]value.Value) error) error { return s.between(ctx, nil, nil, add) }, visit)
+		return s.between(ctx, nil, nil, visit)
 	}
 	g.Print = func(w io.Writer, appendRow func([]byte, []value.Value) []byte) error {
 		s := start()
