@@ -155,7 +155,7 @@ interface Calls {
   past: [RowRef & { column: string }, CellEvent[]];
   named: [{ table: string; text: string }, Row | null];
   reread: [{ table: string; keys: string[]; columns?: Column[] }, (Row | null)[]];
-  update: [{ table: string; exact: boolean; columns: Column[]; rows: { key?: string; remove?: string; anyway?: boolean; called?: string; sighting?: string; cells?: { column: string; was?: Cell; value: Cell; pasted?: boolean; parent?: Reference }[] }[] }, EditOutcome[]];
+  update: [{ table: string; exact: boolean; columns: Column[]; rows: { key?: string; remove?: string; anyway?: boolean; sighting?: string; cells?: { column: string; was?: Cell; value: Cell; pasted?: boolean; parent?: Reference }[] }[] }, EditOutcome[]];
   columns: [{ table: string; columns: Column[] }, Column[]];
   known: [{ table: string; rows: { key: string; sighting: string }[] }, boolean[]];
   delete: [RowRef & { row: string; seen?: string }, Effects];
@@ -178,7 +178,7 @@ interface Calls {
   unsettle: [{ seen: string }, {}];
   history: [{ from: string; find?: string }, { commits: SpineEntry[]; names: Record<string, string>; newer: boolean }];
   commits: [{ from: string; skip: number }, { commits: Entry[]; more: boolean }];
-  export: [{ table?: string; query?: string; all?: boolean; files: boolean; name: string }, { rows: number; tables?: number; files?: number; name: string; notes?: string[]; address: string }];
+  export: [{ table?: string; query?: string; all?: boolean; files: boolean; plain: boolean; name: string }, { rows: number; tables?: number; files?: number; name: string; notes?: string[]; address: string }];
   merged: [{ commit: string }, Entry[]];
   diff: [DiffRef, DiffSummary];
   "diff-rows": [DiffRef & { table: string; deleted: boolean; skip: number }, TableChanges];
@@ -220,8 +220,6 @@ interface Edit {
   row: Row | undefined;
   /** What a row to remove must still be. */
   seen?: string;
-  /** The title that its row must still have, unless it is empty. */
-  called?: string;
   /** It is null once the person has been told that another row may have the key. */
   aim?: Aim | null;
   /** Why it was refused, the columns that this is about, and whether a cell was changed from elsewhere. */

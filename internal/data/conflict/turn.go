@@ -38,7 +38,7 @@ type fit struct {
 
 // staysInPlace reports whether an answer makes no row come or go, and changes no definition.
 func (f fit) staysInPlace() bool {
-	return f.kind == record.Cell || f.kind == record.Rule || standsAlone(f.conflict) && f.takes(Ours)
+	return f.kind == record.Cell && !f.parts(f.conflict) || f.kind == record.Rule || standsAlone(f.conflict) && f.takes(Ours)
 }
 
 // mayRescue reports whether an answer may keep a parent, and so bring back its children.
@@ -86,17 +86,22 @@ func (t *turn) settle(ctx context.Context) error {
 			return err
 		}
 	}
+	t.noteAnswers(tables.Catalog())
+	b.enter(t.playedTurn, tables)
+	return nil
+}
+
+// noteAnswers tells the series what the turn's answers have changed.
+func (t *turn) noteAnswers(catalog *table.Catalog) {
 	for _, r := range t.carried {
 		t.series.effects.add(r)
 		for _, f := range r.fits {
 			t.series.closed.add(f)
-		}
-		if slices.ContainsFunc(r.fits, func(f fit) bool { return !f.staysInPlace() || f.mayRescue(tables.Catalog()) }) {
-			b.opened = &t.open.opened
+			if !f.staysInPlace() || f.mayRescue(catalog) {
+				t.series.batch.opened = &t.open.opened
+			}
 		}
 	}
-	b.enter(t.playedTurn, tables)
-	return nil
 }
 
 // identify tells a conflict in a cell which row it is in, since later turns may give that another key.

@@ -52,9 +52,14 @@ func Write(w io.Writer, t grid.Table) error {
 	return out.Close()
 }
 
+type rowGroupWriter interface {
+	pq.RowWriter
+	Flush() error
+}
+
 // A batch collects rows, since the writer takes many at once faster than one by one.
 type batch struct {
-	out    *pq.Writer
+	out    rowGroupWriter
 	types  []value.Type
 	rows   []pq.Row
 	values []pq.Value
