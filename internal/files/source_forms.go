@@ -264,8 +264,8 @@ func (im *importer) referToParent(schema *table.Schema) {
 	}
 	parent := im.feed.source.parts[at]
 	l := parent.table.Layout
-	if key := l.Columns[l.KeyColumns[0]]; len(l.KeyColumns) == 1 && parent.feed.isKeyedBy(l)(parent.feed.ownKey()) {
-		schema.Columns[s.places[column]].Type = key.Type
+	if len(l.KeyColumns) == 1 && parent.feed.isKeyedBy(l)(parent.feed.ownKey()) {
+		schema.Columns[s.places[column]].Type = l.Columns[l.KeyColumns[0]].Type
 		schema.ForeignKeys = []table.ForeignKey{{Columns: []string{parentHeading}, Parent: l.Name, OnDelete: "CASCADE", OnUpdate: "CASCADE"}}
 	}
 }

@@ -126,8 +126,8 @@ func (im *importer) widenGuesses(ctx context.Context) (bool, error) {
 		return false, err
 	}
 	for _, i := range slices.Sorted(maps.Keys(needs)) {
-		if c := im.table.Columns[i]; needs[i].kind == value.KindText && im.feed == nil {
-			return false, s.refuseNarrow(c, needs[i])
+		if needs[i].kind == value.KindText && im.feed == nil {
+			return false, s.refuseNarrow(im.table.Columns[i], needs[i])
 		}
 		kinds[i] = needs[i].kind
 	}
