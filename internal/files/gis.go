@@ -3,6 +3,7 @@ package files
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/files/grid"
@@ -14,7 +15,7 @@ import (
 
 // isRowNumberName reports whether GDAL, QGIS or ArcGIS gave a feature id this name, and not a person.
 func isRowNumberName(name string) bool {
-	return slices.Contains([]string{"fid", "ogc_fid", "objectid"}, loose(name))
+	return slices.Contains([]string{"fid", "ogc_fid", "objectid"}, strings.TrimRight(loose(name), "_"))
 }
 
 // fitLayer decides what becomes of those two, before the file's columns are paired with the table's.
