@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # O79, P59. Caz renumbers trap 1 to 2 in a locked table, and Ben gets that on their stick. The host is backed up. She renumbers the trap to 3, and that is held.
 # The backup is restored. Ben takes the stick's work home, where the key 2 is held, and the office accepts it. Caz's laptop then puts the first hold back.
-# Expected: the trap keeps the key 2. CONTROL=1: her second commit renumbers another trap, so both holds give this one the same key.
+# Expected: the trap keeps the key 2, and the office is asked about it. CONTROL=1: her second commit renumbers another trap, so both holds give this one the same key.
 . "$(dirname "$0")/lib.sh"
 key() { rm -rf fresh; cloned fresh; ask fresh "SELECT id FROM traps WHERE place = 'weir'"; }
 survey "CREATE TABLE traps (id INTEGER PRIMARY KEY, place TEXT); INSERT INTO traps VALUES (1, 'weir'), (8, 'ford')"
@@ -18,3 +18,10 @@ quiet office sync; must on office review --accept $(waiting); must on office syn
 [ "$(key)" = 2 ] || exit 2
 must on caz remote recover; on caz sync
 want "the key" "$(key)" 2
+control && exit 0
+must on office sync; on office review --accept review/main.lost
+want "the conflict rows" "$(ask office "SELECT count(*) FROM trail_conflicts")" 1
+must on office resolve --ours; must on office sync -m fork
+want "the key after the fork" "$(key)" 2
+on office review --accept $(waiting); quiet office resolve --theirs; must on office sync -m review
+want "the traps in the end" "$(key) $(ask fresh "SELECT count(*) FROM traps")" "3 2"

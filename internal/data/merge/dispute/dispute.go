@@ -7,7 +7,7 @@
 //   - Each side has answered a conflict row about one cell, row or definition (answers.go), or about one constraint (constraints.go).
 //   - One side has turned work down, and the other has merged it, or decided about its rows or tables (rejections.go).
 //     A curator's revert of somebody else's held rows turns those down (reverts.go).
-//   - Theirs has taken out work that ours has, and the merge is guarded (rejections.go).
+//   - Theirs has taken out work that ours has, and the merge is guarded (rejections.go, lost_hold.go).
 //   - One side writes held rows again, and the other went on with them before it heard of the hold (held.go), or has
 //     their author's later word on them (later.go).
 package dispute
@@ -99,6 +99,8 @@ func (m Merge) Mark(ctx context.Context) (asked []chunk.Hash, err error) {
 			}
 			switch {
 			case err != nil:
+			case m.Guarded && side == record.Theirs && m.isLostHold(c):
+				err = m.markAcceptedMeanwhile(ctx, c)
 			case c.IsReview():
 				err = m.markRepeatedRefusals(ctx, c, side)
 			case c.WaitsForReview():
