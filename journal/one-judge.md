@@ -34,6 +34,8 @@ A bulk `theirs` and the revert of a merge were two more ways to undo a revocatio
 - A storm's rejections took a member's key off `main`. A side branch had merged `main`, its sync was rejected with the key in it, and a bulk answer carried that back. `side-rejection-removes-keys` replays it with 0.4.0.
 - A sync reported an older `head` than it had fetched. To take photos over from a carrier, it had fetched from the home a second time. It no longer does, and it counts those photos as sent. This was traced by reading, and the storm was not played again.
 
+O79 became [a conflict row](bugs/O79-accepted-key-leaves-main-where-holds-differ.md).
+
 ## What stays
 
 | bug | why |
@@ -59,4 +61,5 @@ D17 and O63 had seemed beyond mending, since the harmless case looks just like t
 | `.ci/mutations` | Spoilt, since the build cache was emptied under it. The 53 safeguards that it had reached were caught |
 | Long storms 90100, 90103 and 90104, at 57d776e7 | Nothing broken. 90103 had a restore |
 | Long storm 90101 | The ledger was wrong. Both parents of a merge had one value, each by an answer, and it expected the value that both had turned down. The record passes with the ledger mended |
-| Long storm 90102 | In a review of 41 branches, two additions to one count were each answered `theirs`. The program kept both, and the ledger only the second. This has nothing to do with hosts |
+| Long storm 90102 | In a review of 41 branches, two additions to one count were each answered `theirs`. The second row had shown both additions, and the program kept both. The ledger didn't know such rows yet, and the record passes now that it does |
+| The simulation, seeds 700000 to 701499, and 0 to 1999 again | Three failed in each run, while the ledger still lacked those rows. All six pass now |

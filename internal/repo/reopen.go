@@ -97,7 +97,7 @@ func (w *Work) keepOnBranch(ctx context.Context, reopened table.Snapshot, who Au
 // factsOfMergeItself returns the facts of an open merge without those of the edits that were made in it.
 func (w *Work) factsOfMergeItself(ofCommits bool) history.Fields {
 	if ofCommits {
-		kinds := []history.Tag{history.TagPulled, history.TagReviewed, history.TagFromCarrier, history.TagHadOnMain}
+		kinds := []history.Tag{history.TagPulled, history.TagReviewed, history.TagHadOnMain}
 		return w.Facts.Without(func(f history.Field) bool { return !slices.Contains(kinds, f.Tag) })
 	}
 	isAddition := func(f history.Field) bool { return counts.Recorded(history.Fields{f}) }

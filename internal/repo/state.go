@@ -84,8 +84,6 @@ type Remote struct {
 	Queued int `json:"queued,omitempty"`
 	// Sent are this laptop's last syncs that are not known to be merged, oldest first.
 	Sent []Sent `json:"sent,omitempty"`
-	// Pushed has the last large push to its main under each identity that it has had, whether or not that was saved.
-	Pushed map[string]chunk.Hash `json:"pushed,omitempty"`
 	// Rewound is set while the host is known to have lost some of that, so that none of it counts as saved.
 	Rewound bool `json:"rewound,omitempty"`
 	// Upgraded is set once it has been seen in this release's format. A restore doesn't take that back.

@@ -34,7 +34,7 @@ const (
 	TagPulled      Tag = 29 // this merge brought the shared branch, its second parent, into a laptop's own
 	TagTakenBack   Tag = 30 // only in a working set: it holds something of commits that were taken back
 	TagSteppedFrom Tag = 33 // only in what an open review goes back to: the head that the branch left for it
-	TagFromCarrier Tag = 37 // this merge by hand named a carrier's branch
+	TagFromCarrier Tag = 37 // this merge by hand named a carrier's branch; only format 4 wrote it
 	TagHadOnMain   Tag = 38 // this merge by hand brought a commit that its author's main had, and the survey's lacked
 
 	TagOnlyAnswered Tag = 84 // nothing was edited by hand while this merge was open
