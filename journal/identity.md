@@ -148,3 +148,7 @@ So a real cut must remove a feature. The first five below were switched off in t
 | Authors of conflict rows, and telling them the outcome | 1,190 | | Nobody learns whose values clash, or what became of theirs. |
 
 Together those are about 5,300 lines, which is less than half of the gap. Release 0.2.0 promises nearly all of them, and three prevent silent wrong answers. So none was removed.
+
+## The first option after all
+
+The identity in every row, which the table of options turns down, has since replaced all this. Rows can share a mark, so it doesn't double a clone. See [row-marks.md](row-marks.md) and [merge-by-id.md](merge-by-id.md).

@@ -129,7 +129,6 @@ func (o *Open) Facts() (facts history.Fields) {
 			facts = append(facts, history.AskedField(h))
 		}
 	}
-	facts = append(facts, record.WholeAnswers(o.log.Cursor())...)
 	if len(o.Parents) > 1 && !o.Counted {
 		facts = append(facts, history.Field{Tag: history.TagOnlyDecided})
 	}

@@ -39,7 +39,7 @@ const (
 
 	TagOnlyAnswered Tag = 84 // nothing was edited by hand while this merge was open
 
-	TagTookWhole Tag = 60 // this merge took one side's table, and none of the other's changes to it
+	TagTookWhole Tag = 60 // only before format 5: this merge took one side's table, and none of the other's changes to it
 
 	TagFounds  Tag = 50 // it is the first commit of a survey whose first invitation has names proved
 	TagJoins   Tag = 51 // it lists the key of a laptop that was invited

@@ -106,13 +106,17 @@ func (c *Commit) noteShifts(l *table.Layout, s shifts) {
 	}
 }
 
-// noteOverruledTables is for a merge that decides about work which changes a definition, or holds a table whole. It can't
-// borrow such work's edits, and so can't tell which of its rows it leaves out.
+// noteOverruledTables is for a merge that decides about, turns down or holds work which changes a definition, or holds a table whole.
+// It can't borrow such work's edits, and so can't tell which of its rows it leaves out.
 func (g *Graph) noteOverruledTables(c *Commit, catalog *table.Catalog) error {
-	if len(c.Parents) < 2 || c.Resolutions.IsZero() {
+	if len(c.Parents) < 2 || c.Resolutions.IsZero() && !c.TurnsDown() && c.Holding() == nil {
 		return nil
 	}
-	brought, err := g.BroughtBy(c)
+	parents, err := g.LoadAll(c.Parents)
+	if err != nil {
+		return err
+	}
+	brought, err := g.Ancestry(parents[c.against]).Missing(parents...)
 	unborrowed := false
 	for i := 0; i < len(brought) && !unborrowed && err == nil; i++ {
 		unborrowed, err = g.Reshapes(brought[i])

@@ -1,17 +1,13 @@
 package record
 
 import (
-	"bytes"
 	"encoding/json"
 	"slices"
 	"strings"
 
-	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/merge/schemaops"
 	"tabletrail/internal/data/table"
-	"tabletrail/internal/storage/chunk"
-	"tabletrail/internal/storage/tree"
 )
 
 // A view depends on what it reads, and a foreign key on what it refers to. SQL lets one person drop those, so a broken
@@ -158,23 +154,3 @@ func (c *Conflict) RowsAtStake(side Side) (rows int64, known bool) {
 
 // IsOverWholeTable reports whether a resolution took one side's table, and none of the other's changes to it.
 func (r Resolution) IsOverWholeTable() bool { return r.Aspects&OfWhole != 0 }
-
-// WholeAnswers returns a field for each such resolution among some notes, for their commit to record.
-func WholeAnswers(notes *tree.Cursor) (fields history.Fields) {
-	for notes.Next() {
-		if _, rest, _ := bytes.Cut(notes.Key(), []byte{0}); !bytes.HasPrefix(rest, []byte{0}) { // it is about a row
-			continue
-		}
-		if r, ok := DecodeResolution(notes.Key(), notes.Value()); ok && r.IsOverWholeTable() {
-			take := r.Values[TakeColumn].AppendText(r.TheirCommit[:])
-			fields = append(fields, history.Field{Tag: history.TagTookWhole, Table: r.Object, Bytes: take})
-		}
-	}
-	return fields
-}
-
-// ReadWholeAnswer returns the commit that was being merged in when such a field was made, and the answer.
-func ReadWholeAnswer(f history.Field) (theirs chunk.Hash, take string) {
-	n := copy(theirs[:], f.Bytes)
-	return theirs, string(f.Bytes[n:])
-}

@@ -215,9 +215,6 @@ func ReadNotes(g *history.Graph, c *history.Commit, from, prefix []byte) iter.Se
 	return readNotes(g.Env.Trees.Open(c.Resolutions).Cursor(), from, prefix)
 }
 
-// NotesIn yields all the notes of a tree.
-func NotesIn(notes *tree.Cursor) iter.Seq2[Resolution, error] { return readNotes(notes, nil, nil) }
-
 // NotesAt yields those from a place on.
 func NotesAt(notes *tree.Cursor, place []byte) iter.Seq2[Resolution, error] {
 	return readNotes(notes, place, nil)
