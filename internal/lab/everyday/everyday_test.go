@@ -1,4 +1,3 @@
-// Package everyday is one test, of the work that a merge must never ask about.
 package everyday
 
 import (
