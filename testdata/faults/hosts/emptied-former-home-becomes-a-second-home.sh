@@ -7,5 +7,5 @@ must on office remote add second "$W/second"; must on office sync second; must o
 if triggered; then rm -rf host; mkdir host; fi
 edit ana "INSERT INTO t VALUES (1)"
 refused 'moved|curator' ana remote recover && exit 0
-refused moved ana sync --json; grep -q '"home":true' "$W/said" && wrong "the survey has two homes, and her work is on the one that nobody reads"
+refused moved ana sync || wrong "her work is on a host that nobody reads"
 exit 0

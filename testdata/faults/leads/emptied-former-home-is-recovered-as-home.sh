@@ -12,5 +12,5 @@ if refused "$LOST|moved" ana sync; then
   grep -qi 'moved' "$W/said" && exit 0
   refused 'moved|curator' ana remote recover && exit 0
 fi
-refused moved ana sync --json; grep -q '"home":true' "$W/said" && wrong "the survey has two homes, and her work is on the one that nobody reads"
+refused moved ana sync || wrong "her work is on a host that nobody reads"
 exit 0
