@@ -88,6 +88,9 @@ func (m *modification) refillsKeyless(committed table.Table) (bool, error) {
 
 // adoptNamesakes completes the outcome of a statement that may have put one table in another's place.
 func (s *State) adoptNamesakes(ctx context.Context, outcome ddl.Outcome) (_ ddl.Outcome, err error) {
+	if err := s.noteDropped(ctx, outcome.Data.Catalog); err != nil {
+		return outcome, err
+	}
 	data, renewed, err := s.Work.AdoptNamesakes(ctx, s.Editor.Catalog(), outcome.Data)
 	if len(renewed) == 0 || err != nil {
 		return outcome, err
@@ -100,4 +103,21 @@ func (s *State) adoptNamesakes(ctx context.Context, outcome ddl.Outcome) (_ ddl.
 		return !slices.Contains(renewed, link.Child.Name)
 	})...)
 	return outcome, nil
+}
+
+// noteDropped tells the working set of the tables that a statement's outcome lacks.
+func (s *State) noteDropped(ctx context.Context, after *table.Catalog) error {
+	for i, l := range s.Editor.Catalog().Tables {
+		if after.Has(l.ID) {
+			continue
+		}
+		before, err := s.Editor.Snapshot(ctx)
+		if err == nil {
+			err = s.Work.NoteDropped(ctx, before.At(i))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

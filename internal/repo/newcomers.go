@@ -33,7 +33,9 @@ type Newcomers struct {
 	isFirst bool
 	// committed is nil if no row can be a committed one.
 	committed *committedRows
-	cells     []byte
+	// dropped has the rows as they were when the table was dropped, if that was after edits.
+	dropped *committedRows
+	cells   []byte
 }
 
 // Newcomers returns those of a table. Its rows are read only to see that a committed one is gone, so they needn't get the new
@@ -48,7 +50,9 @@ func (w *Work) Newcomers(ctx context.Context, rows *table.Rows, source RowSource
 		return nil, err
 	}
 	if at := head.Catalog.PositionOf(rows.ID); at >= 0 {
-		n.committed, err = findCommitted(ctx, head.Env, head.At(at), rows.Layout)
+		if n.committed, err = findCommitted(ctx, head.Env, head.At(at), rows.Layout); err == nil {
+			n.dropped, err = w.findDropped(ctx, rows.Layout)
+		}
 		return n, err
 	}
 	count, err := rows.Count()
@@ -84,7 +88,7 @@ func (n *Newcomers) committedID(ctx context.Context, key, cells []byte) (id tabl
 	if n.committed == nil {
 		return id, false, nil
 	}
-	if id, found, err = n.committed.equalTo(key, cells); !found {
+	if id, found, err = n.equalToCommitted(key, cells); !found {
 		return id, false, err
 	}
 	if id.MovedFrom(key) {

@@ -189,6 +189,9 @@ func (r *row) isDisputed() bool {
 		return true
 	}
 	for n := range r.table.links {
+		if r.passedToHeir(Ours, n) || r.passedToHeir(Theirs, n) {
+			return true
+		}
 		if r.gave(Ours, n) && r.gave(Theirs, n) && r.sides[Ours].parents[n] != r.sides[Theirs].parents[n] {
 			return true
 		}
@@ -196,6 +199,16 @@ func (r *row) isDisputed() bool {
 	return slices.ContainsFunc(r.table.referred, func(l *link) bool {
 		return slices.ContainsFunc(l.TargetColumns, func(i int) bool { return r.changed[Ours][i] && r.changed[Theirs][i] && r.differs(i) })
 	})
+}
+
+// passedToHeir reports whether a side has ended the row's parent, and has the row under one that took that one's place.
+// It may then be another row that only equals the old one.
+func (r *row) passedToHeir(side Side, link int) bool {
+	if !r.has(Base) {
+		return false
+	}
+	was, now := r.sides[Base].parents[link], r.sides[side].parents[link]
+	return was != nil && now != nil && !was.has(side) && was.lead() == now.lead() && r.sides[side.Other()].parents[link] == was
 }
 
 // differs reports whether the sides have different values in a column, however they name the row's parents.

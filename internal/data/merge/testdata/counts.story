@@ -723,3 +723,18 @@ ours: UPDATE t SET n = n + 3; ALTER TABLE t ALTER COLUMN id TYPE TEXT
 theirs: UPDATE t SET n = n + 100
 conflicts:
 want: SELECT n FROM t => 113
+
+== an addition and an edit before a plain rebuild, in one commit
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT, n COUNTER); INSERT INTO t VALUES (1, 'wier', NULL, 3), (2, 'ford', NULL, 5)
+ours: UPDATE t SET n = n + 10, name = 'weir' WHERE id = 1; CREATE TABLE new (id INTEGER PRIMARY KEY, name TEXT NOT NULL, note TEXT, n COUNTER);
+  INSERT INTO new SELECT * FROM t; DROP TABLE t; ALTER TABLE new RENAME TO t
+theirs: UPDATE t SET n = n + 100, note = 'deep' WHERE id = 1
+conflicts:
+want: SELECT * FROM t => 1,weir,deep,113 / 2,ford,-,5
+
+== a row is replaced before a plain rebuild, in one commit
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, n COUNTER); INSERT INTO t VALUES (1, 'weir', 3)
+ours: REPLACE INTO t VALUES (1, 'ford', 3); CREATE TABLE new (id INTEGER PRIMARY KEY, name TEXT NOT NULL, n COUNTER);
+  INSERT INTO new SELECT * FROM t; DROP TABLE t; ALTER TABLE new RENAME TO t
+theirs: UPDATE t SET n = n + 100
+conflicts: tangle,t,[1],-
