@@ -159,7 +159,7 @@ func (l *laptop) reload(name string) bool {
 		rows[len(rows)-1]["v"] = l.fresh("v")
 	}
 	early, late := rows[:len(rows)-1], rows[len(rows)-1]
-	if before.hasChildren(late, l.referred) || l.typedTwice {
+	if before.hasChildren(late, l.referred) {
 		return l.commitCopy(e.fromList(rows, true))
 	}
 	if !l.commitCopy(e.fromList(early, true)) {

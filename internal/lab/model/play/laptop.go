@@ -175,7 +175,6 @@ func (l *laptop) twice(edits string) bool {
 	if l.state().Clean() {
 		return false
 	}
-	l.typedTwice = l.typedTwice || slices.ContainsFunc(l.made, func(name string) bool { return len(l.born[name]) == 0 })
 	backup := l.copy()
 	l.commit(before, after)
 	l.sync("")

@@ -38,7 +38,7 @@ func (e editor) reorder() string {
 // rebuildWith follows SQLite's own recipe for changing a table. A formula may give each row another ID.
 func (e editor) rebuildWith(formula string) string {
 	copying, id := copyings[cmp.Or(e.arg, "plain")], e.t.column(model.Key)
-	if copying == "" || formula != "" && (id == "" || e.typedTwice) {
+	if copying == "" || formula != "" && id == "" {
 		return ""
 	}
 	var cells []string

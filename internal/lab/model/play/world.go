@@ -71,9 +71,6 @@ type world struct {
 	// made has the rows that the present step has made, and born the IDs that such steps have given to each name.
 	made []string
 	born map[string][]tabletrail.Identity
-	// typedTwice says that two copies of a folder have each inserted one row. No query gives rows new keys after that,
-	// since it is a known fault that the row then ends up twice.
-	typedTwice bool
 	// files has the file that each person uses.
 	files map[string]*file
 
