@@ -65,7 +65,8 @@ The next sweep's stories showed both sides having that sample, and nobody deleti
 Three failures were the model's own: a child that had been given another parent needn't come back, a child that one answer removes may return with its parent by the next, and a copy can be one row with another's insert.
 
 I exempted two more, as beyond what the rules can know. A cascade whose foreign key the same commit dropped is not undone with its parent. And no query renumbers a row that two copies of a folder have each inserted, which leaves it twice.
-A second reading, by a model that had not written this one, showed both to be wrong values all the same. They are faults of the merge, and the exemptions (`Unlinked` and `typedTwice`) should go with them. Every sweep from b3c491ab on is blind to the second, and from 6a15a672 on to the first.
+A second reading, by a model that had not written this one, showed both to be wrong values all the same. The second is mended, and its exemption is gone. The first is open, and `Traces.Unlinked` should go with it.
+The sweeps below are blind to the first from 6a15a672 on, and to the second from b3c491ab to df6ffd90.
 
 ## The cost of a story
 
@@ -74,3 +75,28 @@ Keeping each laptop's state between commands took the calls of `DB.State` from 1
 
 ## The sweeps
 
+The first rows are of a merge that was half built. The commits are those of the branch at the time.
+
+| commit | stories | kind | failed |
+| --- | --- | --- | --- |
+| the old merge | 1,500 from 1 | plain | 30 |
+| the old merge | 200 from 1 | from 0.4.0, without `identities` | 13, since the stories had no curator upgrade first |
+| 0e030bb4 | 300 from 1 | plain | 120 |
+| b797e548 | 600 from 1 | plain | 143 |
+| d1cda7af | 1,000 from 1 | without files | 201 |
+| c563d2f1 | 3,000 from 1 | without files | 7 |
+| c563d2f1 | 10,000 from 3,001 | without files | 21 |
+| 6a15a672 | 600 from 1 | from 0.4.0, without files | 2 |
+| 10c6607c | 1,000 from 1 | about files | 115, since imports dropped marks |
+| bbb0a97b | 4,000 from 13,001 | without files | 0 |
+| bbb0a97b | 1,500 from 1 | about files | 0 |
+| d7395edc | 3,000 from 1 | about files, with labels | 0 |
+| 03441cb7 | 26,231 | `exhaust --deeper=-1` | 0 |
+| c9c7684f | 2,000 from 1 | plain | 3 |
+| c9c7684f | 400 from 1 | `actions`, `collations` and `pairs` | 1 |
+| c9c7684f | 400 from 1 | from 0.4.0 | 2 |
+| b3c491ab | 10,000 from 20,001 | plain | 3: a rejection that met an answer unasked, and two imports that gave a new ID |
+| 2f61cebf | 3,000 from 1 | `rebuilds` and `statements` | 1: two decisions about a refill met in separate conflict rows |
+| df6ffd90 | 24,124 from 100,000,001, cut short | plain | 2: that again, and such an import |
+
+No sweep of 100,000 has been made of this merge. Those imports are of a keyed export into a table that has since lost its key.
