@@ -2,11 +2,14 @@ package remote
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/rules"
+	"tabletrail/internal/members"
+	"tabletrail/internal/members/signature"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
 )
@@ -101,4 +104,29 @@ func mergedByCurators(inForce rules.Rules, commits []*history.Commit) map[chunk.
 		}
 	}
 	return merged
+}
+
+// requireUnrevokedInForks refuses a laptop that a waiting fork has revoked. A push passes no lander, so it can't wait for that fork.
+func (client *Client) requireUnrevokedInForks(ctx context.Context, refs history.Refs) error {
+	g := client.Repo.Graph
+	forks, err := ForksAt(ctx, g, refs)
+	if err != nil {
+		return err
+	}
+	self := client.self()
+	key := signature.Key(self.Key)
+	for _, f := range slices.DeleteFunc(forks, func(f Fork) bool { return !f.Tightens }) {
+		theirs, err := client.rulesAt(ctx, history.Refs{repo.MainBranch: f.Head})
+		if err != nil {
+			return err
+		}
+		person, err := theirs.Members.Person(members.Address(self.Author))
+		if err != nil {
+			return err
+		}
+		if _, listed := person.Row(key); listed && !person.MaySign(key) {
+			return fmt.Errorf("this laptop is revoked in %s, which waits for a curator, so it can't change the survey", f.Branch)
+		}
+	}
+	return nil
 }
