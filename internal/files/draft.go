@@ -30,6 +30,8 @@ type draft struct {
 	// moves are the rows whose keys the file changes, and departed has their old keys.
 	moves    []table.KeyChange
 	departed map[string]bool
+	// replaced are the keys whose rows the file ends, and gives to other rows.
+	replaced [][]byte
 	// newcomers gives the new rows their IDs.
 	newcomers *repo.Newcomers
 	// slipped describes the first rows that have taken both another's key and other cells.

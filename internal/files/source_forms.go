@@ -328,7 +328,7 @@ func (d *draft) leftRepeat(key []byte) bool {
 // isOtherRepeat reports whether a repeat's row that a download changes may be another that has moved up to its place. One
 // that only gains values, as when a photo arrives, is the same.
 func (d *draft) isOtherRepeat(key, was, is []byte) bool {
-	if d.feed == nil || d.placeOfRow(key) == nil {
+	if d.feed == nil || d.feed.source.ExactKeys || d.placeOfRow(key) == nil {
 		return false
 	}
 	before, beforeErr := origin.Decode(d.layout, key, was)

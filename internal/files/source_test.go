@@ -159,6 +159,15 @@ func TestODKsZip(t *testing.T) {
 	d.expect("SELECT count(photo) FROM visit", "2")
 }
 
+func TestTheOfficesChildNeverPassesToAnotherRowOfARepeat(t *testing.T) {
+	d := newDB(t, "SELECT 1")
+	d.download("KEY,name h/m[1],Ben h/m[2],Cy", fromServer)
+	d.colleague("CREATE TABLE results (person TEXT REFERENCES people); INSERT INTO results VALUES ('h/m[1]')")
+	d.refuse("", d.write("moved.csv", "KEY,name\nh/m[1],Cy\n"), fromServer, "results", "--exact-keys")
+	d.download("KEY,name h/m[1],Benn h/m[2],Cy", ImportOptions{Source: "people", ExactKeys: true})
+	d.expect("SELECT name FROM results JOIN people ON person = KEY", "'Benn'")
+}
+
 func TestAZipsNamesStayInside(t *testing.T) {
 	d := newDB(t, "SELECT 1")
 	d.load("", d.zipped(map[string]string{"people.csv": "KEY,photo a,1.jpg", "media/../../1.jpg": "one", "/1.jpg": "one"}), fromServer)

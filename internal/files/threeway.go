@@ -27,6 +27,9 @@ func (g group) take(ctx context.Context) (conflicts int64, err error) {
 		unread[im.table.ID] = im.sheet.bad.texts
 		im.laid.unread = unread
 	}
+	if err := g.refuseAdoptions(ctx, g[0].work.Data); err != nil {
+		return 0, err
+	}
 	outdated, err := g.isOutdated(ctx)
 	if err != nil {
 		return 0, err
@@ -164,6 +167,9 @@ func (im *importer) standsFor(l *table.Layout) bool {
 // merge takes the drafts' edits into tables that have changed since their bases.
 func (g group) merge(ctx context.Context) (conflicts int64, err error) {
 	from, commit, err := g.tablesThen(ctx)
+	if err == nil {
+		err = g.refuseAdoptions(ctx, from)
+	}
 	if err != nil {
 		return 0, err
 	}
