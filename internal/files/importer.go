@@ -167,6 +167,7 @@ func (im *importer) nameColumns() (err error) {
 		s.Notes = append(s.Notes, setting.Messagef("the file is one page of a longer download, and says that more rows follow"))
 	}
 	if im.feed != nil {
+		s.isDownload = true
 		im.feed.narrow(&im.ImportOptions, s.Names)
 	}
 	if s.places, err = wanted(s.Names, im.Ignore); err != nil {
@@ -278,7 +279,7 @@ func (im *importer) lay(ctx context.Context) error {
 		}
 	}
 	questions := []func(context.Context, *draft) error{
-		im.askRespelled, im.askRespelledRows, im.refuseShortened, im.askPassedKeys, im.askRenumberedRepeats,
+		im.askRespelled, im.askRespelledRows, im.refuseShortened, im.askPassedKeys, im.askRenumberedRepeats, im.askDeletedRepeats,
 		im.askAlikeKeys, im.askAlikeGUIDs, im.askComputed, im.askOverwrites, im.askRemoved,
 		im.refuseLostCells, im.refuseRespelledNew, im.refusePercents, im.refuseOmitted, im.askOlderDownload,
 	}

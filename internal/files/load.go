@@ -32,6 +32,8 @@ type sheet struct {
 	// guessed names the columns whose types this import has guessed. hasPadded says that a column of numbers was given 007.
 	guessed   []string
 	hasPadded atomic.Bool
+	// isDownload says that it is a source's.
+	isDownload bool
 	// takesHashtags says that a row of nothing but hashtags is a row.
 	takesHashtags bool
 	// labelAt is the place of the file's labels, or -1. labels is set if they name rows of this table, and went maps those

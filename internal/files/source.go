@@ -16,6 +16,7 @@ import (
 	"tabletrail/internal/files/origin"
 	"tabletrail/internal/files/setting"
 	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
 )
 
@@ -45,6 +46,9 @@ type feed struct {
 	next download
 	// rows are the part as it was last downloaded.
 	rows tree.Tree
+	// earlier are the roots of the downloads before that, and headings are this one's, as it has them.
+	earlier  []chunk.Hash
+	headings []string
 }
 
 func importSource(ctx context.Context, r *repo.Repo, name string, data *io.SectionReader, o ImportOptions) (*Imported, error) {
@@ -150,6 +154,7 @@ func (f *feed) blame(err error) error {
 
 // narrow keeps the options that name headings to those which a part has. A heading may follow the part's name and a dot.
 func (f *feed) narrow(o *ImportOptions, headings []string) {
+	f.headings = slices.Clone(headings)
 	own := func(name string, among []string) (string, bool) {
 		heading, _ := strings.CutPrefix(name, f.name+".")
 		if f.name == "" {
@@ -217,7 +222,7 @@ func (im *importer) fitFeed(ctx context.Context) (err error) {
 		maps.Copy(f.next.Headings, f.past.last.Headings)
 	}
 	if f.name == "" {
-		f.next.Options = optionsOf(&f.source.ImportOptions)
+		f.next.Options = optionsOf(&f.source.ImportOptions).byHeading(f.headings)
 	}
 	if im.sheet.fresh {
 		err = im.createFed(ctx)

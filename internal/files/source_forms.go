@@ -326,7 +326,7 @@ func (d *draft) leftRepeat(key []byte) bool {
 }
 
 // isOtherRepeat reports whether a repeat's row that a download changes may be another that has moved up to its place. One
-// that only gains values, as when a photo arrives, is the same.
+// that only gains a photo is the same.
 func (d *draft) isOtherRepeat(key, was, is []byte) bool {
 	if d.feed == nil || d.feed.source.ExactKeys || d.placeOfRow(key) == nil {
 		return false
@@ -336,7 +336,35 @@ func (d *draft) isOtherRepeat(key, was, is []byte) bool {
 	if d.err = cmp.Or(d.err, beforeErr, afterErr); d.err != nil {
 		return false
 	}
-	return slices.ContainsFunc(d.given(), func(i int) bool { return !before[i].IsNull() && !before[i].Equal(after[i]) })
+	return slices.ContainsFunc(d.given(), func(i int) bool {
+		hasArrived := before[i].IsNull() && d.layout.Columns[i].Type.Kind == value.KindFile
+		return !hasArrived && !before[i].Equal(after[i])
+	})
+}
+
+// askDeletedRepeats returns a Question if a repeat's row that has been deleted here may be back in another place.
+func (im *importer) askDeletedRepeats(_ context.Context, d *draft) error {
+	for i := 0; im.feed != nil && i < len(d.replaced); i++ {
+		siblings := d.placeOfRow(d.replaced[i])[1]
+		for n := 1; ; n++ {
+			key := keyOfPlace(siblings, n)
+			was, wasThere, wasErr := d.base.Get(key)
+			is, _, isErr := d.rows.Get(key)
+			_, isKept, keptErr := d.current.Get(key)
+			if err := errors.Join(wasErr, isErr, keptErr); err != nil {
+				return err
+			}
+			if !wasThere {
+				break
+			}
+			if !isKept && !isSameRow(was, is) {
+				why := fmt.Sprintf("the rows of a repeat have changed or moved, so %s, which was deleted here, may come back as %s: "+
+					"if it does, delete it again", d.layout.DescribeKey(key), d.layout.DescribeKey(d.replaced[i]))
+				return &Question{Kind: AskKeys, Why: why, Choices: []Choice{keptKeys}}
+			}
+		}
+	}
+	return nil
 }
 
 // askRenumberedRepeats returns a Question if a file that is no source's changes a repeat's row, and lacks a later one.

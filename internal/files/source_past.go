@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
@@ -50,7 +51,6 @@ type sourceOptions struct {
 	Columns    map[string]string `json:"columns,omitempty"`
 	Ignore     []string          `json:"ignore,omitempty"`
 	Null       []string          `json:"null,omitempty"`
-	Skip       []int64           `json:"skip,omitempty"`
 	Decimal    string            `json:"decimal,omitempty"`
 	Dates      string            `json:"dates,omitempty"`
 	Thousands  string            `json:"thousands,omitempty"`
@@ -63,8 +63,33 @@ type sourceOptions struct {
 }
 
 func optionsOf(o *ImportOptions) sourceOptions {
-	return sourceOptions{Mode: o.Mode, Types: o.Types, Columns: o.Columns, Ignore: o.Ignore, Null: o.Null, Skip: o.Skip, Decimal: o.Decimal, Dates: o.Dates,
+	return sourceOptions{Mode: o.Mode, Types: o.Types, Columns: o.Columns, Ignore: o.Ignore, Null: o.Null, Decimal: o.Decimal, Dates: o.Dates,
 		Thousands: o.Thousands, Encoding: o.Encoding, Separator: o.Separator, Quotes: o.Quotes, HeaderLine: o.HeaderLine, Sheet: o.Sheet, Verbatim: o.Verbatim}
+}
+
+// byHeading names by its heading each column that the options name by its number, since the next download may have more.
+func (s sourceOptions) byHeading(headings []string) sourceOptions {
+	named := func(name string) string {
+		if n, err := strconv.Atoi(name); err == nil && n >= 1 && n <= len(headings) && findHeading(headings, name) < 0 {
+			return headings[n-1]
+		}
+		return name
+	}
+	pairs := func(old map[string]string) map[string]string {
+		all := map[string]string{}
+		for name, to := range old {
+			all[named(name)] = to
+		}
+		return all
+	}
+	var ignored []string
+	for _, name := range s.Ignore {
+		ignored = joinLists(ignored, []string{named(name)})
+	}
+	s.Ignore = ignored
+	s.Columns = pairs(s.Columns)
+	s.Types = pairs(s.Types)
+	return s
 }
 
 // addTo fills in what the user has left open, and adds to the lists. A heading that is now given a column is no longer left out.
@@ -72,7 +97,6 @@ func (s sourceOptions) addTo(o *ImportOptions) {
 	isNamed := func(heading string) bool { return o.Columns[heading] != "" }
 	o.Ignore = joinLists(slices.DeleteFunc(slices.Clone(s.Ignore), isNamed), o.Ignore)
 	o.Null = joinLists(s.Null, o.Null)
-	o.Skip = joinLists(s.Skip, o.Skip)
 	o.Types = joinMaps(s.Types, o.Types)
 	o.Columns = joinMaps(s.Columns, o.Columns)
 	o.Mode = cmp.Or(o.Mode, s.Mode)
@@ -150,6 +174,7 @@ func (im *importer) loadLastDownload(ctx context.Context) (err error) {
 		return err
 	}
 	for i := 0; f.past != nil && i < len(f.past.downloads); i++ {
+		f.earlier = append(f.earlier, f.rows.Root())
 		if f.rows, err = im.withDownload(ctx, f.rows, f.past.downloads[i]); errors.Is(err, table.ErrRekey) {
 			return fmt.Errorf("%s has got a key that the earlier downloads of %s don't fit (%w): begin a source with another name", im.table.Name, im.Source, err)
 		} else if err != nil {
@@ -240,6 +265,9 @@ func (im *importer) askOlderDownload(ctx context.Context, d *draft) error {
 	if im.feed == nil || im.feed.past == nil || im.SameAs == SameAsNone || d.Added > 0 || d.edits() == 0 {
 		return nil
 	}
+	if d.deletes && slices.Contains(im.feed.earlier, d.rows.Root()) {
+		return im.olderDownload(nil)
+	}
 	columns := slices.DeleteFunc(d.given(), func(i int) bool { return d.layout.Columns[i].Type.Kind == value.KindFile })
 	earlier := map[uint64]bool{}
 	var values []value.Value
@@ -260,6 +288,10 @@ func (im *importer) askOlderDownload(ctx context.Context, d *draft) error {
 	if rows == nil || err != nil {
 		return err
 	}
+	return im.olderDownload(rows)
+}
+
+func (im *importer) olderDownload(rows []string) error {
 	why := fmt.Sprintf("the download may be older than the last of %s, since it only puts rows back as earlier ones had them", im.Source)
 	return &Question{Kind: AskRepeat, Why: why, Rows: rows, Choices: []Choice{{Text: "It is the newest download", Answer: Answer{SameAs: SameAsNone}}}}
 }
