@@ -70,7 +70,7 @@ func (p page) status(s *tabletrail.Status) error {
 	} else if s.Clean {
 		p.line("nothing to commit")
 	} else if len(s.Merging) == 0 {
-		p.line("uncommitted changes that a diff doesn't show, such as additions to a count that is back at its old number, or a row in the place of an equal one")
+		p.line("uncommitted changes that a diff doesn't show, such as additions to a count that is back at its old number, a row in the place of an equal one, or a source's download")
 	}
 	return p.Flush()
 }

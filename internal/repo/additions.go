@@ -99,10 +99,13 @@ func (w *Work) confirmAdditions(ctx context.Context, open *conflict.Open) error 
 	return err
 }
 
-// dropIdleFacts is for tables that may equal the head's. Then only additions to their counts are left to commit.
+// dropIdleFacts is for tables that may equal the head's. Then only additions to their counts are left to commit,
+// and the downloads of sources.
 func (w *Work) dropIdleFacts() (err error) {
 	if w.Data.Hash() == w.Head.Snapshot {
+		downloads := w.idleDownloads()
 		w.Facts, err = counts.Confirm(context.Background(), counts.Only(w.Facts), w.Data, w.Data)
+		w.Facts = w.Facts.With(downloads...)
 	}
 	if !w.Dirty() {
 		w.Facts = nil

@@ -59,3 +59,15 @@ func refuseHiddenColumn(f history.Field, now table.Table) error {
 		"as the base of the next download: restore the table, and import the download again with that column ignored",
 		slices.Min(slices.Collect(maps.Values(hidden))), now.Name, download.Source)
 }
+
+// idleDownloads returns the facts about downloads into tables that are still there. Each is the base of the next, even if it
+// has changed no cell.
+func (w *Work) idleDownloads() history.Fields {
+	fed := map[table.ID]bool{}
+	for _, f := range w.Facts.Tagged(history.TagDownload) {
+		fed[f.Table] = slices.ContainsFunc(w.Data.Catalog.Tables, func(l *table.Layout) bool { return l.ID == f.Table })
+	}
+	return w.Facts.Without(func(f history.Field) bool {
+		return !fed[f.Table] || f.Tag != history.TagDownload && f.Tag != history.TagImport && f.Tag != history.TagImportUndone
+	})
+}
