@@ -131,6 +131,7 @@ func (r *rowMerger) describe(ctx context.Context, t *moves.Table) {
 	t.MergeCells = func(key []byte, row moves.Versions) ([]byte, error) { return r.mergeVersions(ctx, key, row) }
 	for _, side := range [...]Side{Ours, Theirs} {
 		t.Realigned[side] = r.plan.Realigned(side)
+		t.Narrowed[side] = !t.New && slices.Contains(table.MatchColumns(r.plan.Sides[side], r.plan.Sides[Base]), -1)
 		for i, c := range r.plan.Columns {
 			if c.Sides[Base] == nil && c.Sides[side] == nil && c.Merged.HasLateDefault() {
 				t.Lacked[side] = append(t.Lacked[side], i)

@@ -232,7 +232,7 @@ want: SELECT * FROM fish => 1,- / 3,30 / 4,40
 main: CREATE TABLE t (a TEXT, n INT); INSERT INTO t VALUES ('x', 1)
 ours: ALTER TABLE t RENAME TO kept; CREATE TABLE t (a TEXT NOT NULL, m INT); INSERT INTO t SELECT * FROM kept
 theirs: UPDATE t SET n = 2
-conflicts: schema,t,-,n / tangle,t,*,-
+conflicts: schema,t,-,-
 do: UPDATE trail_conflicts SET take = '{theirs}'
 done:
 want: SELECT a, n FROM t => x,2
@@ -243,7 +243,7 @@ main: CREATE TABLE t (a TEXT, n INT); INSERT INTO t VALUES ('x', 1), ('y', 2)
 ours: CREATE TABLE u AS SELECT upper(a) AS a, n AS m FROM t
 ours: DROP TABLE t; ALTER TABLE u RENAME TO t
 theirs: UPDATE t SET n = NULL WHERE a = 'x'
-conflicts: schema,t,-,n / tangle,t,*,-
+conflicts: schema,t,-,-
 do: UPDATE trail_conflicts SET take = '{ours}'
 done:
 want: SELECT * FROM t ORDER BY a => X,1 / Y,2
