@@ -98,5 +98,15 @@ The first rows are of a merge that was half built. The commits are those of the 
 | b3c491ab | 10,000 from 20,001 | plain | 3: a rejection that met an answer unasked, and two imports that gave a new ID |
 | 2f61cebf | 3,000 from 1 | `rebuilds` and `statements` | 1: two decisions about a refill met in separate conflict rows |
 | df6ffd90 | 24,124 from 100,000,001, cut short | plain | 2: that again, and such an import |
+| 2be51ce2 | 14,219 from 200,000,001, cut short | plain | 4, which are below |
 
 No sweep of 100,000 has been made of this merge. Those imports are of a keyed export into a table that has since lost its key.
+
+The last sweep's four failures are open.
+
+| seed | story | what it is |
+| --- | --- | --- |
+| 200009830 | `survey child-key; ann sample site1; bob renumber samples staging; ann switch; ann count sample1; end: all-theirs` | A wrong value. A copy is made one row with a typed insert, and a later answer brings its original back beside it. |
+| 200007296 | `survey child-key most-rows; bob sample site2; bob undo sample site1; bob sync; ann sample site1; bob revert 2: all-theirs; end: all-ours` | Not settled. Cell conflicts show ours as NULL, since a later branch deletes that row, and `ours` then drops Ann's new sample. |
+| 200009503 | `survey locked; cy edit sample1; office edit site1; ann delete site1; ann sync stick: all-theirs; office pull stick: all-ours; end: all-theirs` | Probably the model's mistake. The tables are as the curator's last answer asked. |
+| 200008251 | `survey; ann export; ann file reenter site1; ann import: all-ours; ann import: all-theirs` | Probably the model's mistake. The second import changes nothing. |
