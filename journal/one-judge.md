@@ -18,6 +18,7 @@ It works because any revocation or new lock makes the two `main`s differ in thei
 | A stick as a mailbox, with no merging | A crew couldn't correct each other's rows |
 | Every fork waits for a curator | This was the prototype. Forty laptops that returned after a restore took three to five reviews |
 | A fork lands if it merges cleanly and has the home's rules and members | Taken. The same forty took no review in four runs, and all 80 additions arrived |
+| A fork that changes the curators waits like any other | After a restore from before a handover, every sync waited, and nobody could review. Such a fork now lands if it is clean and the home has changed neither rules nor members. One that clashes is still stuck |
 | Count a laptop that joined as a change of members | Any first sync brings one, so an ordinary restore would have needed a curator |
 | Sum a fork under `most-rows` | A week of honest syncs is then one large one. A fork that a home had is checked as every laptop checks `main`. One that only a copy had is summed |
 | An unknown base in place of `held_twice*.go` | It doubled nothing, but asked "17 or 64?" of a count that should end at 85 |

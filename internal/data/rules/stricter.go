@@ -2,9 +2,11 @@ package rules
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/members"
 )
 
 // AreStricter reports whether the rules and members at one commit may hold work that those at an earlier one let pass.
@@ -42,4 +44,21 @@ func (r Rules) AreThoseOf(ctx context.Context, g *history.Graph, c *history.Comm
 		return false, err
 	}
 	return r.Members.DiffersOnlyByJoins(other.Members)
+}
+
+// HaveSameReviewers reports whether a commit has these curators, with the same laptops.
+func (r Rules) HaveSameReviewers(ctx context.Context, g *history.Graph, c *history.Commit) (bool, error) {
+	other, err := Alone(ctx, g, c)
+	if err != nil || r.Text(Curators) != other.Text(Curators) {
+		return false, err
+	}
+	for _, curator := range r.Curators {
+		here, errHere := r.Members.Person(curator)
+		there, errThere := other.Members.Person(curator)
+		differs := func(row members.Row) bool { return here.MaySign(row.Laptop()) != there.MaySign(row.Laptop()) }
+		if err := errors.Join(errHere, errThere); err != nil || slices.ContainsFunc(slices.Concat(here, there), differs) {
+			return false, err
+		}
+	}
+	return true, nil
 }
