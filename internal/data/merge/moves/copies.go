@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 )
 
@@ -28,7 +29,7 @@ func (t *tracker) copiesBy(ctx context.Context, side Side, s *shifts) ([][]byte,
 	}
 	for c, err := range table.DiffByID(t.changesOf(side)) {
 		isCopy := false
-		if err == nil && c.Old == nil {
+		if err == nil && mayBeNew(c) {
 			isCopy, err = t.isCopy(ctx, side, c.ID(), old)
 		}
 		if err != nil {
@@ -40,6 +41,11 @@ func (t *tracker) copiesBy(ctx context.Context, side Side, s *shifts) ([][]byte,
 	}
 	slices.SortFunc(s.copies, bytes.Compare)
 	return s.copies, nil
+}
+
+// mayBeNew reports whether the base lacks a side's row. Where decisions meet, it may have only a stand-in.
+func mayBeNew(c table.RowChange) bool {
+	return c.Old == nil || c.New != nil && rowops.HasUnknown(c.Old)
 }
 
 // isCopy reports whether a side's new row may stand for an ended one. old says that a query of its old work made rows.
