@@ -113,10 +113,13 @@ func (m Merge) markDecided(ctx context.Context, c *history.Commit, side record.S
 	}
 	toBase := rowops.NewConverters(catalog)
 	err = m.markTakenOut(ctx, c, work, func(ctx context.Context, w write) error {
-		if d, ok := w.In(toBase); !ok || !decided.cover(d) || !chose && !decided.coverWhole(d) {
+		d, ok := w.In(toBase)
+		whole := ok && decided.coverWhole(d)
+		if !ok || !decided.cover(d) || !chose && !whole {
 			return nil
 		}
 		some = true
+		w.Existence = w.Existence || whole && w.Keys != nil // the answer may have brought back a row that the base lacks
 		return m.markAlways(ctx, w)
 	})
 	return some, err
