@@ -44,3 +44,10 @@ The open merge knows whether it was edited, so its commit now records that. A me
 ## The needless clashes
 
 R2, R21, M92, R64, R103 and C2 are as they were. Each would need a case of its own.
+
+## Two decisions that meet
+
+The model found two ways past the check of decisions, and both came of a base that lacks a row.
+
+- A rejected write of one cell put that cell in doubt, which marks nothing where the row is missing. An answer that had brought the row back then landed unasked, also in 0.4.0. Such a doubt is now about the row's existence too.
+- Where two curators had settled a refill differently, the stand-in that the base gets for a row hid that the row was new. It had a conflict row apart from the tangle, and two answers left it there twice.

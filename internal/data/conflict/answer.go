@@ -257,7 +257,7 @@ func (o *Open) settle(ctx context.Context, c *record.Conflict, chosen choice) er
 	if _, overtaken, err := o.standing(ctx, c); err != nil || overtaken && c.InCell() {
 		return err
 	} else if overtaken {
-		return o.leaveRow(ctx, c)
+		return o.leaveRows(ctx, c)
 	}
 	before := o.editor
 	if !c.InCell() { // a cell is refused before anything changes

@@ -149,15 +149,9 @@ func (o *Open) hasRows(ctx context.Context, c *record.Conflict, side Side, both 
 		row, err := o.rowAt(c.Table, c.Sides[side].Key)
 		return row.Data != nil || c.Sides[side].Data == nil || o.keyRefers(c.Table), err
 	}
-	shown := map[rowName]bool{}
+	shown := firstKeysOn(c.Rows(), side)
 	for _, m := range c.Rows() {
-		if row := m.Sides[side]; row.Data != nil {
-			shown[rowName{m.Table.ID, row.ID().First}] = true
-		}
-	}
-	for _, m := range c.Rows() {
-		sharesID := m.Sides[side].Data == nil && shown[rowName{m.Table.ID, firstOf(m.Sides[:]...).ID().First}] // as rows from before format 5 may
-		if sharesID || both && !m.Changed(Theirs) {
+		if sharesID(m, side, shown) || both && !m.Changed(Theirs) {
 			continue
 		}
 		if has, err := o.hasRow(ctx, m, side, rowops.CellColumns(m.Table)); !has || err != nil {

@@ -3,6 +3,7 @@ package conflict
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
@@ -133,17 +134,40 @@ func (o *Open) ourRow(ctx context.Context, m record.Member) (rowops.Row, error) 
 	return now, nil
 }
 
-// leaveRow keeps ours in a delete conflict whose row has changed since. It stays as it is, with its children.
-func (o *Open) leaveRow(ctx context.Context, stored *record.Conflict) error {
+// firstKeysOn returns the first keys of those of some rows that a side has.
+func firstKeysOn(members []record.Member, side Side) map[rowName]bool {
+	keys := map[rowName]bool{}
+	for _, m := range members {
+		if row := m.Sides[side]; row.Data != nil {
+			keys[rowName{m.Table.ID, row.ID().First}] = true
+		}
+	}
+	return keys
+}
+
+// sharesID reports whether a side lacks a row, and may have another with its ID, as rows from before format 5 can.
+func sharesID(m record.Member, side Side, firstKeys map[rowName]bool) bool {
+	return m.Sides[side].Data == nil && slices.ContainsFunc(m.Sides[:], func(row rowops.Row) bool {
+		return row.Data != nil && firstKeys[rowName{m.Table.ID, row.ID().First}]
+	})
+}
+
+// leaveRows keeps ours in a conflict whose rows have changed since. They stay as they are, with their children.
+func (o *Open) leaveRows(ctx context.Context, stored *record.Conflict) error {
 	c, ok := stored.In(o.toCurrent)
 	if !ok {
 		return nil
 	}
-	row, err := o.rowOf(ctx, c)
-	if err == nil {
-		_, err = o.rescueChildren(ctx, c.Table, row, sidesLacking(c.Rows()[0]))
+	for _, m := range c.Rows() {
+		row, err := o.ourRow(ctx, m)
+		if err == nil {
+			_, err = o.rescueChildren(ctx, o.currentTable(m.Table), row, sidesLacking(m))
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
 // A target is a parent as a reference names it.

@@ -5,8 +5,10 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
@@ -142,10 +144,25 @@ func (h header) oldAnswers(env *table.Env) (oldAnswers, error) {
 // questionShown names a conflict row by its source, place, kind and sides, given its values.
 func questionShown(values []value.Value) string {
 	var question []byte
-	for _, v := range values[:record.TheirsColumn+1] {
+	for i, v := range values[:record.TheirsColumn+1] {
+		if i > record.KindColumn && rowops.TextOf(values[record.KindColumn]) == record.Tangle.String() {
+			v = inAnyOrder(v)
+		}
 		question = value.AppendCell(question, v)
 	}
 	return string(question)
+}
+
+// inAnyOrder returns a side of a tangle so that the order of its rows doesn't count.
+func inAnyOrder(side value.Value) value.Value {
+	var tables map[string][]json.RawMessage
+	if json.Unmarshal(side.Bytes(), &tables) != nil { // it shows only some of them
+		return side
+	}
+	for _, rows := range tables {
+		slices.SortFunc(rows, func(a, b json.RawMessage) int { return bytes.Compare(a, b) })
+	}
+	return value.Text(fmt.Sprintf("%s", tables))
 }
 
 // questionStored names a conflict over a cell or a row by its source, its place and our side.

@@ -11,27 +11,78 @@ import (
 	"tabletrail/internal/data/value"
 )
 
-// To keep ours in a cell or a row is to leave it as it stands. Later sources, other answers and edits by hand may have
+// To keep ours in a cell, a row or a tangle is to leave it as it stands. Later sources, other answers and edits by hand may have
 // changed it since its conflict arose, so a conflict row shows as ours what the tables hold by now.
 
 // standing returns what the checked tables have in the place of a conflict's ours, and reports whether that is
 // something else. The conflict is in their terms.
 func (o *Open) standing(ctx context.Context, c *record.Conflict) (stands rowops.Row, overtaken bool, err error) {
 	untouched := !o.InTurn && o.Logged == 0 && !o.Edited
-	if untouched || c.Kind != record.Cell && c.Kind != record.Delete {
+	if untouched || c.Kind != record.Cell && c.Kind != record.Delete && c.Kind != record.Tangle {
 		return stands, false, nil
 	}
 	checked := o.asChecked()
-	ours := c.Sides[Ours]
-	if !table.SameSchema(checked.editor.Catalog().Table(c.Table.Name), c.Table) || c.Kind == record.Delete && hasMisfit(c.Table, ours) {
-		return stands, false, nil // the tables never had such a row
+	switch c.Kind {
+	case record.Tangle:
+		return checked.standingTangle(ctx, c)
+	case record.Delete:
+		return checked.standingRow(ctx, c.Rows()[0])
+	default:
+		return checked.standingCell(ctx, c)
 	}
-	row, err := checked.rowOf(ctx, c)
+}
+
+// hasLayout reports whether the working set has a table as it is here.
+func (o *Open) hasLayout(l *table.Layout) bool {
+	return table.SameSchema(o.editor.Catalog().Table(l.Name), l)
+}
+
+func (o *Open) standingTangle(ctx context.Context, c *record.Conflict) (stands rowops.Row, overtaken bool, err error) {
+	members := slices.Clone(c.Members)
+	ours := firstKeysOn(members, Ours)
+	for n, m := range members {
+		if sharesID(m, Ours, ours) {
+			continue
+		}
+		row, differs, err := o.standingRow(ctx, m)
+		if err != nil {
+			return stands, false, err
+		}
+		if differs {
+			members[n].Sides[Ours] = row
+			overtaken = true
+		}
+	}
+	if !overtaken {
+		return stands, false, nil
+	}
+	now, err := record.ForTangle(c.Table, c.Key, members)
+	if err != nil {
+		return stands, false, err
+	}
+	return now.Sides[Ours], true, nil
+}
+
+func (o *Open) standingRow(ctx context.Context, m record.Member) (stands rowops.Row, overtaken bool, err error) {
+	ours := m.Sides[Ours]
+	if !o.hasLayout(m.Table) || hasMisfit(m.Table, ours) { // the tables never had such a row
+		return stands, false, nil
+	}
+	row, err := o.ourRow(ctx, m)
 	if row.Data == nil {
 		return stands, ours.Data != nil, err
 	}
-	if c.Kind == record.Delete {
-		return row, !bytes.Equal(row.Key, ours.Key) || !table.SameCells(row.Data, ours.Data), nil
+	return row, !bytes.Equal(row.Key, ours.Key) || !table.SameCells(row.Data, ours.Data), nil
+}
+
+func (o *Open) standingCell(ctx context.Context, c *record.Conflict) (stands rowops.Row, overtaken bool, err error) {
+	if !o.hasLayout(c.Table) {
+		return stands, false, nil
+	}
+	ours := c.Sides[Ours]
+	row, err := o.rowOf(ctx, c)
+	if row.Data == nil {
+		return stands, ours.Data != nil, err
 	}
 	values, err := rowops.Decode(c.Table, row.Key, row.Data)
 	if err != nil {
