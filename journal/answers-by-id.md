@@ -24,7 +24,7 @@ A curator kept a parent that a sync had deleted, and its children stayed deleted
 | **Bring them back with the answer** | Chosen. It works for every kind of conflict, in both directions, and for `SET NULL` |
 
 A child comes back if the base and the side with the parent have it, the other side lacks it, and no conflict row of its own or edit has dealt with it. One that was deleted by hand before its parent comes back too, and is named.
-While the conflict is open the tables lack the children, and the conflict row doesn't list them.
+While the conflict is open the tables lack the children, and the conflict row doesn't list them. If the foreign key was dropped again after the cascade, nothing ties them to their parent any more, and they stay deleted.
 
 ## Two rows under one key
 

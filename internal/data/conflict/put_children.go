@@ -194,33 +194,3 @@ func (r *rescue) put(ctx context.Context, p *placement, child rowops.Row) (place
 	c.Authors = r.answering.Authors
 	return nil, r.conflicts.Add(c)
 }
-
-// childrenOf returns the version's rows that have a reference, in the layout of its link.
-func (r *versionReader) childrenOf(ctx context.Context, to reference) (children []rowops.Row, err error) {
-	rows, back := r.table(to.link.Child)
-	if rows == nil {
-		return nil, nil
-	}
-	columns := rowops.Pick(back.Sources, to.link.ChildColumns)
-	links := r.editor.Catalog().Links()
-	at := slices.IndexFunc(links, func(own *table.Link) bool {
-		return own.Child == rows.Layout && own.Broken == nil && slices.Equal(own.ChildColumns, columns)
-	})
-	if at < 0 {
-		return nil, nil
-	}
-	for key, err := range r.editor.Children(ctx, links[at], to.values) {
-		child := rowops.Row{Key: bytes.Clone(key)}
-		if err == nil {
-			child.Data, err = rows.Get(key)
-		}
-		if err == nil {
-			child, err = rowops.ConvertRow(back, child)
-		}
-		if err != nil {
-			return nil, err
-		}
-		children = append(children, child)
-	}
-	return children, nil
-}

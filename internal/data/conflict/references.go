@@ -2,8 +2,10 @@ package conflict
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"slices"
 
 	"tabletrail/internal/data/merge/rowops"
@@ -92,4 +94,71 @@ func (r *versionReader) parentOf(ctx context.Context, to reference) ([]byte, err
 		return parent.Key, err
 	}
 	return nil, nil
+}
+
+// childrenOf returns the version's rows that have a reference, in the layout of its link.
+func (r *versionReader) childrenOf(ctx context.Context, to reference) (children []rowops.Row, err error) {
+	rows, back := r.table(to.link.Child)
+	if rows == nil {
+		return nil, nil
+	}
+	for key, err := range r.keysReferring(ctx, rows, rowops.Pick(back.Sources, to.link.ChildColumns), to) {
+		child := rowops.Row{Key: bytes.Clone(key)}
+		if err == nil {
+			child.Data, err = rows.Get(key)
+		}
+		if err == nil {
+			child, err = rowops.ConvertRow(back, child)
+		}
+		if err != nil {
+			return nil, err
+		}
+		children = append(children, child)
+	}
+	return children, nil
+}
+
+// keysReferring yields the keys of the version's rows that have a reference in some columns. If the version lacks that
+// foreign key, and so has no index for it, the table is read once.
+func (r *versionReader) keysReferring(ctx context.Context, rows *table.Rows, columns []int, to reference) iter.Seq2[[]byte, error] {
+	for _, own := range r.editor.Catalog().Links() {
+		if own.Child == rows.Layout && own.Broken == nil && slices.Equal(own.ChildColumns, columns) {
+			return r.editor.Children(ctx, own, to.values)
+		}
+	}
+	return func(yield func([]byte, error) bool) {
+		if r.referring[to.link] == nil && !slices.Contains(columns, -1) {
+			byParent, err := keysByParent(ctx, rows, columns, to.link)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			r.referring[to.link] = byParent
+		}
+		for _, key := range r.referring[to.link][to.link.AsParent(to.values)] {
+			if !yield(key, nil) {
+				return
+			}
+		}
+	}
+}
+
+func keysByParent(ctx context.Context, rows *table.Rows, columns []int, link *table.Link) (map[string][][]byte, error) {
+	all, err := rows.Tree(ctx)
+	if err != nil {
+		return nil, err
+	}
+	byParent := map[string][][]byte{}
+	cursor := all.Cursor()
+	for cursor.Next() {
+		row, err := rowops.Decode(rows.Layout, cursor.Key(), cursor.Value())
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return nil, err
+		}
+		if values := rowops.Pick(row, columns); !rowops.HasNull(values) {
+			parent := link.AsParent(values)
+			byParent[parent] = append(byParent[parent], bytes.Clone(cursor.Key()))
+		}
+	}
+	return byParent, cursor.Err()
 }

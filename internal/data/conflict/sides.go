@@ -22,6 +22,8 @@ type versionReader struct {
 	back      map[*table.Layout]*table.Converter
 	// rules are the version's, under the names of the catalog that a layout is in.
 	rules map[*table.Layout][]schemaops.Rule
+	// referring has the keys of its rows by their parents, for the foreign keys that it lacks.
+	referring map[*table.Link]map[string][][]byte
 }
 
 func newReader(data table.Snapshot) *versionReader {
@@ -33,7 +35,7 @@ func newReader(data table.Snapshot) *versionReader {
 // readerOf returns a reader of an editor's rows, which belong to no stored version.
 func readerOf(e *table.Editor) *versionReader {
 	return &versionReader{editor: e, toVersion: rowops.NewConverters(e.Catalog()), back: map[*table.Layout]*table.Converter{},
-		rules: map[*table.Layout][]schemaops.Rule{}}
+		rules: map[*table.Layout][]schemaops.Rule{}, referring: map[*table.Link]map[string][][]byte{}}
 }
 
 func (o *Open) reader(ctx context.Context, v storedVersion) (*versionReader, error) {
