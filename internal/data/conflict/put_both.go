@@ -60,12 +60,9 @@ func (o *Open) keepBoth(ctx context.Context, stored *record.Conflict) error {
 		return err
 	}
 	if c.Kind == record.Delete { // theirs is another row
-		p := placements[0]
-		if p.Was.Is(p.Now.ID()) {
-			p.Now = asCopy(p.Now)
-		}
-		p.Was = rowops.Row{Key: p.Now.Key}
+		placements[0].Was = rowops.Row{Key: placements[0].Now.Key}
 	}
+	copyTwins(c, placements)
 	if err := o.requireAllUnedited(ctx, placements); err != nil {
 		return err
 	}
@@ -74,6 +71,22 @@ func (o *Open) keepBoth(ctx context.Context, stored *record.Conflict) error {
 		return fmt.Errorf("%s: theirs has deleted the parent of our rows in %s: take a side", c, placed[i].table.Name)
 	}
 	return err
+}
+
+// copyTwins gives another ID to each of their rows whose own is that of a row of ours which stays.
+func copyTwins(c *record.Conflict, placements []*placement) {
+	staying := map[rowName][]table.RowID{}
+	for _, m := range c.Rows() {
+		if ours := m.Sides[Ours]; ours.Data != nil && (c.Kind == record.Delete || !m.Changed(Theirs)) {
+			name := rowName{m.Table.ID, ours.ID().First}
+			staying[name] = append(staying[name], ours.ID())
+		}
+	}
+	for _, p := range placements {
+		if slices.ContainsFunc(staying[rowName{p.table.ID, p.Now.ID().First}], p.Now.Is) {
+			p.Now = asCopy(p.Now)
+		}
+	}
 }
 
 // asCopy returns their version of a row as it is kept beside ours. It is then another row, and the same on every laptop.
