@@ -154,7 +154,7 @@ func (o *Open) hasRows(ctx context.Context, c *record.Conflict, side Side, both 
 		if sharesID(m, side, shown) || both && !m.Changed(Theirs) {
 			continue
 		}
-		if has, err := o.hasRow(ctx, m, side, rowops.CellColumns(m.Table)); !has || err != nil {
+		if has, err := o.hasRow(ctx, m, side, slices.Concat(m.Table.KeyColumns, rowops.CellColumns(m.Table))); !has || err != nil {
 			return false, err
 		}
 	}

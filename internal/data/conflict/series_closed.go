@@ -144,6 +144,9 @@ func (c closure) doubtsInRow(before, after *versionReader) (doubts []bases.Doubt
 		return nil, err
 	}
 	d := bases.Doubt{Name: c.table.Name, Table: c.table, Keys: [][]byte{c.key}, Column: -1}
+	if first := table.FormerKey(old.Data); len(first) > 0 && c.table.NewRow().Reset(first, nil) == nil {
+		d.Keys = append(d.Keys, first) // the source's base may have it there
+	}
 	if !row.Is(old.ID()) {
 		return []bases.Doubt{d}, nil
 	}
