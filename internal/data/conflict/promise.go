@@ -187,9 +187,13 @@ func (o *Open) hasCell(ctx context.Context, c *record.Conflict, v value.Value) (
 // hasRow reports whether a row is as a side showed it, in some columns, or is gone if the side lacks it.
 func (o *Open) hasRow(ctx context.Context, m record.Member, side Side, columns []int) (bool, error) {
 	l, shown := m.Table, m.Sides[side]
-	now, err := o.conflictRowNow(ctx, l, firstOf(shown, m.Sides[Ours], m.Sides[Theirs], m.Sides[Base]))
-	if shown.Data == nil || now.Data == nil || err != nil {
-		return (shown.Data == nil) == (now.Data == nil), err
+	sought := firstOf(shown, m.Sides[Ours], m.Sides[Theirs], m.Sides[Base])
+	now, err := o.conflictRowNow(ctx, l, sought)
+	if shown.Data == nil { // a row under another key may have become one with it
+		return now.Data == nil || now.ID() != sought.ID() && !bytes.Equal(now.Key, sought.Key), err
+	}
+	if now.Data == nil || err != nil {
+		return false, err
 	}
 	wanted, errWanted := rowops.Decode(l, shown.Key, shown.Data)
 	row, errRow := rowops.Decode(l, now.Key, now.Data)

@@ -100,6 +100,15 @@ func (p Place) rowAt(key []byte) bases.Doubt {
 	return bases.Doubt{Name: p.Name, Table: p.Table, Keys: [][]byte{key}, Column: -1, Existence: true}
 }
 
+// keptBeside returns a doubt about each row of an answer that kept both, if the other answer took them for one.
+func (p Place) keptBeside(other Place) (doubts []bases.Doubt) {
+	keptBoth := func(p Place) bool { return rowops.TextOf(p.Answer.Get("take")) == "both" }
+	for i := 0; i < len(p.Keys) && keptBoth(p) && !keptBoth(other); i++ {
+		doubts = append(doubts, p.rowAt(p.Keys[i]))
+	}
+	return doubts
+}
+
 func (p Place) turnsDown() bool {
 	return p.Answer.IsOverRule() && rowops.TextOf(p.Answer.Get("take")) != record.Theirs.String()
 }
@@ -148,7 +157,7 @@ func (m Merge) markPairs(ctx context.Context, ours, theirs answers) (err error) 
 				} else if d.Becomes != nil {
 					agreed = append(agreed, d)
 				} else if meets {
-					others = append(others, d)
+					others = append(append(others, d), slices.Concat(a.keptBeside(b), b.keptBeside(a))...)
 				}
 			}
 		}
