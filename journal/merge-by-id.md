@@ -47,10 +47,12 @@ So only rows that a query made are tied, and those that come back when a query's
 - A copy can get into a tangle by way of its parent. Its original must come too, or an answer deletes a row that both sides have.
 - One side can bring back a row of which the other has kept a copy. The base has neither, so nothing was lost on either side.
 
-Two more came from reading the tests that had been changed, and from trying to break it.
+More came from reading the tests that had been changed, and from trying to break it.
 
 - A row that two copies of a folder both commit can be renumbered by a query on one of them. Their new row is now tied to our copies if our side bore it too.
 - A child that is typed in again, just as it was, under a parent that took the old one's key passes for the old child. An edit of it now clashes.
+- That was one level too few. A visit keyed by its site passed for the old site's, and took a colleague's counts along. A row whose key names a replaced ancestor is now another row.
+- A rebuild that renames a column gave a tangle whose other sides had NULL there, so their answer emptied it. Such a table clashes whole.
 
 ## Counts
 

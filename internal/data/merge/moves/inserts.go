@@ -202,7 +202,7 @@ func (at *slot) pair(ctx context.Context, theirs *row) (bool, error) {
 		added.IDs[side] = v.id
 		added.Moved[side] = v.id.MovedFrom(v.Key)
 	}
-	if !added.Alike && (ours.doubtful || theirs.doubtful || at.parted) {
+	if haveOtherOwners(ours, theirs) || !added.Alike && (ours.doubtful || theirs.doubtful || at.parted) {
 		return false, nil
 	}
 	if one, err := ours.table.areOne(ctx, added); !one {
