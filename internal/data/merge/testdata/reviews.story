@@ -339,3 +339,17 @@ want: SELECT source, base, ours, theirs FROM trail_conflicts => ben,14,35,14 / b
 do: UPDATE trail_conflicts SET value = ours + theirs - base
 done:
 want: SELECT n FROM t => 35 / 35
+
+== an addition that was in a typed count is no longer in it once a side has replaced that
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 10)
+ours: UPDATE t SET n = n + 1
+ana: UPDATE t SET n = 30
+ben: UPDATE t SET n = n + 2
+caz: UPDATE t SET n = n + 4
+conflicts of ana ben caz: cell,t,[1],n
+do: UPDATE trail_conflicts SET value = 100
+do: UPDATE trail_conflicts SET take = 'theirs' WHERE source = 'ben'
+want: SELECT source, base, ours, theirs FROM trail_conflicts => caz,12,12,16
+do: UPDATE trail_conflicts SET value = ours + theirs - base
+done:
+want: SELECT n FROM t => 16
