@@ -33,3 +33,11 @@ The judge fails a run in which a laptop had the earlier syncs beforehand.
 
 `.ci/stale-storm` counts the landers' allocations for each backlog, since a clock means nothing on a shared machine. With 40 laptops 300 syncs behind, three runs gave 19,000 to 19,600, and two without the mends gave 57,000 and 58,500. The bound is 30,000.
 We first spread the laptops over 4 s. The batches were then so small that their fixed cost hid the gap: 37,700 against 60,400.
+
+## With rows' IDs
+
+At cda73428 the same check counted 19,239, as before IDs.
+
+At dfcd6dfd, `lab fleet storm --scale 0.02 --laptops 150 --window 30s --seed 301 --seeds 5` was correct on all five seeds. All 750 laptops were saved, 35 of them waited for review, and the middle one received 5 MB. The machine's load was up to 277 on 32 cores, so its times say nothing.
+
+There `lab season` also held exactly as many rows as at 0.4.0, in five settings: 2,077, 438, 8, 87 and 87. Its generator writes rows without marks, so that shows only that plain edits and counts are merged as they were.
