@@ -28,7 +28,7 @@ func (t *tracker) copiesBy(ctx context.Context, side Side, s *shifts) ([][]byte,
 		return nil, err
 	}
 	for c, err := range table.DiffByID(t.changesOf(side)) {
-		isCopy := false
+		isCopy := joinsCopy(c)
 		if err == nil && mayBeNew(c) {
 			isCopy, err = t.isCopy(ctx, side, c.ID(), old)
 		}
@@ -54,6 +54,11 @@ func (t *tracker) isCopy(ctx context.Context, side Side, id table.RowID, old boo
 		return made, nil
 	}
 	return t.isOlderThanBase(ctx, side, id)
+}
+
+// joinsCopy reports whether a row of the base has become one with a row that a query made under its key.
+func joinsCopy(c table.RowChange) bool {
+	return c.Old != nil && c.New != nil && !rowops.SameMark(c.Old, c.New) && c.ID().ByQuery() && !table.IDOf(c.OldKey, c.Old).ByQuery()
 }
 
 // mayBeCopied reports whether a side has ended the base's row under a key, and has new rows that may stand for it.
@@ -214,7 +219,7 @@ func (t *tracker) ourCopies() ([][]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		if c.Old == nil && c.ID().ByQuery() {
+		if c.Old == nil && c.ID().ByQuery() || joinsCopy(c) {
 			keys = append(keys, bytes.Clone(c.NewKey))
 		}
 	}

@@ -63,6 +63,7 @@ func (s *shifts) read(t *tracker, side Side) error {
 }
 
 func (s *shifts) note(c table.RowChange) {
+	s.byQuery = s.byQuery || joinsCopy(c)
 	switch {
 	case c.Moved():
 		s.went[string(c.OldKey)] = c.NewKey
