@@ -106,7 +106,7 @@ The last sweep's four failures are open.
 
 | seed | story | what it is |
 | --- | --- | --- |
-| 200009830 | `survey child-key; ann sample site1; bob renumber samples staging; ann switch; ann count sample1; end: all-theirs` | A wrong value. A copy is made one row with a typed insert, and a later answer brings its original back beside it. |
+| 200009830 | `survey child-key; ann sample site1; bob renumber samples staging; ann switch; ann count sample1; end: all-theirs` | A wrong value. A copy is made one row with a typed insert, and a later answer brings its original back beside it. It has since been mended, and is in `found.txt`. |
 | 200007296 | `survey child-key most-rows; bob sample site2; bob undo sample site1; bob sync; ann sample site1; bob revert 2: all-theirs; end: all-ours` | Not settled. Cell conflicts show ours as NULL, since a later branch deletes that row, and `ours` then drops Ann's new sample. |
 | 200009503 | `survey locked; cy edit sample1; office edit site1; ann delete site1; ann sync stick: all-theirs; office pull stick: all-ours; end: all-theirs` | Probably the model's mistake. The tables are as the curator's last answer asked. |
 | 200008251 | `survey; ann export; ann file reenter site1; ann import: all-ours; ann import: all-theirs` | Probably the model's mistake. The second import changes nothing. |

@@ -65,5 +65,5 @@ D17 and O63 had seemed beyond mending, since the harmless case looks just like t
 | Long storm 90102 | In a review of 41 branches, two additions to one count were each answered `theirs`. The second row had shown both additions, and the program kept both. The ledger didn't know such rows yet, and the record passes now that it does |
 | The simulation, seeds 700000 to 701499, and 0 to 1999 again | Three failed in each run, while the ledger still lacked those rows. All six pass now |
 | The simulation, seeds 800000 to 801499, at e12aedfd | No failure |
-| Storm 90200, with one node and a restore, at e12aedfd | One count differed from the ledger's, in a review of 45 branches with eight answers about it. The last was `theirs`, in a row that the ledger says doesn't clash. It looks like 90102, and was not traced |
+| Storm 90200, with one node and a restore, at e12aedfd | One count differed from the ledger's, in a review of 45 branches with eight answers about it. The last was `theirs`, in a row that the ledger says doesn't clash. The stored value was right, and the conflict row had shown a wrong base. 06c02ef4 mends that; the storm was not played again |
 | Storm 90201, with names proved, at e12aedfd | It was not judged. The last review, of 50 branches, outlasted its two minutes on a very busy machine |
