@@ -19,7 +19,7 @@ A file with no label does what its flags say. The one guard is that it may not o
 ## Wrong guesses
 
 - Labels were first in base 32. A script that replaced `10` by `11` all through a sheet damaged them, as a person would. They now have only consonants.
-- I meant to put the column in every table of a whole SQLite file. That broke each `INSERT` without a list of columns. Tables with a key have triggers instead, which note changed keys.
+- I meant to put the column in every table of a whole SQLite file. That broke each `INSERT` without a list of columns. Tables with a key have triggers instead, which note changed keys and new rows. They first noted deletions, and only after a key had changed, so a row that was deleted and inserted again passed for an edit (S92). Noting insertions covers `REPLACE` too, which fires no trigger for what it deletes.
 - I took a file at the same path for a later save of it. But every mailed `counts.xlsx` lands at the same path, and that silently picked a side. The import asks.
 - I hoped to tell a spreadsheet's `7` for `007` from a person's by the rest of the column. It always asks now.
 - The check for swapped keys was to go with the other guesses. A file without labels still needs it, and it only ever asks.

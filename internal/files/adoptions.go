@@ -57,8 +57,11 @@ func (g group) refuseChildren(ctx context.Context, editor *table.Editor, link *t
 
 func (im *importer) adoption(link *table.Link, key []byte) error {
 	remedy := setting.Messagef("give the other row another key, or keep the first one's trail_row if it is the same")
-	if im.feed != nil {
+	switch {
+	case im.feed != nil:
 		remedy = setting.Messagef("give %v if the rows of the repeat have kept their places", setting.ExactKeys)
+	case im.sheet.labelAt < 0:
+		remedy = setting.Messagef("give the other row another key, or correct the first with UPDATE in a new export")
 	}
 	return setting.Errorf("the file puts another row in the place of %s in %s, and rows of %s that refer to the first would pass to it: "+
 		"move or delete those rows first, or %v", im.table.DescribeKey(key), im.table.Name, link.Child.Name, remedy)

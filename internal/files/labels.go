@@ -141,23 +141,28 @@ func (s *sheet) followMoves() {
 	}
 	// A row may pass through such values, as when two swap their keys, so it is followed by how they are written.
 	first := map[string][]value.Value{}
-	left := map[string]bool{}
 	for _, move := range s.Moves {
 		from := fmt.Sprint(move.From)
 		exported, hasMoved := first[from]
-		if !hasMoved && !left[from] { // otherwise it was added under a key that an exported row had left
+		if !hasMoved {
 			exported = move.From
 		}
-		left[from] = true
 		delete(first, from)
 		first[fmt.Sprint(move.To)] = exported
 	}
 	s.came = map[string][]byte{}
 	for _, move := range s.Moves {
-		if now, was := encode(move.To), encode(first[fmt.Sprint(move.To)]); now != nil && was != nil {
-			s.came[string(now)] = was
+		if now := encode(move.To); now != nil {
+			s.came[string(now)] = encode(first[fmt.Sprint(move.To)])
 		}
 	}
+}
+
+// saysIsNew reports whether an export says that one of its rows was added to it.
+func (s *sheet) saysIsNew(p *pair) bool {
+	_, isNoted := s.came[string(p.key)]
+	isExport := s.labels != nil || s.came != nil
+	return !p.isLabelled && (isNoted || isExport && s.labelAt >= 0)
 }
 
 // A labelling leads from the labels of a file to the rows that were exported.

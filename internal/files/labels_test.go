@@ -238,3 +238,22 @@ func TestAWholeFileSaysWhichKeysWereChanged(t *testing.T) {
 		}
 	})
 }
+
+func TestARowThatIsInsertedAgainInAWholeFileIsNewUnlessItIsEqual(t *testing.T) {
+	const sites = "CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO sites VALUES (1, 'weir', NULL)"
+	for sql, clashes := range map[string]bool{
+		"DELETE FROM sites; INSERT INTO sites (id, name) VALUES (1, 'ford')":                          true,
+		"DELETE FROM sites; INSERT INTO sites (id, name) VALUES (2, 'ford'); UPDATE sites SET id = 1": true,
+		"REPLACE INTO sites (id, name) VALUES (1, 'ford')":                                            true,
+		"DELETE FROM sites; INSERT INTO sites (id, name) VALUES (1, 'weir')":                          false,
+		"INSERT INTO sites (id, name) VALUES (1, 'ford') ON CONFLICT DO UPDATE SET name = 'ford'":     false,
+	} {
+		inBothFormats(t, sites, func(w whole) {
+			w.colleague("UPDATE sites SET note = 'at the weir'")
+			w.inFile(sql)
+			if done := w.importAll(ImportOptions{}); (done.Conflicts > 0) != clashes {
+				w.Errorf("%s gave %d conflicts", sql, done.Conflicts)
+			}
+		})
+	}
+}

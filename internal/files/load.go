@@ -42,6 +42,7 @@ type sheet struct {
 	labels  *labelling
 	went    map[string][]byte
 	// came maps keys to those that their rows were exported with, in a file that notes its Moves and has no labels.
+	// The key of a row that was added maps to nil.
 	came map[string][]byte
 	reading
 	attachments *attachments

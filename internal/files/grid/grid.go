@@ -96,7 +96,7 @@ type File struct {
 	Scan func(ctx context.Context, start func() Visitor) error
 }
 
-// A Move is a change of one row's key. To is all NULL if the row was deleted.
+// A Move is a change of one row's key. From is all NULL if the row was added.
 type Move struct{ From, To []value.Value }
 
 // A Point has the positions of two columns that give each row's place on a map. In a File, the last column has that

@@ -13,7 +13,7 @@ import (
 )
 
 // Scripts add rows to a plain SQLite file without naming their columns, so a table with a key has no column of labels
-// there. Triggers note each change of a key instead, with a row for each part of it. A deletion is a change to NULL.
+// there. Triggers note each change of a key instead, with a row for each part of it. A new row comes from NULL.
 const moveTable = ownPrefix + "move"
 
 func moveTrigger(name string) string { return moveTable + "_in_" + name }
@@ -31,18 +31,18 @@ func (w *writer) watchKeys() error {
 }
 
 func (l *layer) moveTriggers() string {
-	var differences, moved, deleted []string
+	var differences, moved, added []string
 	name := value.Text(l.Name).String()
 	for _, column := range l.Key {
 		was, now := "OLD."+sqltext.Quote(column), "NEW."+sqltext.Quote(column)
 		differences = append(differences, was+" IS NOT "+now+" COLLATE BINARY")
 		moved = append(moved, fmt.Sprintf("(%s, %s, %s)", name, was, now))
-		deleted = append(deleted, fmt.Sprintf("(%s, %s, NULL)", name, was))
+		added = append(added, fmt.Sprintf("(%s, NULL, %s)", name, now))
 	}
 	return fmt.Sprintf(`CREATE TRIGGER %[1]s AFTER UPDATE ON %[3]s WHEN %[5]s BEGIN INSERT INTO %[4]s VALUES %[6]s; END;
-CREATE TRIGGER %[2]s AFTER DELETE ON %[3]s WHEN EXISTS (SELECT 1 FROM %[4]s) BEGIN INSERT INTO %[4]s VALUES %[7]s; END`,
-		sqltext.Quote(moveTrigger(l.Name)), sqltext.Quote(moveTable+"_out_"+l.Name), sqltext.Quote(l.Name), moveTable,
-		strings.Join(differences, " OR "), strings.Join(moved, ", "), strings.Join(deleted, ", "))
+CREATE TRIGGER %[2]s AFTER INSERT ON %[3]s BEGIN INSERT INTO %[4]s VALUES %[7]s; END`,
+		sqltext.Quote(moveTrigger(l.Name)), sqltext.Quote(moveTable+"_new_"+l.Name), sqltext.Quote(l.Name), moveTable,
+		strings.Join(differences, " OR "), strings.Join(moved, ", "), strings.Join(added, ", "))
 }
 
 // readMoves fills in the changes of a table's keys. A program that writes the table again drops its triggers, and then
