@@ -61,6 +61,7 @@ func sweepCommand() *cobra.Command {
 			return err
 		}
 		s.Release = release
+		s.Notify = func(f play.Finding) { fmt.Fprintf(os.Stderr, "found, %s:\n%s\n", f.Kind, f) }
 		with = slices.DeleteFunc(with, func(name string) bool { return slices.Contains(without, name) })
 		if len(intricacies) > 0 {
 			s.Sweep(ctx, first, seeds, func(seed uint64) play.Story { return play.InventIntricate(seed, with, intricacies) })

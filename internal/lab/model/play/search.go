@@ -21,6 +21,8 @@ type Search struct {
 	Examples int
 	// Release is that of every story.
 	Release string
+	// Notify, if set, hears of each finding at once, so that nobody need wait for the end of a long search.
+	Notify func(Finding)
 
 	mu sync.Mutex
 	// Stories, Steps, Answers and Holds count what has been played, and Failed the failures of each kind.
@@ -38,6 +40,12 @@ type Finding struct {
 	Name  string
 	Story Story
 	Failure
+}
+
+// String gives the story, and on a second line how it fails.
+func (f Finding) String() string {
+	detail, _, _ := strings.Cut(f.Detail, "\n")
+	return fmt.Sprintf("  %s\n      %s, %.200s", f.Story, f.Name, detail)
 }
 
 // each calls do for the numbers below n, on all of the search's jobs.
@@ -83,6 +91,9 @@ func (s *Search) Play(ctx context.Context, name string, story Story) Result {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.Found = append(s.Found, found)
+	if s.Notify != nil {
+		s.Notify(found)
+	}
 	return result
 }
 
@@ -140,8 +151,7 @@ func (s *Search) Report(w io.Writer) {
 		for _, f := range s.Found {
 			if f.Kind == kind && !shown[f.Story.verbs()] {
 				shown[f.Story.verbs()] = true
-				detail, _, _ := strings.Cut(f.Detail, "\n")
-				fmt.Fprintf(w, "  %s\n      %s, %.200s\n", f.Story, f.Name, detail)
+				fmt.Fprintln(w, f)
 			}
 		}
 	}
