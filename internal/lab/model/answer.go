@@ -46,8 +46,15 @@ type Answer struct {
 // and the decision, which has made true or false whatever they did ask for. at includes the sides that were merged.
 func (m *Model) Decide(at Viewpoint, ours, got Version, answers []Answer) (decision Events, faults []Fault) {
 	had, has := m.plainAll(ours.facts), m.plainAll(got.facts)
+	var all Answer
+	for _, a := range answers {
+		all.Rows = append(all.Rows, a.Rows...)
+		all.Disputed = append(all.Disputed, a.Disputed...)
+		all.Accepted = append(all.Accepted, a.Accepted...)
+	}
 	rules := map[Fact]bool{}
-	says, faults := m.overrule(at, got, func(f Fault) (asked bool) {
+	overturned := func(f Fact) bool { return had[f] != has[f] && m.isAmong(all.Disputed, f) }
+	says, faults := m.overrule(at, got, overturned, func(f Fault) (asked bool) {
 		for i, a := range answers {
 			a.earlier = answers[:i]
 			a.later = answers[i+1:]
@@ -62,12 +69,6 @@ func (m *Model) Decide(at Viewpoint, ours, got Version, answers []Answer) (decis
 		return asked
 	})
 	faults = append(faults, m.bereaved(at, got, answers, says)...)
-	var all Answer
-	for _, a := range answers {
-		all.Rows = append(all.Rows, a.Rows...)
-		all.Disputed = append(all.Disputed, a.Disputed...)
-		all.Accepted = append(all.Accepted, a.Accepted...)
-	}
 	for f, r := range m.records(at.Seen) {
 		if m.takesAStand(all, f, r, had[f], has[f]) {
 			rules[f] = has[f]
@@ -92,7 +93,8 @@ func (m *Model) takesAStand(a Answer, f Fact, r record, was, is bool) bool {
 // Reject is Decide for a commit that turns all of a branch down.
 func (m *Model) Reject(at Viewpoint, got Version, branch Waiting) (rejection Events, faults []Fault) {
 	rules := map[Fact]bool{}
-	says, faults := m.overrule(at, got, func(f Fault) bool {
+	overturned := func(Fact) bool { return false } // it changes no table
+	says, faults := m.overrule(at, got, overturned, func(f Fault) bool {
 		asked := f.Harm == Overruled || m.waits(Viewpoint{Waiting: []Waiting{branch}}, f)
 		if asked && m.isTurnedDown(f) {
 			rules[f.Fact] = m.Has(got, f.Fact)
@@ -119,13 +121,14 @@ func (m *Model) isTurnedDown(f Fault) bool {
 	return !m.Repeated(f.Fact.Column, f.Fact.Value, f.Harm != Back)
 }
 
-// overrule sorts a version's faults into what a decision has said, and what is wrong. What still waits is neither.
-func (m *Model) overrule(at Viewpoint, got Version, asked func(Fault) bool) (says map[Fact]bool, faults []Fault) {
+// overrule sorts a version's faults into what a decision has said, and what is wrong. What still waits is neither, unless
+// ours showed that work, and the decision has overturned it.
+func (m *Model) overrule(at Viewpoint, got Version, overturned func(Fact) bool, asked func(Fault) bool) (says map[Fact]bool, faults []Fault) {
 	putBack := m.putBack(at.Waiting)
 	says = map[Fact]bool{}
 	for _, f := range m.faults(at.Seen, got) {
 		switch waits := m.waits(at, f); {
-		case waits && f.by&^putBack[f.Fact.Row] == 0 && m.wasPutBack(at, f.Fact):
+		case waits && f.by&^putBack[f.Fact.Row] == 0 && m.wasPutBack(at, f.Fact) && !overturned(f.Fact):
 		case asked(f):
 			says[f.Fact] = m.Has(got, f.Fact)
 		case !waits:

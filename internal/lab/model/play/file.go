@@ -152,10 +152,6 @@ func (l *laptop) importFile(edits string) bool {
 	if l.refusedTo("import", l.bringIn(f, before)) {
 		return false
 	}
-	l.joinByKey(f.began, f.now)
-	for _, earlier := range f.imports {
-		l.joinByKey(earlier.tables, f.now)
-	}
 	answers := l.answerAll(before, side{tables: f.now})
 	got := l.working()
 	l.say("the tables are now:\n%s", got)

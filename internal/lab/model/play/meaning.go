@@ -237,6 +237,9 @@ func question(c tabletrail.Conflict) string {
 // joinStrangers takes the two rows of a conflict about a new row's name for one.
 func (d desk) joinStrangers(c tabletrail.Conflict) {
 	ours, theirs := c.Sides[tabletrail.Ours].Text(), c.Sides[tabletrail.Theirs].Text()
+	if names := d.ours.namesAt(c.Table, c.Key); c.Absent[tabletrail.Ours] && len(names) == 1 {
+		ours = names[0] // a later branch of the review has deleted it
+	}
 	if c.Kind == "cell" && c.Column == model.Name && c.Sides[tabletrail.Base].IsNull() && ours != "" && theirs != "" {
 		d.joinInserts(stem(c.Table), ours, theirs, append([]side{{head: d.head()}}, d.sides...))
 	}
