@@ -2,6 +2,9 @@ package conflict
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"slices"
 
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
@@ -53,6 +56,11 @@ func (o *Open) enforce(ctx context.Context, stored *record.Conflict, side Side) 
 // attempt takes one step against a conflict's violation, and deals with what that breaks. It reports whether anything
 // has changed, so that the conflict is worth another look.
 func (e *enforcer) attempt(ctx context.Context, v *table.Violation, side Side) (again bool, err error) {
+	if side == Theirs {
+		if err := e.requireParentThere(ctx, v); err != nil {
+			return false, err
+		}
+	}
 	steps := e.steps
 	if err := e.step(ctx, v); err != nil {
 		return false, err
@@ -68,6 +76,32 @@ func (e *enforcer) attempt(ctx context.Context, v *table.Violation, side Side) (
 	}
 	err = e.lastResort(ctx, v)
 	return e.steps > steps, err
+}
+
+// requireParentThere refuses a version that has the same orphan, and so has nothing to mend it with. Only a file's
+// version can, since a file may count on newer work to have added a parent or deleted a child.
+func (e *enforcer) requireParentThere(ctx context.Context, v *table.Violation) error {
+	rows, back := e.from.table(v.Table)
+	if rows == nil || v.Link == nil {
+		return nil
+	}
+	child, err := e.counterpart(ctx, e.from, v.Table, v.Key)
+	if child.Data == nil {
+		return err
+	}
+	child, errRow := rowops.ConvertRow(e.from.toVersion.From(v.Table), child)
+	checker, err := e.from.editor.Checker(rows.Name)
+	if err := errors.Join(errRow, err); err != nil {
+		return err
+	}
+	return checker.ForeignKeys(ctx, tree.Change{Key: child.Key, New: child.Data}, func(there *table.Violation) error {
+		if !slices.Equal(there.Columns, rowops.Pick(back.Sources, v.Columns)) {
+			return nil
+		}
+		return fmt.Errorf("theirs has the row of %s with %s, but not the row of %s that it refers to. "+
+			"Take ours, or run merge --abort, delete or change that child with SQL, and import the file again",
+			v.Table.Name, v.Table.DescribeKey(v.Key), v.Link.Parent)
+	})
 }
 
 // close ends a conflict over a constraint that a decision has mended.
