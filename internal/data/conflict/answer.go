@@ -58,6 +58,9 @@ func (o *Open) refusalOf(c *record.Conflict, a Answer) error {
 	if err := o.requireTwoRows(c, a); err != nil {
 		return fmt.Errorf("%s: %w", c, err)
 	}
+	if err := o.requireOwnBase(c, a); err != nil {
+		return err
+	}
 	if a.Unnamed && c.Table != nil && c.Table.IsReserved() {
 		return UnnamedError{c.Table.Name}
 	}
@@ -293,7 +296,6 @@ func (o *Open) Finish(ctx context.Context, e *table.Editor) (*table.Editor, erro
 	if err := o.writeLog(); err != nil {
 		return nil, err
 	}
-	o.lastAnswers = nil
 	waiting := o.waiting
 	o.waiting = nil
 	var err error
@@ -307,6 +309,8 @@ func (o *Open) Finish(ctx context.Context, e *table.Editor) (*table.Editor, erro
 	}
 	if o.InTurn {
 		o.Rounds++
+		o.lastAnswers = nil
+		o.broad = nil
 	}
 	return o.editor, nil
 }

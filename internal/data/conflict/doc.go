@@ -19,7 +19,7 @@
 //     for a broken constraint, and in dependencies.go and repair_view.go for a broken view or foreign key. They read
 //     the sides through sides.go, find rows by their IDs in counterparts.go, and change schemas through alter.go. edits*.go keep them from undoing an edit by hand.
 //   - A review of several sources, which ends as if they were merged one at a time: series*.go, then turn*.go.
-//     standing.go, series_closed.go and promise.go keep an answer from giving anything but what its row shows.
+//     standing.go, included.go, series_closed.go and promise.go keep an answer from giving anything but what its row shows.
 //   - A merge that an earlier release left open: reopen.go.
 //   - Telling people: consequences.go, decisions.go and affected_rows.go.
 //

@@ -49,6 +49,8 @@ type Open struct {
 	overturned map[record.Identity]bool
 	// lastAnswers is nil, or has the stored answer that last changed each cell or row.
 	lastAnswers map[location]*storedAnswer
+	// broad is nil, or has the running statement's broadConflicts.
+	broad []*record.Conflict
 	// lastChecked is nil, or what asChecked last returned.
 	lastChecked *Open
 	// unseen is set while the turns are played with fresh answers that are Unseen.
@@ -170,6 +172,7 @@ func (o *Open) Clone() *Open {
 	clone.log = o.log.Clone()
 	clone.found = workingRows{}
 	clone.lastAnswers = nil
+	clone.broad = nil
 	clone.answers = o.answers.Clone()
 	clone.edits = o.edits.Clone()
 	clone.waiting = slices.Clip(o.waiting)

@@ -164,10 +164,7 @@ func (t *turn) check(ctx context.Context, drops *record.Ledger) error {
 	if !b.admits(t.footprint) {
 		return errAgain
 	}
-	if err := t.doubt(tables, found); err != nil {
-		return err
-	}
-	return t.showIncluded(found)
+	return t.doubt(tables, found)
 }
 
 // doubt has the turn merged again, if it has changed without asking what an answer has closed, or has turned down.

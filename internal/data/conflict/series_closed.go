@@ -222,34 +222,6 @@ func restateCell(c *record.Conflict, row []value.Value) {
 	}
 }
 
-// showIncluded restates each conflict over a count that was typed with the source's change in sight. That change is then
-// part of the base, so that neither a sum nor a formula counts it twice.
-func (t *turn) showIncluded(found *record.Ledger) error {
-	for _, closed := range t.series.closed.within(t.footprint) {
-		if !slices.Contains(closed.by.includes, t.number) || t.series.closed.isReplaced(closed) {
-			continue
-		}
-		for c, err := range found.All(record.RowPlace(closed.table.Name, closed.key)) {
-			if err == nil && c.Kind == record.Cell && c.ColumnID() == closed.by.conflict.ColumnID() {
-				c.Sides[Base] = c.Sides[Theirs]
-				c.Adding = record.Included
-				err = found.UpdateHeading(c)
-			}
-			if err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// isReplaced reports whether a later turn has taken a side in the cell of a closure, and so left out what was typed there.
-func (all *closures) isReplaced(typed closure) bool {
-	return slices.ContainsFunc(all.inRows[idOf(typed.table, typed.key)], func(c closure) bool {
-		return c.by.source > typed.by.source && c.by.Take != "" && (c.column < 0 || c.by.column == typed.by.column)
-	})
-}
-
 // An unaskedMerge is what a turn's merge gave before it had doubts.
 type unaskedMerge struct {
 	base    merge.Version

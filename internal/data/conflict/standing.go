@@ -146,6 +146,9 @@ func isAsShown(t value.Type, cell, shown value.Value) bool {
 
 // asItStands returns a conflict with the ours that the tables hold by now, and reports whether that is another.
 func (o *Open) asItStands(ctx context.Context, c *record.Conflict) (_ *record.Conflict, overtaken bool, err error) {
+	if c, err = o.withIncluded(c); err != nil {
+		return c, false, err
+	}
 	stands, overtaken, err := o.standing(ctx, c)
 	if !overtaken || err != nil {
 		return c, false, err
@@ -164,49 +167,34 @@ func (o *Open) asItStands(ctx context.Context, c *record.Conflict) (_ *record.Co
 	return &now, true, err
 }
 
-// includedIn returns the later sources whose changes a value for a count may include, since it was typed with those in sight.
-func (o *Open) includedIn(ctx context.Context, c *record.Conflict, answer Answer) (sources []int, err error) {
-	if answer.Take != "" || c.Adding == record.NoCount {
-		return nil, nil
-	}
-	if _, overtaken, err := o.standing(ctx, c); !overtaken || err != nil {
-		return nil, err
-	}
-	if sources, err = o.turnsAbout(c); err != nil {
-		return nil, err
-	}
-	waits := map[int]bool{}
-	for other, err := range o.conflicts.All(record.RowPlace(c.Table.Name, c.Key)) {
-		if err != nil {
-			return nil, err
-		}
-		waits[other.Source] = waits[other.Source] || other.Column == c.Column && other.InCell() || other.Kind == record.Delete
-	}
-	return slices.DeleteFunc(sources, func(source int) bool { return source <= c.Source || waits[source] }), nil
-}
-
 // lastAnswerAfter returns the last of the answers for later sources that have changed a conflict's cell or its row, or nil.
 func (o *Open) lastAnswerAfter(c *record.Conflict) (*storedAnswer, error) {
-	if o.Answered == 0 || c.Kind != record.Cell {
-		return nil, nil
-	}
-	if o.lastAnswers == nil {
-		if err := o.findLastAnswers(); err != nil {
-			return nil, err
-		}
-	}
-	row := o.FirstIDs.at(location{table: c.Table.ID, key: string(c.Key)})
-	last := o.lastAnswers[location{table: row.table, key: row.key, column: o.FirstIDs.of(c.ColumnID())}]
-	if whole := o.lastAnswers[row]; whole != nil && whole.source > c.Source {
+	last, whole, err := o.lastAnswersAt(c)
+	if whole != nil && whole.source > c.Source {
 		last = whole
 	}
 	if last == nil || last.source <= c.Source {
-		return nil, nil
+		return nil, err
 	}
 	return last, nil
 }
 
-// findLastAnswers sets lastAnswers. A sum doesn't hide the answer that it was added to.
+// lastAnswersAt returns the answers that last changed a conflict's cell, and all of its row. Either may be nil.
+func (o *Open) lastAnswersAt(c *record.Conflict) (cell, whole *storedAnswer, err error) {
+	if o.Answered == 0 || c.Kind != record.Cell {
+		return nil, nil, nil
+	}
+	if o.lastAnswers == nil {
+		if err := o.findLastAnswers(); err != nil {
+			return nil, nil, err
+		}
+	}
+	row := o.FirstIDs.at(location{table: c.Table.ID, key: string(c.Key)})
+	return o.lastAnswers[location{table: row.table, key: row.key, column: o.FirstIDs.of(c.ColumnID())}], o.lastAnswers[row], nil
+}
+
+// findLastAnswers sets lastAnswers. A sum doesn't hide the answer that it was added to. Those of the running statement
+// are left out, since the tables don't have them yet.
 func (o *Open) findLastAnswers() error {
 	all := map[location]*storedAnswer{}
 	for source := range o.Sources {
@@ -216,7 +204,7 @@ func (o *Open) findLastAnswers() error {
 		}
 		for _, a := range answers {
 			at := o.FirstIDs.at(a.location())
-			if a.key != nil && !a.takes(Ours) && (!a.Adds() || all[at] == nil) {
+			if a.key != nil && !a.fresh && !a.takes(Ours) && (!a.Adds() || all[at] == nil) {
 				all[at] = &a
 			}
 		}

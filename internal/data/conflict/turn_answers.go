@@ -91,7 +91,7 @@ type storedAnswer struct {
 	cells map[table.ID]uint64
 	// asLogged is the key and the entry of its resolution, in case an earlier turn takes its conflict away.
 	asLogged [2][]byte
-	// includes are the later sources whose changes were in the count that was shown as ours, if a value was typed over that.
+	// includes are the sources whose changes were in the count that was shown as ours, if a value was typed over that.
 	includes []int
 	// room has the changes of key by hand that come before it.
 	room []table.KeyChange

@@ -353,3 +353,18 @@ want: SELECT source, base, ours, theirs FROM trail_conflicts => caz,12,12,16
 do: UPDATE trail_conflicts SET value = ours + theirs - base
 done:
 want: SELECT n FROM t => 16
+
+== a count that is typed twice has a later branch's addition in it once
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 10)
+ours: UPDATE t SET n = n + 1
+ana: UPDATE t SET n = 20
+ben: UPDATE t SET n = 30
+caz: UPDATE t SET n = n + 2
+conflicts of ana ben caz: cell,t,[1],n / cell,t,[1],n
+do: UPDATE trail_conflicts SET value = ours + theirs - base WHERE source = 'ben'
+do: UPDATE trail_conflicts SET value = ours + theirs - base WHERE source = 'ana'
+want: SELECT source, base, ours, theirs FROM trail_conflicts => ben,30,43,30 / caz,12,43,12
+refuse: UPDATE trail_conflicts SET take = 'base' WHERE source = 'caz'
+do: UPDATE trail_conflicts SET value = ours + theirs - base
+done:
+want: SELECT n FROM t => 43
