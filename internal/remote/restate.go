@@ -1,7 +1,6 @@
 package remote
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -86,7 +85,7 @@ func (client *Client) restate(ctx context.Context, plan func(w *repo.Work, refs 
 		if err != nil {
 			return nil, err
 		}
-		now := cmp.Or(client.Options.Date, v.exactNow()).Unix()
+		now := client.landingTime(v)
 		landings, err := plan(w, refs, now)
 		if len(landings) == 0 || err != nil {
 			return nil, err

@@ -1,7 +1,6 @@
 package remote
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,7 +45,7 @@ func (client *Client) keepSmall(ctx context.Context, m *format.Manifest) (*forma
 	if err != nil {
 		return nil, err
 	}
-	next := m.FollowedBy(&format.Record{ID: client.NewID()})
+	next := m.FollowedBy(&format.Record{ID: client.NewID(), Time: m.Tail[len(m.Tail)-1].Time})
 	next.Shorten(f)
 	return next, nil
 }
@@ -64,7 +63,7 @@ func (client *Client) Swap(ctx context.Context, q *Request, v *View, next *forma
 	}
 	next.Time = v.Now().Unix()
 	added := next.Tail[len(next.Tail)-1:]
-	if err := client.complete(ctx, next, v.exactNow()); err != nil {
+	if err := client.complete(ctx, v, next); err != nil {
 		return nil, err
 	}
 	next, err := client.keepSmall(ctx, next)
@@ -83,14 +82,15 @@ func (client *Client) Swap(ctx context.Context, q *Request, v *View, next *forma
 }
 
 // complete gives a manifest the survey's home, and its new record what depends on that or on the time.
-func (client *Client) complete(ctx context.Context, next *format.Manifest, now time.Time) error {
+func (client *Client) complete(ctx context.Context, v *View, next *format.Manifest) error {
 	atHome, err := client.writeHome(ctx, next)
 	rec := next.Tail[len(next.Tail)-1]
 	if atHome {
 		rec.Tips = nil
+		rec.Delays = v.delay
 	}
 	if len(rec.Landings()) > 0 {
-		rec.Time = cmp.Or(client.Options.Date, now).Unix()
+		rec.Time = client.landingTime(v)
 	}
 	return err
 }
@@ -111,6 +111,7 @@ func (client *Client) swapUntilKnown(ctx context.Context, q *Request, v *View, n
 		client.Options.Trace("swap to generation %d, %d bytes: %v", next.Generation, len(data), err)
 		if err == nil {
 			swapped := &View{Manifest: next, Version: version, hostTime: v.Now(), ReadAt: time.Now(), lag: v.lag}
+			swapped.delay = delayAfter(next, time.Since(began.Round(0))) // only the wall clock runs while a laptop sleeps
 			_, err := client.accept(swapped, 0)
 			return swapped, err
 		}

@@ -21,6 +21,8 @@ type View struct {
 	lag time.Duration
 	// stored is when the host stored the manifest, if it has said.
 	stored time.Time
+	// delay is set if the swap that made the manifest was late.
+	delay []format.Delay
 }
 
 // Local returns when, by this laptop's clock, the host's showed a Unix time.
@@ -70,6 +72,7 @@ func (client *Client) readManifest(ctx context.Context, mayAskAgain bool) (*View
 		v.Manifest = known.Manifest
 		v.Version = known.Version
 		v.stored = known.stored
+		v.delay = known.delay
 	case errors.Is(err, bucket.ErrNotFound):
 		v.Manifest = &format.Manifest{}
 	case err != nil:
@@ -78,6 +81,9 @@ func (client *Client) readManifest(ctx context.Context, mayAskAgain bool) (*View
 		v.Manifest, err = format.DecodeManifest(got.Data)
 		if format.IsDamage(err) && mayAskAgain && len(got.Data) <= format.MaxManifest {
 			return client.readManifest(ctx, false)
+		}
+		if err == nil {
+			v.delay, err = client.delaySeenIn(ctx, v)
 		}
 		if err != nil {
 			return nil, err

@@ -9,8 +9,8 @@ import (
 	"tabletrail/internal/storage/chunk"
 )
 
-// A landing's time is written before its swap, by its lander's clock. So work may land under a time at which this laptop
-// saw the home without it. A laptop remembers the answers that it gave for such past dates, and never gives another.
+// A host's clock may be wrong, and a host may be restored. So its log may come to have other work for a time than this laptop
+// saw there. A laptop remembers the answers that it gave for such past dates, and never gives another.
 
 const (
 	// readNote names the record of when the home was last read to its end, and answersNote that of the answers.
@@ -39,6 +39,9 @@ func (w *Work) atDate(name string, head *history.Commit, date string) (*history.
 	_, end, _ := ParsePeriod(date) // byDate has read it
 	remote, branch := w.sharedBranchOf(name)
 	home := w.Metadata.Remotes[w.Metadata.logOf(remote)]
+	if err := w.Metadata.requireArrived(home.Landings, branch, found, end); err != nil {
+		return nil, err
+	}
 	branches, err := history.LoadRefs(w.Repo.Store, home.Branches)
 	var read int64
 	_, _ = w.Metadata.Recall(readNote, &read) // without it, no answer is kept

@@ -19,4 +19,15 @@ These cures were weighed too.
 - Refusing every date after the newest landing is sound, but refuses yesterday in a quiet week.
 - The manifest's own time on the host is the true one, and the next swap could record it. But a restore changes that time, and a folder's is set by the same slow clock.
 
-`late-asker-gets-another-answer-for-a-past-date` shows what is left, and is expected to fail.
+## The late asker
+
+"No fix is possible" was wrong. The host's bytes are the same after a late swap, but the time at which it stored them is not. Each of the three ways in now has its own end.
+
+- **`TABLETRAIL_DATE`** no longer dates a landing on a folder. It had served only tests, which now wait for real seconds.
+- **A share has a clock,** since its server dates each new file. A lander makes an empty one, and takes its time if that is over 2 s from its own. `TestNowGoesByTheFoldersClock` has a program whose clock is decades behind its file system's. No real share was tried.
+- **A stalled swap is recorded.** Whoever reads a manifest that was stored 3 s or more after its record's time notes that span, and so does a lander whose own swap took as long. The next record carries it, and a date inside it is refused. `late-asker-after-a-late-swap` shows it.
+
+A restored manifest was stored late too. So above 10 s the reader first checks that the home's marker is no copy, which costs one listing.
+Correcting the landing's time was weighed against refusing. The lander and a reader see different ends of the stall, so they would have given different answers again. Two spans that both cover the truth can only differ in what they refuse.
+
+Three cases have no witness, or lose it. A home on a drive has no clock but the laptop's. A host may date a file by when its upload began, and then only the lander knows of a stall, which it tells only if it swaps again. And the log that follows a move or a total loss gets the old landings without their stalls.

@@ -93,7 +93,7 @@ func (o *office) ship(ctx context.Context, l *landing) error {
 
 // swap adds a record to the log, as of a time.
 func (o *office) swap(ctx context.Context, rec *format.Record, at time.Time) error {
-	o.client.Options.Date = at
+	o.client.Options.Clock = func() time.Time { return at }
 	v := o.client.Current()
 	next, err := o.client.Successor(ctx, v, rec)
 	if err != nil {

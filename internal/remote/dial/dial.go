@@ -16,6 +16,7 @@ import (
 	"tabletrail/internal/base/disk"
 	"tabletrail/internal/base/remedy"
 	"tabletrail/internal/bucket"
+	folders "tabletrail/internal/bucket/folder"
 	"tabletrail/internal/bucket/open"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/repo"
@@ -51,9 +52,6 @@ func host(ctx context.Context, r *repo.Repo, name string, stats *bucket.Stats, m
 		return nil, err
 	}
 	options := placeOf(ctx, stored)
-	if open.IsFolder(stored.URL) { // it has no clock but the laptop's
-		options.Date, _ = time.Parse(time.RFC3339, os.Getenv("TABLETRAIL_DATE")) // whoever signs refuses a wrong one
-	}
 	if os.Getenv("TABLETRAIL_TRACE") != "" {
 		options.Trace = newTrace()
 	}
@@ -97,7 +95,8 @@ func placeOf(ctx context.Context, stored repo.Remote) remote.Options {
 		stamps := func(name string) ([]string, error) {
 			return disk.Stamps(filepath.Join(stored.URL, filepath.FromSlash(name)))
 		}
-		return remote.Options{Address: stored.URL, Stamps: stamps}
+		clock := func() time.Time { return folders.Now(stored.URL) }
+		return remote.Options{Address: stored.URL, Stamps: stamps, Clock: clock}
 	}
 	kept, _ := KeyOf(stored) // opening the bucket tells of an error
 	endpoint := open.ConfiguredEndpoint(ctx, stored.URL, open.Options{Endpoint: stored.Endpoint, Key: kept})

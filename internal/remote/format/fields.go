@@ -28,6 +28,7 @@ const (
 	tagWaiting   = 9
 	tagSpoilt    = 10
 	tagInventory = 11
+	tagDelays    = 12
 )
 
 // writeFields writes those that have any bytes.
@@ -87,7 +88,11 @@ func (m *Manifest) readFields(r *wire.Reader) {
 }
 
 func (rec *Record) writeFields(w *wire.Writer) {
-	var time, tips, landings, job, waiting, spoilt, inventory wire.Writer
+	var time, tips, landings, job, waiting, spoilt, inventory, delays wire.Writer
+	for _, d := range rec.Delays {
+		delays.Int(d.From)
+		delays.Int(d.To)
+	}
 	if rec.Inventory.Below > 0 {
 		rec.Inventory.write(&inventory)
 	}
@@ -117,7 +122,7 @@ func (rec *Record) writeFields(w *wire.Writer) {
 	writeFields(w, []field{
 		{tagTime, string(time)}, {tagTips, string(tips)}, {tagLandings, string(landings)}, {tagJob, string(job)},
 		{tagShipments, string(EncodeShipments(rec.Shipments...))}, {tagWaiting, string(waiting)}, {tagSpoilt, string(spoilt)},
-		{tagInventory, string(inventory)},
+		{tagInventory, string(inventory)}, {tagDelays, string(delays)},
 	}, rec.fields)
 }
 
@@ -145,6 +150,10 @@ func (rec *Record) readFields(r *wire.Reader) {
 			}
 		case tagInventory:
 			rec.Inventory = readInventory(inner)
+		case tagDelays:
+			for inner.More() && inner.OK() {
+				rec.Delays = append(rec.Delays, Delay{From: inner.Int(), To: inner.Int()})
+			}
 		case tagLandings:
 			rec.landings = readLandings(inner)
 		default:

@@ -86,7 +86,7 @@ type Summary struct {
 // Summarize sums up the records that follow a place.
 func Summarize(after Mark, records []*Record) Summary {
 	last := records[len(records)-1]
-	s := Summary{After: after, Net: &Record{Generation: last.Generation, ID: last.ID, landings: timedLandings(records)}}
+	s := Summary{After: after, Net: &Record{Generation: last.Generation, ID: last.ID, Delays: delaysOf(records), landings: timedLandings(records)}}
 	s.Net.Shipments = ShipmentsOf(records)
 	heads := map[string]chunk.Hash{}
 	for _, rec := range records {

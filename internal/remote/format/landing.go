@@ -17,6 +17,16 @@ type Landing struct {
 	Time int64
 }
 
+// A Delay says that the landings which bear the time From may have been stored as late as To. Both are Unix seconds.
+type Delay struct{ From, To int64 }
+
+func delaysOf(records []*Record) (delays []Delay) {
+	for _, rec := range records {
+		delays = append(delays, rec.Delays...)
+	}
+	return delays
+}
+
 // IsShared reports whether a ref is a shared branch: not a tag, a hidden ref or a review branch.
 func IsShared(ref string) bool {
 	hasPrefix := func(prefix string) bool { return strings.HasPrefix(ref, prefix) }

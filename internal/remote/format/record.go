@@ -33,8 +33,10 @@ type Record struct {
 	Spoilt []File
 	// Inventory is set by a recovery that has searched a lost log's files.
 	Inventory Inventory
-	// Time is when it was made, in Unix seconds, if it moves a shared branch.
+	// Time is when it was made, in Unix seconds, if its swap moves a shared branch.
 	Time int64
+	// Delays has that of the swap before it, if that was late. A summary has those of all its records.
+	Delays []Delay
 	// Tips are the commits that it brought to a carrier, in order, each with the shared branch that it is meant for.
 	// The home's records have none.
 	Tips []Move
