@@ -9,6 +9,7 @@ import (
 	"tabletrail/internal/members"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
+	"tabletrail/internal/remote/land"
 	"tabletrail/internal/remote/ship"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/repo/inspect"
@@ -65,6 +66,9 @@ var (
 	// ErrUnknownOutcome means that the work is on the host whole or not at all; the next Sync or Push says which.
 	// Test for it before ErrUnreachable.
 	ErrUnknownOutcome = remote.ErrUnknown
+	// ErrNoLongerSaved means that Sync had called the work saved, that the host then failed to give it back, and that it
+	// could not be sent again. It comes with ErrUnknownOutcome.
+	ErrNoLongerSaved = land.ErrNoLongerSaved
 	// ErrRewound means that the host has lost changes that this copy saw there, and ErrOtherDatabase that it holds
 	// another database than it did. After a restore from a backup, RecoverRemote lets everyone go on.
 	ErrRewound       = remote.ErrRewound

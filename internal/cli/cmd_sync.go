@@ -73,7 +73,8 @@ It never sends uncommitted changes, and asks nothing of the host while there is 
 
 Exit codes: 3 if some of its rows wait for review, 5 if the host can't be reached (nothing was
 saved), 6 if it went away or time ran out before the answer came (sync again to learn the outcome),
-and 7 if the rows are saved and some of their files are not (sync again to go on).`,
+7 if the rows are saved and some of their files are not (sync again to go on), and 8 if the host
+has lost the work since "saved", and it could not be sent again (keep the laptop, and sync again).`,
 		Example: "  tabletrail sync\n  tabletrail sync -m \"Three days at the weir\" --timeout 5m\n  tabletrail sync stick",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

@@ -59,6 +59,8 @@ func exitCode(err error) int {
 		return exitFilesUnsent
 	case errors.Is(err, tabletrail.ErrConflicts), errors.Is(err, errInReview), errors.Is(err, errWaitsOnCarrier):
 		return exitConflicts
+	case errors.Is(err, tabletrail.ErrNoLongerSaved):
+		return exitLate
 	case errors.Is(err, tabletrail.ErrUnknownOutcome):
 		return exitUnknown
 	case errors.Is(err, tabletrail.ErrNotFastForward):

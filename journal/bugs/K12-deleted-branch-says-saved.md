@@ -19,4 +19,5 @@ A later tester, a model, showed two such cases.
 
 If the branch was deleted, the host keeps its commits, so the work is saved whatever the second try does. That sync now exits 0, and says that it is behind. `sync-of-branch-deleted-after-saved-exits-6` shows it.
 
-The other is open. If the host has lost the pack since `saved`, and the work can't be sent again, the sync still exits 6. Exit 0 would be easy, but the laptop then knows that it may have the only copy, and a script might wipe it on that word. `set-aside-sync-says-saved-and-exits-6` is expected to fail.
+In the other, the host has lost the pack since `saved`, and the work can't be sent again. The tester asked for exit 0, but the laptop then knows that it may have the only copy, and a script might wipe it on that word. Exit 6 was no better: it says that no answer came, beside a line that says `saved`.
+The sync now takes that word back in a sentence, and exits 8, which already meant a failure after the work was done. `set-aside-sync-says-saved-and-exits-6` asks for just that.

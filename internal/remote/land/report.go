@@ -66,6 +66,7 @@ func (s *syncer) reach(to stage) {
 	listeners := [...]func(Report){saved: s.options.Saved, merged: s.options.Merged, upToDate: s.options.UpToDate}
 	for s.stage < to {
 		s.stage++
+		s.wasSaved = true
 		if listener := listeners[s.stage]; listener != nil {
 			listener(s.report)
 		}

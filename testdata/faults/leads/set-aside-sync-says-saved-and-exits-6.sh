@@ -1,5 +1,6 @@
 # K12. Ana's sync prints "saved", and her laptop sleeps. The host answers 404 for her pack, so Tom sets her work aside. Her laptop wakes on a link that
-# loses writes, and the pack comes back only after that. Right: a sync that prints "saved" exits 0 or 3. CONTROL=1: the pack is back before she wakes.
+# loses writes, and the pack comes back only after that. Right: she may have the only copy, so the sync takes "saved" back in words, and exits 8.
+# CONTROL=1: the pack is back before she wakes, and the sync exits 0.
 . "$(dirname "$0")/lib.sh"
 on_bucket "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT)" ana tom
 packs() { http "$url/surveys?list-type=2&prefix=rivers/packs/" | grep -o '<Key>[^<]*' | cut -c6- | sort; }
@@ -14,4 +15,5 @@ triggered || put_back
 rule ana drop '^PUT '; kill -CONT $pid; wait $pid; ended=$?; cat ana.said; rm -rf ana
 triggered && put_back
 works office sync; echo "Ana's rows on main: $(ask office "SELECT count(*) FROM t WHERE id = 2")"
-((ended == 0 || ended == 3)) || wrong "her sync printed saved, and exits $ended"
+if triggered; then right="8 1"; else right="0 0"; fi
+want "her exit code, and the lines that take saved back" "$ended $(grep -c 'was saved, but the host has since failed.*Keep this laptop' ana.said)" "$right"
