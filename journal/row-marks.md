@@ -52,6 +52,8 @@ So a birth starts with four bytes that its commit lists, and the index of histor
 
 - **The first key leaked.** A row that was imported under a person's number, and got a pseudonym before the commit, kept that number in its mark. A commit now gives such a row its present key as its first.
   The search was a second diff, and made large scattered commits cost 25 s in place of 18. Writers that know they moved nothing now say so, and the commit skips it.
+- **It leaked again by `restore`,** from a branch that was never shared. Giving such a row a new ID would have made it a second row once that branch was merged, so the restore is refused.
+  Five more stories of restoring from such a branch, with new, swapped and replaced rows beside a colleague's edits, paired no wrong rows. `revert` takes only the branch's own commits.
 - **Rows without a key were matched one by one.** A rebuild with `SELECT n * 2` made 10 into 20, which then took the old 20's ID, and a colleague's note. Two rows that traded values before a rebuild did the same. Now all the committed rows must come back, or none does, and in their order unless they were copied unedited.
 - **A rebuild took its IDs from the committed table.** After a rename in the same commit, it then looked like a new table, or lost a column. The working set now remembers the table as it was dropped.
 - **Undo made old work look new.** A commit of 0.4.0 that was undone and committed again had format 5's stamp, and rows without marks. Such a commit now says so, and merges doubt the tables in which it may have passed keys on.

@@ -1,7 +1,9 @@
 package repo
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"tabletrail/internal/data/history"
@@ -57,4 +59,78 @@ func (w *Work) reborn(t table.Table, committed tree.Tree) tree.Edits {
 			}
 		}
 	}
+}
+
+// requireKnownFirstKeys refuses to copy some tables of a commit, or all, if a row there has left a first key that only
+// unshared commits had. The copy would send that key without them.
+func (w *Work) requireKnownFirstKeys(ctx context.Context, c *history.Commit, from table.Snapshot, only ...table.ID) error {
+	base, err := w.lastKnownBefore(c)
+	if err != nil || base.Hash == c.Hash {
+		return err
+	}
+	known, err := w.Repo.Graph.Snapshot(ctx, base)
+	if err != nil {
+		return err
+	}
+	sources := table.MatchTables(known.Catalog, from.Catalog)
+	for i, t := range from.Tables() {
+		if len(only) > 0 && !slices.Contains(only, t.ID) {
+			continue
+		}
+		before := w.Repo.Env.Trees.Open(chunk.Hash{})
+		if sources[i] >= 0 {
+			before = known.At(sources[i]).Rows
+		}
+		if hides, err := hidesNewKeys(tree.Diff(before, t.Rows)); err != nil {
+			return err
+		} else if hides {
+			return fmt.Errorf("a row of %s got another key in work that is not shared, and would take its first key to the host unseen: merge %s to share that work, or make a plain export of the table there and import it here",
+				t.Name, c.Hash.Short())
+		}
+	}
+	return nil
+}
+
+// lastKnownBefore returns the newest ancestor of a commit that this branch or the survey has, or else the head.
+func (w *Work) lastKnownBefore(c *history.Commit) (*history.Commit, error) {
+	g := w.Repo.Graph
+	if isOwn, err := g.IsAncestor(c, w.Head); isOwn || err != nil {
+		return c, err
+	}
+	shared, err := w.Metadata.RemoteBranches(Survey)
+	if err != nil {
+		return nil, err
+	}
+	heads := []*history.Commit{w.Head}
+	for _, name := range shared.Names() {
+		head, err := g.Load(shared[name])
+		if err != nil {
+			return nil, err
+		}
+		heads = append(heads, head)
+	}
+	base, err := g.Ancestry(heads...).FirstBase(c)
+	return cmp.Or(base, w.Head), err
+}
+
+// hidesNewKeys reports whether some changes leave a row that has moved from a first key which no row had before them.
+func hidesNewKeys(changes tree.Changes) (bool, error) {
+	left := map[string]bool{}
+	for c, err := range changes {
+		if err != nil {
+			return false, err
+		}
+		if first := table.FormerKey(c.New); len(first) > 0 {
+			left[string(first)] = true
+		}
+	}
+	for c, err := range changes {
+		if err != nil || len(left) == 0 {
+			return false, err
+		}
+		if c.Old != nil {
+			delete(left, table.IDOf(c.Key, c.Old).First)
+		}
+	}
+	return len(left) > 0, nil
 }

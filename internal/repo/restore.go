@@ -14,8 +14,8 @@ import (
 
 // Restore makes the named tables of the working set as they are in a commit, or all of it if none is named. A table
 // that the commit lacks is dropped. The rules and the members go back beyond the head only if they are named. It refuses
-// to break a foreign key or a view, to give a row to another parent, and to run during a merge, where it would pick a side
-// without a record.
+// to break a foreign key or a view, to give a row to another parent, to bring along a key that was never shared, and to run
+// during a merge, where it would pick a side without a record.
 func (w *Work) Restore(ctx context.Context, c *history.Commit, names ...string) error {
 	if !w.Merge.IsZero() {
 		return remedy.ResolveOrAbort.For(errors.New("a merge is open"), ": take a side, or abort the merge")
@@ -25,6 +25,9 @@ func (w *Work) Restore(ctx context.Context, c *history.Commit, names ...string) 
 		return err
 	}
 	if len(names) == 0 {
+		if err := w.requireKnownFirstKeys(ctx, c, from); err != nil {
+			return err
+		}
 		data := from
 		if c.Hash != w.Head.Hash {
 			if data, err = withReserved(from, w.Data); err != nil {
@@ -52,11 +55,14 @@ func (w *Work) Restore(ctx context.Context, c *history.Commit, names ...string) 
 	if err := cmp.Or(auditLinks(ctx, w.Data, data), w.auditParents(ctx, c, from, data, restoring)); err != nil {
 		return fmt.Errorf("%w; restore the tables that belong together in one command", err)
 	}
-	w.Data = data
 	var ids []table.ID
 	for _, ref := range replaced {
 		ids = append(ids, ref.ID)
 	}
+	if err := w.requireKnownFirstKeys(ctx, c, from, ids...); err != nil {
+		return err
+	}
+	w.Data = data
 	w.Facts = w.Facts.Without(func(f history.Field) bool { return slices.Contains(ids, f.Table) })
 	return w.noteRestore(c, ids...)
 }
