@@ -18,7 +18,7 @@ It works because any revocation or new lock makes the two `main`s differ in thei
 | A stick as a mailbox, with no merging | A crew couldn't correct each other's rows |
 | Every fork waits for a curator | This was the prototype. Forty laptops that returned after a restore took three to five reviews |
 | A fork lands if it merges cleanly and has the home's rules and members | Taken. The same forty took no review in four runs, and all 80 additions arrived |
-| A fork that changes the curators waits like any other | After a restore from before a handover, every sync waited, and nobody could review. Such a fork now lands if it is clean and the home has changed neither rules nor members. One that clashes is still stuck |
+| A fork that changes the curators waits like any other | After a restore from before a handover, every sync waited, and nobody could review. Such a fork now lands if it is clean and the home has changed neither rules nor members. One that clashes is [reviewed by its own curator](bugs/G84-invited-person-held-as-uninvited.md) |
 | Count a laptop that joined as a change of members | Any first sync brings one, so an ordinary restore would have needed a curator |
 | Sum a fork under `most-rows` | A week of honest syncs is then one large one. A fork that a home had is checked as every laptop checks `main`. One that only a copy had is summed |
 | An unknown base in place of `held_twice*.go` | It doubled nothing, but asked "17 or 64?" of a count that should end at 85 |
@@ -42,8 +42,6 @@ O79 became [a conflict row](bugs/O79-accepted-key-leaves-main-where-holds-differ
 | bug | why |
 | --- | --- |
 | N10 | A replica under the same name answers every request as a second endpoint of the home would |
-| K12 | The host lost the pack after `saved`. Exit 6 is then the true word, and exit 0 could get the only copy wiped |
-| H12 | A late swap leaves the same bytes as one that was on time |
 | G17 | The log doesn't say where one sync ends, so a sum would accuse honest members |
 | L14 | Those commands save records that later ones need |
 | G57, G58, G60, O70, O74 | They make work wait, or ask a needless question. None gives a wrong value |

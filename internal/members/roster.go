@@ -237,6 +237,42 @@ func (r Roster) With(ctx context.Context, changes tree.Changes) (Roster, error) 
 	return RosterIn(rows), err
 }
 
+// Following returns the roster with the changes that lead from one other to the next, except at the keys that fixed lists,
+// and to the people whom it has shut out.
+func (r Roster) Following(ctx context.Context, from, to, fixed Roster) (Roster, error) {
+	if r.rows == nil || from.rows == nil || to.rows == nil || fixed.rows == nil {
+		return r, nil
+	}
+	changed, err := r.With(ctx, func(yield func(tree.Change, error) bool) {
+		for change, err := range tree.Diff(*from.rows, *to.rows) {
+			isFixed := false
+			if err == nil {
+				isFixed, err = fixed.overrules(change)
+			}
+			if !isFixed && !yield(change, err) {
+				return
+			}
+		}
+	})
+	r.rows = changed.rows
+	return r, err
+}
+
+func (r Roster) overrules(change tree.Change) (bool, error) {
+	cells := change.New
+	if cells == nil {
+		cells = change.Old
+	}
+	row, err := DecodeRow(change.Key, cells)
+	if err != nil {
+		return false, err
+	}
+	person, err := RosterIn(*r.rows).Person(row.Address)
+	_, listed := person.Row(row.Key)
+	isShutOut := len(person) > 0 && !person.HasLaptop() && !person.HasUnusedInvitation()
+	return listed || isShutOut, err
+}
+
 // RevokedAsIn returns the roster without the revocations of the keys that another has not revoked. A key that this one
 // lists only as revoked, and the other not at all, is left out.
 func (r Roster) RevokedAsIn(ctx context.Context, other Roster) (Roster, error) {

@@ -30,7 +30,9 @@ type Fork struct {
 	Head   chunk.Hash
 	// Tightens says that it revokes somebody or has a stricter rule. All other work then waits for it.
 	Tightens bool
-	own      map[chunk.Hash]bool
+	// commits are those that main lacks, oldest first, and own has their hashes.
+	commits []*history.Commit
+	own     map[chunk.Hash]bool
 }
 
 // ForksAt returns those of a home with these refs.
@@ -60,7 +62,7 @@ func openFork(ctx context.Context, g *history.Graph, main *history.Commit, ref s
 	}
 	landed := g.Ancestry(main)
 	own, err := landed.Missing(head)
-	fork := Fork{Head: hash, own: hashesOf(own)}
+	fork := Fork{Head: hash, commits: own, own: hashesOf(own)}
 	if isDismissal(ref) || err != nil {
 		return fork, err
 	}
@@ -75,6 +77,17 @@ func openFork(ctx context.Context, g *history.Graph, main *history.Commit, ref s
 // HasAnyOf reports whether any of some commits is part of the fork.
 func (f Fork) HasAnyOf(commits []*history.Commit) bool {
 	return slices.ContainsFunc(commits, func(c *history.Commit) bool { return f.own[c.Hash] })
+}
+
+// WithGrantsOf returns the home's rules for a review of some forks: with the curators and the laptops that its own curators
+// have let in there.
+func WithGrantsOf(ctx context.Context, g *history.Graph, forks []Fork, inForce rules.Rules) (_ rules.Rules, err error) {
+	for _, f := range forks {
+		if f.Branch != "" && err == nil {
+			inForce, err = inForce.WithGrantsIn(ctx, g, f.commits)
+		}
+	}
+	return inForce, err
 }
 
 // InTheWay returns the forks for which a backlog must wait under some rules. Its commits are those that main lacks, oldest first.

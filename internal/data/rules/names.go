@@ -59,15 +59,28 @@ func (r Rules) checkNames(ctx context.Context, g *history.Graph, commits []*hist
 		return check, err
 	}
 	judged := slices.DeleteFunc(slices.Clone(commits), func(c *history.Commit) bool { return check.onMain[c.Hash] })
+	if err := r.proveNames(ctx, g, &check, commits, judged); check.doubt == "" || r.main != nil || err != nil {
+		return check, err
+	}
+	granted, err := r.WithGrantsIn(ctx, g, judged)
+	if granted.Members.Is(r.Members) || err != nil {
+		return check, err
+	}
+	err = granted.proveNames(ctx, g, &check, commits, judged)
+	return check, err
+}
+
+// proveNames fills in a check of some commits, of which those that are judged must be by their authors' keys.
+func (r Rules) proveNames(ctx context.Context, g *history.Graph, check *nameCheck, commits, judged []*history.Commit) error {
 	gate, err := members.NewProver(g).Gate(ctx, r.Members, judged)
 	if err != nil {
-		return check, err
+		return err
 	}
 	for _, c := range commits {
 		check.passed[c.Hash] = gate.LetsJoin(c) || check.onMain[c.Hash] && members.IsJoining(c)
 	}
 	check.doubt, err = r.firstDoubt(ctx, g, gate, judged)
-	return check, err
+	return err
 }
 
 // DoubtOfNames says why the rule of names holds a backlog, or returns nothing if it doesn't.
