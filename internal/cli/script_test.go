@@ -9,12 +9,23 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
+
+	"tabletrail/internal/remote/dial"
 
 	"github.com/rogpeppe/go-internal/testscript"
 )
 
 func TestMain(m *testing.M) {
-	testscript.Main(m, map[string]func(){"tabletrail": func() { os.Exit(Start(os.Args[1:])) }})
+	testscript.Main(m, map[string]func(){"tabletrail": runInScript})
+}
+
+// runInScript is the program, with folders whose clocks show the date that the script has set.
+func runInScript() {
+	if date, err := time.Parse(time.RFC3339, os.Getenv("TABLETRAIL_DATE")); err == nil {
+		dial.FolderClock = func(string) time.Time { return date }
+	}
+	os.Exit(Start(os.Args[1:]))
 }
 
 // testEnv is what the program under test is given beside PATH. It names no host, and keeps the race detector from

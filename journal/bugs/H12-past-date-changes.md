@@ -23,7 +23,7 @@ These cures were weighed too.
 
 "No fix is possible" was wrong. The host's bytes are the same after a late swap, but the time at which it stored them is not. Each of the three ways in now has its own end.
 
-- **`TABLETRAIL_DATE`** no longer dates a landing on a folder. It had served only tests, which now wait for real seconds.
+- **`TABLETRAIL_DATE`** no longer dates a landing on a folder. It had served only tests, which now wait for real seconds, or set the folder's clock.
 - **A share has a clock,** since its server dates each new file. A lander makes an empty one, and takes its time if that is over 2 s from its own. `TestNowGoesByTheFoldersClock` has a program whose clock is decades behind its file system's. No real share was tried.
 - **A stalled swap is recorded.** Whoever reads a manifest that was stored 3 s or more after its record's time notes that span, and so does a lander whose own swap took as long. The next record carries it, and a date inside it is refused. `late-asker-after-a-late-swap` shows it.
 

@@ -89,13 +89,16 @@ func IsRedirected(ctx context.Context, stored repo.Remote) bool {
 	return placeOf(ctx, stored).Environment != stored.Environment
 }
 
+// FolderClock tells the time at a folder. Tests that play several days replace it.
+var FolderClock = folders.Now
+
 // placeOf returns the options that tell a host from a copy of its files.
 func placeOf(ctx context.Context, stored repo.Remote) remote.Options {
 	if open.IsFolder(stored.URL) {
 		stamps := func(name string) ([]string, error) {
 			return disk.Stamps(filepath.Join(stored.URL, filepath.FromSlash(name)))
 		}
-		clock := func() time.Time { return folders.Now(stored.URL) }
+		clock := func() time.Time { return FolderClock(stored.URL) }
 		return remote.Options{Address: stored.URL, Stamps: stamps, Clock: clock}
 	}
 	kept, _ := KeyOf(stored) // opening the bucket tells of an error
