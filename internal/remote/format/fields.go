@@ -151,9 +151,7 @@ func (rec *Record) readFields(r *wire.Reader) {
 		case tagInventory:
 			rec.Inventory = readInventory(inner)
 		case tagDelays:
-			for inner.More() && inner.OK() {
-				rec.Delays = append(rec.Delays, Delay{From: inner.Int(), To: inner.Int()})
-			}
+			rec.Delays = readDelays(inner)
 		case tagLandings:
 			rec.landings = readLandings(inner)
 		default:

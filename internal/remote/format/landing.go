@@ -80,3 +80,10 @@ func readLandings(r *wire.Reader) (landings []Landing) {
 	}
 	return landings
 }
+
+func readDelays(r *wire.Reader) (delays []Delay) {
+	for r.More() && r.OK() {
+		delays = append(delays, Delay{From: r.Int(), To: r.Int()})
+	}
+	return delays
+}
