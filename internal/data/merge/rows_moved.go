@@ -91,6 +91,7 @@ func (s *step) movesTable(ctx context.Context, p *tablePlan) (t *moves.Table, er
 		if p.misleadsByValues(side) {
 			return nil, s.giveUpOn(p)
 		}
+		t.Narrowed[side] = p.lacksAColumn(side)
 		if t.Traced[side] = p.hasBase() && !p.Realigned(side); !t.Traced[side] {
 			continue
 		}
@@ -104,6 +105,11 @@ func (s *step) movesTable(ctx context.Context, p *tablePlan) (t *moves.Table, er
 // misleadsByValues reports whether a side's rows would be recognised by values that may be other rows' old ones.
 func (p *tablePlan) misleadsByValues(side Side) bool {
 	return p.Realigned(side) && p.Sides[side].IsUntraced() && p.Sides[Base].Rekeyed != p.Sides[side].Rekeyed
+}
+
+// lacksAColumn reports whether a side has the table without one of the base's columns.
+func (p *tablePlan) lacksAColumn(side Side) bool {
+	return p.Sides[Base] != nil && p.Sides[side] != nil && slices.Contains(table.MatchColumns(p.Sides[side], p.Sides[Base]), -1)
 }
 
 // hasBase reports whether the table's rows can be told from the base's by their keys.
@@ -131,7 +137,6 @@ func (r *rowMerger) describe(ctx context.Context, t *moves.Table) {
 	t.MergeCells = func(key []byte, row moves.Versions) ([]byte, error) { return r.mergeVersions(ctx, key, row) }
 	for _, side := range [...]Side{Ours, Theirs} {
 		t.Realigned[side] = r.plan.Realigned(side)
-		t.Narrowed[side] = !t.New && slices.Contains(table.MatchColumns(r.plan.Sides[side], r.plan.Sides[Base]), -1)
 		for i, c := range r.plan.Columns {
 			if c.Sides[Base] == nil && c.Sides[side] == nil && c.Merged.HasLateDefault() {
 				t.Lacked[side] = append(t.Lacked[side], i)

@@ -16,15 +16,12 @@ import (
 // rows are known, and the other changed any row, or if the children are unmatched, the step gives up on the table instead.
 func (s *step) isUntraced(ctx context.Context, p *tablePlan, side Side) (bool, error) {
 	untraced, err := s.lostTrack(ctx, p, side)
-	lacksAColumn := func(l *table.Layout) bool {
-		return l != nil && slices.Contains(table.MatchColumns(l, p.Sides[Base]), -1)
-	}
 	switch {
 	case !untraced || err != nil:
 		return false, err
 	case !p.Unmatched && s.hasUnmatchedChild(p):
 		return true, s.giveUpOn(p)
-	case p.Only != Base || p.Sides[Base] == nil || !p.Layout.Keyless() && !slices.ContainsFunc(p.Sides[:], lacksAColumn):
+	case p.Only != Base || p.Sides[Base] == nil || !p.Layout.Keyless() && !p.lacksAColumn(Ours) && !p.lacksAColumn(Theirs):
 		return true, nil
 	}
 	worker, isConverted := s.keepers[p.Sides[Base].ID]

@@ -581,3 +581,35 @@ ben: INSERT INTO samples VALUES (2, 2); ALTER TABLE samples ALTER COLUMN id TYPE
 ours: CREATE TABLE other (a INT)
 conflicts of ana ben:
 want: SELECT samples.id, name FROM samples JOIN sites ON sites.id = site ORDER BY 1 => 1,weir / 2,marsh
+
+== a column is replaced and rows are renumbered, against an edit
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, n INT); INSERT INTO t VALUES (1, 'weir', 10), (2, 'marsh', 20)
+ours: ALTER TABLE t ADD COLUMN herons INT; UPDATE t SET herons = n; ALTER TABLE t DROP COLUMN n
+ours: UPDATE t SET id = id + 11; UPDATE t SET id = id - 10
+theirs: UPDATE t SET name = 'old weir' WHERE id = 1
+conflicts: schema,t,-,-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+want: SELECT id, name, n FROM t => 1,old weir,10 / 2,marsh,20
+
+== a column is folded into an older one and one key is corrected, against an edit
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, n INT, herons INT); INSERT INTO t VALUES (1, 'weir', 10, NULL)
+ours: UPDATE t SET herons = n, id = 3; ALTER TABLE t DROP COLUMN n
+theirs: UPDATE t SET name = 'old weir' WHERE id = 1
+conflicts: schema,t,-,-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+want: SELECT * FROM t => 1,old weir,10,-
+
+== a column is replaced and rows are renumbered, against a new child
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 10), (2, 20); CREATE TABLE s (code TEXT PRIMARY KEY, site INT REFERENCES t)
+ours: ALTER TABLE t ADD COLUMN herons INT; UPDATE t SET herons = n; ALTER TABLE t DROP COLUMN n; UPDATE t SET id = id + 11; UPDATE t SET id = id - 10
+theirs: INSERT INTO s VALUES ('S1', 2)
+conflicts: schema,s,-,- / schema,t,-,-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+want: SELECT id, n, code FROM t LEFT JOIN s ON site = id => 1,10,- / 2,20,S1
+
+== a column is replaced and rows are renumbered, against an edit of another row
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, n INT); INSERT INTO t VALUES (1, 'weir', 10), (2, 'marsh', 20)
+ours: ALTER TABLE t ADD COLUMN herons INT; UPDATE t SET herons = n; ALTER TABLE t DROP COLUMN n; UPDATE t SET id = 3 WHERE id = 2
+theirs: UPDATE t SET name = 'old weir' WHERE id = 1
+conflicts:
+want: SELECT id, name, herons FROM t => 1,old weir,10 / 3,marsh,20
