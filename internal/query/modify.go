@@ -256,6 +256,9 @@ func (m *modification) relayTargets(set *setter, visit func(write.Row, []value.V
 // change carries out an UPDATE or DELETE.
 func (m *modification) change() error {
 	set, err := newSetter(m.Set, m.table.Position)
+	if err == nil {
+		err = m.noteEmptying(m.engine.ctx)
+	}
 	if err != nil {
 		return err
 	}

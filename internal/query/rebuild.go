@@ -68,12 +68,29 @@ func (m *modification) noteCopy(ctx context.Context, head table.Snapshot) (isCop
 	}
 	read := namedIn(now.Catalog, m.SourceQuery(), map[string]bool{})
 	for _, t := range now.Tables() {
-		if at := head.Catalog.PositionOf(t.ID); at >= 0 && read[table.Fold(t.Name)] {
-			m.next.Work.NoteCopy(m.table.ID, t.ID, t.Rows.Root() != head.At(at).Rows.Root())
-			isCopy = true
+		at := head.Catalog.PositionOf(t.ID)
+		if at < 0 || !read[table.Fold(t.Name)] {
+			continue
 		}
+		if err := m.next.Work.NoteOriginals(ctx, t); err != nil {
+			return false, err
+		}
+		m.next.Work.NoteCopy(m.table.ID, t.ID, t.Rows.Root() != head.At(at).Rows.Root())
+		isCopy = true
 	}
 	return isCopy, nil
+}
+
+// noteEmptying tells the working set of the table's rows, if the statement is about to delete them all.
+func (m *modification) noteEmptying(ctx context.Context) error {
+	if !m.DeletesAll() {
+		return nil
+	}
+	rows, err := m.table.Tree(ctx)
+	if err != nil {
+		return err
+	}
+	return m.next.Work.NoteOriginals(ctx, table.Table{Layout: m.table.Layout, Rows: rows})
 }
 
 // refillsKeyless reports whether the INSERT found a table without a key with fewer rows than it was committed with.
@@ -113,7 +130,7 @@ func (s *State) noteDropped(ctx context.Context, after *table.Catalog) error {
 		}
 		before, err := s.Editor.Snapshot(ctx)
 		if err == nil {
-			err = s.Work.NoteDropped(ctx, before.At(i))
+			err = s.Work.NoteOriginals(ctx, before.At(i))
 		}
 		if err != nil {
 			return err

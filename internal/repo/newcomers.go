@@ -33,9 +33,9 @@ type Newcomers struct {
 	isFirst bool
 	// committed is nil if no row can be a committed one.
 	committed *committedRows
-	// dropped has the rows as they were when the table was dropped, if that was after edits.
-	dropped *committedRows
-	cells   []byte
+	// originals has the rows as they were when the table was copied, emptied or dropped, if that was after edits.
+	originals *committedRows
+	cells     []byte
 }
 
 // Newcomers returns those of a table. Its rows are read only to see that a committed one is gone, so they needn't get the new
@@ -51,7 +51,7 @@ func (w *Work) Newcomers(ctx context.Context, rows *table.Rows, source RowSource
 	}
 	if at := head.Catalog.PositionOf(rows.ID); at >= 0 {
 		if n.committed, err = findCommitted(ctx, head.Env, head.At(at), rows.Layout); err == nil {
-			n.dropped, err = w.findDropped(ctx, rows.Layout)
+			n.originals, err = w.findOriginals(ctx, rows.Layout)
 		}
 		return n, err
 	}

@@ -61,7 +61,7 @@ const (
 	TagMoved    Tag = 83 // it may have given rows other keys
 	TagUnmarked Tag = 82 // it has changes that were made before format 5, or takes such changes back
 
-	TagDropped    Tag = 87 // only in a working set: the rows that a committed table had when it was dropped
+	TagOriginals  Tag = 87 // only in a working set: the rows that a committed table had when it was copied, emptied or dropped
 	TagAltered    Tag = 88 // only in a working set: how a committed table was last declared under some name
 	TagFilledFrom Tag = 89 // only in a working set: a new table was filled from a committed one
 
@@ -81,7 +81,7 @@ type Field struct {
 
 // IsOnlyForWorkingSet reports whether a commit leaves the field out.
 func (f Field) IsOnlyForWorkingSet() bool {
-	return f.Tag == TagTakenBack || f.Tag == TagDropped || f.Tag == TagAltered || f.Tag == TagFilledFrom
+	return f.Tag == TagTakenBack || f.Tag == TagOriginals || f.Tag == TagAltered || f.Tag == TagFilledFrom
 }
 
 // Fields are in the order in which they were recorded, and a tag may be there many times. No method changes the

@@ -494,3 +494,17 @@ conflicts: schema,log2,-,-
 do: UPDATE trail_conflicts SET take = '{theirs}'
 done:
 want: SELECT * FROM log2 ORDER BY tag => a,1 / b,3
+
+== an addition before a refill that swaps the rows, against another
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, n COUNTER); INSERT INTO t VALUES (1, 'weir', 3), (2, 'ford', 5)
+ours: UPDATE t SET n = n + 10 WHERE id = 1; CREATE TABLE keep AS SELECT * FROM t; DELETE FROM t; INSERT INTO t SELECT 3 - id, name, n FROM keep; DROP TABLE keep
+theirs: UPDATE t SET n = n + 100 WHERE id = 1
+conflicts: tangle,t,[1],-
+
+== a refill that takes back the second of two additions, against another
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 3)
+ours: UPDATE t SET n = n + 10; CREATE TABLE keep AS SELECT * FROM t; UPDATE t SET n = n + 5; REPLACE INTO t SELECT * FROM keep; DROP TABLE keep
+theirs: UPDATE t SET n = n + 100
+conflicts: cell,t,[1],n
+do: UPDATE trail_conflicts SET take = 'add'
+want: SELECT n FROM t => 113

@@ -1,0 +1,58 @@
+package repo
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
+)
+
+// A table may be edited and then rebuilt or refilled before one commit. Its rows then equal no committed ones, and yet have
+// come through unchanged. So the working set keeps the originals: what a table had when it was last copied, emptied or dropped.
+
+// NoteOriginals records the rows of such a table, if it is committed and has been edited since.
+func (w *Work) NoteOriginals(ctx context.Context, t table.Table) error {
+	head, err := w.Repo.Graph.Snapshot(ctx, w.Head)
+	if err != nil {
+		return err
+	}
+	if at := head.Catalog.PositionOf(t.ID); at < 0 || t.Rows.Root().IsZero() || head.At(at).Rows.Root() == t.Rows.Root() {
+		return nil
+	}
+	schema, err := json.Marshal(t.Schema)
+	earlier := func(f history.Field) bool { return f.Tag == history.TagOriginals && f.Table == t.ID }
+	w.Facts = w.Facts.Without(earlier).With(history.Field{Tag: history.TagOriginals, Table: t.ID, Bytes: schema, Trees: []chunk.Hash{t.Rows.Root()}})
+	return err
+}
+
+// findOriginals is findCommitted for those rows. It returns nil if there are none.
+func (w *Work) findOriginals(ctx context.Context, now *table.Layout) (*committedRows, error) {
+	for _, f := range w.Facts.Tagged(history.TagOriginals) {
+		if f.Table != now.ID || len(f.Trees) != 1 {
+			continue
+		}
+		var schema table.Schema
+		if err := json.Unmarshal(f.Bytes, &schema); err != nil {
+			return nil, fmt.Errorf("%w: the record of the former rows of %s: %w", chunk.ErrCorrupt, now.Name, err)
+		}
+		l, err := table.Compile(schema)
+		if err != nil {
+			return nil, err
+		}
+		return findCommitted(ctx, w.Repo.Env, table.Table{Layout: l, Rows: w.Repo.Env.Trees.Open(f.Trees[0])}, now)
+	}
+	return nil, nil
+}
+
+// equalToCommitted returns the ID of the committed row under a key, if it has these cells or had them among the originals.
+func (n *Newcomers) equalToCommitted(key, cells []byte) (table.RowID, bool, error) {
+	id, equal, err := n.committed.equalTo(key, cells)
+	if equal || n.originals == nil || err != nil {
+		return id, equal, err
+	}
+	edited, equal, err := n.originals.equalTo(key, cells)
+	return id, equal && edited.Is(id), err
+}
