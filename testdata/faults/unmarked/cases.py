@@ -42,6 +42,7 @@ BENS = {
     "reuse": f"{move(1, 7)}; {enter(pond=1)}",
     "slowreuse": f"{move(1, 7)} | {enter(pond=1)}",
     "retype": f"{DELETE} | {enter(pond=1)}",
+    "retypeatonce": f"{DELETE}; {enter(pond=1)}",
     "oust": f"{DELETE}; {move(2, 1)}",
     "slowoust": f"{DELETE} | {move(2, 1)}",
     "moveanddelete": f"{move(1, 7)} | DELETE FROM sites WHERE id = 7 | {move(2, 1)}",

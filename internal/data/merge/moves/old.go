@@ -18,7 +18,8 @@ import (
 // So there is one wary rule for the old commits that a side has made since the base, or may have taken back since:
 //
 //   - The keys between which they moved rows are one group, in which no row of the base is believed to be where it was.
-//   - Under a key that they deleted, the base's row is believed only if it is just as it was.
+//   - Under a key that they deleted, the base's row is believed only if it is just as it was. One that typed a row in
+//     under a key which it had deleted names only the table, and so may have deleted any key that it edited there.
 //   - If they refilled the table, or rebuilt it and left no record of which row is which, all that the side changed is one group.
 //
 // Any clash in such a group is a tangle. A row that has a birth is younger than all this, and is never in doubt.
@@ -299,20 +300,24 @@ func hasReferenceInKey(l *table.Layout) bool {
 	})
 }
 
-// oldDeletions returns the digests of the keys that an old commit deleted.
+// oldDeletions returns the digests of the keys that an old commit may have deleted.
 func (v *versions) oldDeletions(ctx context.Context, c *history.Commit) (digests []uint32, err error) {
 	_, now, err := v.around(c)
-	if now == nil || !now.SameKeyColumns() || now.From.Keyless() || !c.MayDelete() && (len(c.Parents) < 2 || !judges(c)) {
+	if now == nil || !now.SameKeyColumns() || now.From.Keyless() {
 		return nil, err
 	}
-	if digests, listed := c.DeletedKeys(now.From.ID); listed && now.SameKeys() {
+	retypes := c.Fields.Marks(history.TagRetyped, now.From.ID)
+	if !retypes && !c.MayDelete() && (len(c.Parents) < 2 || !judges(c)) {
+		return nil, err
+	}
+	if digests, listed := c.DeletedKeys(now.From.ID); listed && now.SameKeys() && !retypes {
 		return digests, nil
 	}
 	for edit, err := range convertedEdits(ctx, v.graph, c, now) {
 		if err != nil {
 			return nil, err
 		}
-		if edit.New == nil {
+		if edit.New == nil || retypes && edit.Old != nil {
 			digests = append(digests, history.KeyDigest(edit.Key))
 		}
 	}
