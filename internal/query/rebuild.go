@@ -37,13 +37,19 @@ func (s *Session) finishFilling(ctx context.Context, m *modification) error {
 		return nil
 	}
 	work := m.next.Work
+	read := namedIn(m.next.Editor.Catalog(), m.SourceQuery(), map[string]bool{})
+	for _, l := range m.next.Editor.Catalog().Tables {
+		if m.changed > 0 && l.ID != m.table.ID && read[table.Fold(l.Name)] {
+			work.Facts = work.Facts.WithCopy(l.ID, m.table.ID)
+		}
+	}
 	head, err := work.Repo.Graph.Snapshot(ctx, work.Head)
 	if err != nil {
 		return err
 	}
 	due := false
 	if at := head.Catalog.PositionOf(m.table.ID); at < 0 {
-		due, err = m.noteCopy(ctx, head)
+		due, err = m.noteCopy(ctx, head, read)
 	} else {
 		due, err = m.refillsKeyless(head.At(at))
 	}
@@ -61,12 +67,11 @@ func (s *Session) finishFilling(ctx context.Context, m *modification) error {
 }
 
 // noteCopy records from which committed tables the INSERT has filled a new one, and reports whether there are any.
-func (m *modification) noteCopy(ctx context.Context, head table.Snapshot) (isCopy bool, err error) {
+func (m *modification) noteCopy(ctx context.Context, head table.Snapshot, read map[string]bool) (isCopy bool, err error) {
 	now, err := m.next.Editor.Snapshot(ctx)
 	if err != nil {
 		return false, err
 	}
-	read := namedIn(now.Catalog, m.SourceQuery(), map[string]bool{})
 	for _, t := range now.Tables() {
 		at := head.Catalog.PositionOf(t.ID)
 		if at < 0 || !read[table.Fold(t.Name)] {

@@ -164,6 +164,9 @@ func withNewID(data table.Snapshot, t table.Table) (_ table.Snapshot, err error)
 
 // succeed returns the tables with one of them as the next version of a former one.
 func (w *Work) succeed(ctx context.Context, data table.Snapshot, t table.Table, former *table.Layout) (_ table.Snapshot, err error) {
+	if w.Facts.Marks(history.TagReadFrom, t.ID) {
+		w.Facts = w.Facts.WithCopy(t.ID, former.ID)
+	}
 	rows := t.Rows
 	t.Rows = data.Env.Trees.Open(chunk.Hash{})
 	if t.Layout, err = inherit(t.Layout, former); err != nil {

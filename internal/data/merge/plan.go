@@ -37,6 +37,7 @@ func (s *step) definitions() definitions.Input {
 		MayHaveCounted: s.mayHaveCounted,
 		Moves:          s.movesOf,
 		Former:         s.catalogsOf,
+		Copies:         s.copiesOf,
 		Unmatched:      s.unmatched,
 		Changes:        s.changesOf,
 		Rows:           s.treeOf,
@@ -82,6 +83,19 @@ func (s *step) catalogsOf(side Side) (catalogs []*table.Catalog, err error) {
 		catalogs = append(catalogs, catalog)
 	}
 	return catalogs, nil
+}
+
+// copiesOf returns the tables that a side's queries have filled from one.
+func (s *step) copiesOf(original table.ID, side Side) ([]table.ID, error) {
+	commits, err := s.commitsOf(side, history.Tagged(history.TagReadFrom, history.TagHolding))
+	if err == nil {
+		commits, err = s.graph.WorkIn(commits)
+	}
+	facts := s.version(side).Facts.Tagged(history.TagReadFrom)
+	for _, c := range commits {
+		facts = append(facts, c.Fields.Tagged(history.TagReadFrom)...)
+	}
+	return facts.CopiesOf(original), err
 }
 
 // mayHaveCounted reports whether a side may have changed a table's counts otherwise than by merging and deciding.

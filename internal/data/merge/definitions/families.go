@@ -27,7 +27,7 @@ func (m *merger) clashFamilies(ctx context.Context) error {
 				return err
 			}
 			if !safe {
-				joinFamily(child, parent)
+				m.joinFamily(child, parent)
 				again = true
 			}
 		}
@@ -52,7 +52,30 @@ func (m *merger) clashDroppedParents(ctx context.Context) error {
 				return err
 			}
 			if took {
-				joinFamily(child, parent)
+				m.joinFamily(child, parent)
+			}
+		}
+	}
+	return nil
+}
+
+// clashDroppedOriginals makes a family of a table whose dropping is in question, and each table that the dropping side has
+// filled from it. To keep both would be to have its rows twice.
+func (m *merger) clashDroppedOriginals() error {
+	for _, original := range m.plans {
+		base := original.Sides[Base]
+		if base == nil || !slices.Contains(original.Sides[:], nil) {
+			continue
+		}
+		dropper := original.Only.Other()
+		copies, err := m.Copies(base.ID, dropper)
+		if err != nil {
+			return err
+		}
+		for _, p := range m.plans {
+			// An earlier release recorded a copy only in the IDs of its columns.
+			if l := p.Sides[dropper]; l != nil && (slices.Contains(copies, l.ID) || p.Sides[Base] == nil && l.CopyOf(base)) {
+				m.joinFamily(p, original)
 			}
 		}
 	}
@@ -84,12 +107,14 @@ func planOf(plans []*Table, l *table.Layout, side Side) *Table {
 	return nil
 }
 
-// joinFamily makes two tables clash whole, in the family with the lower name. The others of a family follow as their
-// foreign keys are read again.
-func joinFamily(child, parent *Table) {
+// joinFamily makes two tables clash whole. Their families become one, which has the lower name.
+func (m *merger) joinFamily(a, b *Table) {
 	name := func(p *Table) table.ID { return cmp.Or(p.family, cmp.Or(p.Sides[Ours], p.Sides[Theirs]).ID) }
-	family := min(name(child), name(parent))
-	for _, p := range [...]*Table{child, parent} {
+	family, other := min(name(a), name(b)), max(name(a), name(b))
+	for _, p := range m.plans {
+		if p != a && p != b && p.family != other {
+			continue
+		}
 		*p = Table{env: p.env, Sides: p.Sides, Rekeyed: p.Rekeyed, Clashes: record.OfWhole, Unmatched: true, family: family}
 		if p.Sides[Ours] != nil {
 			p.takeWhole(Ours)

@@ -41,6 +41,8 @@ type Input struct {
 	Moves func(context.Context, *Table, Side) ([]table.KeyChange, error)
 	// Former returns the catalogs that a side has had since the base.
 	Former func(Side) ([]*table.Catalog, error)
+	// Copies returns the tables that a side's queries have filled from one since the base.
+	Copies func(table.ID, Side) ([]table.ID, error)
 	// MayHaveCounted reports whether a side may have changed a table's counts by work of its own.
 	MayHaveCounted func(*Table, Side) (bool, error)
 }

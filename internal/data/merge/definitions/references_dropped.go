@@ -48,7 +48,7 @@ func (m *merger) clashIfDropped(ctx context.Context, link *table.Link, side Side
 	}
 	lost, err := m.leftReferencesBehind(ctx, child, parent, link, side)
 	if lost {
-		joinFamily(child, parent)
+		m.joinFamily(child, parent)
 	}
 	return err
 }

@@ -223,7 +223,7 @@ want: SELECT * FROM t => 3,4
 main: CREATE TABLE fish (id INTEGER PRIMARY KEY, mass INT); INSERT INTO fish VALUES (1, 9999), (2, 20), (3, 30)
 ours: CREATE TABLE catches (mass_g INT, no INTEGER PRIMARY KEY); INSERT INTO catches SELECT mass, id FROM fish; DROP TABLE fish
 theirs: UPDATE fish SET mass = NULL WHERE id = 1; DELETE FROM fish WHERE id = 2; INSERT INTO fish VALUES (4, 40)
-conflicts: schema,fish,-,-
+conflicts: schema,catches,-,- / schema,fish,-,-
 do: UPDATE trail_conflicts SET take = '{theirs}'
 done:
 want: SELECT * FROM fish => 1,- / 3,30 / 4,40
@@ -286,7 +286,7 @@ main: CREATE TABLE t (id INTEGER PRIMARY KEY, a INT, b INT); INSERT INTO t VALUE
 ours: CREATE TABLE u (id INTEGER PRIMARY KEY, a INT); INSERT INTO u SELECT id, a FROM t;
   CREATE TABLE v (id INTEGER PRIMARY KEY, b INT); INSERT INTO v SELECT id, b FROM t; DROP TABLE t
 theirs: DELETE FROM t
-conflicts: schema,t,-,-
+conflicts: schema,t,-,- / schema,u,-,- / schema,v,-,-
 
 == rows that two sides copy into a shared table stay two
 main: CREATE TABLE form (a TEXT); INSERT INTO form VALUES ('x'); CREATE TABLE t AS SELECT * FROM form WHERE false

@@ -139,10 +139,8 @@ conflicts: schema,t,-,-
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'wier', NULL), (2, 'ford', NULL)
 ours: UPDATE t SET name = 'weir' WHERE id = 1; CREATE TABLE keep AS SELECT * FROM t; DELETE FROM t; INSERT INTO t SELECT * FROM keep; DROP TABLE keep
 theirs: UPDATE t SET note = 'deep' WHERE id = 1
-conflicts: tangle,t,[1],-
-do: UPDATE trail_conflicts SET take = '{theirs}'
-done:
-want: SELECT * FROM t => 1,wier,deep / 2,ford,-
+conflicts:
+want: SELECT * FROM t => 1,weir,deep / 2,ford,-
 
 == a rebuild without a key adds a column of UUIDs, against a deletion
 main: CREATE TABLE t (name TEXT); INSERT INTO t VALUES ('weir'), ('ford'), ('ford')
@@ -508,3 +506,43 @@ theirs: UPDATE t SET n = n + 100
 conflicts: cell,t,[1],n
 do: UPDATE trail_conflicts SET take = 'add'
 want: SELECT n FROM t => 113
+
+== a table is copied to another name and dropped, against an addition
+main: CREATE TABLE fish (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO fish VALUES (1, 3), (2, 5)
+ours: CREATE TABLE catches (id INTEGER PRIMARY KEY, n COUNTER); CREATE TABLE nets (id INTEGER PRIMARY KEY); INSERT INTO nets VALUES (7)
+ours: CREATE TABLE staged AS SELECT * FROM fish; INSERT INTO catches SELECT * FROM staged; DROP TABLE staged
+ours: DROP TABLE fish
+theirs: UPDATE fish SET n = n + 100 WHERE id = 1
+conflicts: schema,catches,-,- / schema,fish,-,-
+do: UPDATE trail_conflicts SET take = '{theirs}' WHERE table_name = 'fish'
+done:
+refuse: SELECT * FROM catches
+want: SELECT n, nets.id FROM fish, nets => 103,7 / 5,7
+
+== a table is shared out to a new one and an older one, against an edit
+main: CREATE TABLE fish (id INTEGER PRIMARY KEY, n INT); INSERT INTO fish VALUES (1, 3), (2, 5); CREATE TABLE eels (id INTEGER PRIMARY KEY, n INT); INSERT INTO eels VALUES (9, 1)
+ours: CREATE TABLE trout AS SELECT * FROM fish WHERE id = 1; INSERT INTO eels SELECT * FROM fish WHERE id = 2; DROP TABLE fish
+theirs: UPDATE fish SET n = 4 WHERE id = 1
+conflicts: schema,eels,-,- / schema,fish,-,- / schema,trout,-,-
+do: UPDATE trail_conflicts SET take = '{theirs}' WHERE table_name = 'trout'
+done:
+refuse: SELECT * FROM trout
+want: SELECT * FROM fish UNION ALL SELECT * FROM eels => 1,4 / 2,5 / 9,1
+
+== a table is copied and dropped, against the edits of two branches
+main: CREATE TABLE fish (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO fish VALUES (1, 3), (2, 5)
+ours: CREATE TABLE catches AS SELECT * FROM fish; DROP TABLE fish
+ben: UPDATE fish SET n = n + 100 WHERE id = 1
+caz: UPDATE fish SET n = n + 10
+conflicts of ben caz: schema,catches,-,- / schema,fish,-,-
+do: UPDATE trail_conflicts SET take = 'theirs' WHERE source = 'ben' AND table_name = 'fish'
+done:
+refuse: SELECT * FROM catches
+want: SELECT n FROM fish => 113 / 15
+
+== a table is copied and dropped, against work elsewhere
+main: CREATE TABLE fish (id INTEGER PRIMARY KEY, n INT); INSERT INTO fish VALUES (1, 3); CREATE TABLE eels (id INTEGER PRIMARY KEY, n INT)
+ours: INSERT INTO eels SELECT * FROM fish; DROP TABLE fish
+theirs: INSERT INTO eels VALUES (9, 1)
+conflicts:
+want: SELECT * FROM eels => 1,3 / 9,1
