@@ -55,6 +55,8 @@ BENS = {
     "widen": rebuild("4 - id", COLUMNS + ", river TEXT"),
     "swapandrebuild": f"{move(1, 9)}; {move(2, 1)}; {move(9, 2)} | {rebuild('id')}",
 }
+if "MERGED_BEFORE_UPGRADE" in os.environ:
+    del BENS["retypeatonce"]  # by the rules of 0.4.0, that is an edit
 
 # Each has a query that finds it done.
 ANAS = {

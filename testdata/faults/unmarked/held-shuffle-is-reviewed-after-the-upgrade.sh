@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # 0.4.0 splits Ben's sync, which clashes with Ana's edits. The new release reviews what waits.
 . "$(dirname "$0")/lib.sh"
+export MERGED_BEFORE_UPGRADE=1
 begin
 ana_edits; sends ana
 ben_shuffles; sends ben
