@@ -307,7 +307,7 @@ func (v *versions) oldDeletions(ctx context.Context, c *history.Commit) (digests
 		return nil, err
 	}
 	retypes := c.Fields.Marks(history.TagRetyped, now.From.ID)
-	if !retypes && !c.MayDelete() && (len(c.Parents) < 2 || !judges(c)) {
+	if !retypes && !mayDeleteItself(c) {
 		return nil, err
 	}
 	if digests, listed := c.DeletedKeys(now.From.ID); listed && now.SameKeys() && !retypes {
@@ -323,6 +323,8 @@ func (v *versions) oldDeletions(ctx context.Context, c *history.Commit) (digests
 	}
 	return digests, nil
 }
+
+func mayDeleteItself(c *history.Commit) bool { return c.MayDelete() || len(c.Parents) > 1 && judges(c) }
 
 // openOldKeys reports whether old work may have moved or deleted any key at all.
 func (p *tablePast) openOldKeys(ctx context.Context) (some bool, err error) {
