@@ -194,7 +194,7 @@ func answerAtRandom(t *testing.T, db *tabletrail.DB, random *rand.Rand) {
 		asksAgain := slices.ContainsFunc(cardsOf(t, db), func(now tabletrail.Conflict) bool {
 			return now.Table == c.Table && now.RowKey == c.RowKey && (now.Source == c.Source || !isPlain) || now.Kind == "tangle" && !isPlain
 		})
-		if !asksAgain && (isPlain || take != "ours") && !holds(db, c, tag, shown) {
+		if !asksAgain && !holds(db, c, tag, shown) {
 			t.Fatalf("the tables lack %q, which the card showed", shown)
 		}
 	}

@@ -227,9 +227,10 @@ func (r Resolution) isForOneRound() bool {
 // names reports whether it says which table it means, or picks its rows one by one.
 func (r Resolution) names() bool { return r.Filter.Table != "" || r.ID != nil || r.Pick != nil }
 
-// sweeps reports whether it takes theirs for every conflict row.
+// sweeps reports whether it takes ours or theirs for every conflict row.
 func (r Resolution) sweeps() bool {
-	return table.Fold(r.Take) == merge.Theirs.String() && r.Filter == (ConflictFilter{}) && r.Pick == nil && r.ID == nil
+	take := table.Fold(r.Take)
+	return (take == merge.Ours.String() || take == merge.Theirs.String()) && r.Filter == (ConflictFilter{}) && r.Pick == nil && r.ID == nil
 }
 
 // pickedRows yields the conflict rows that match. They have their Values if r needs those, and otherwise just the source.

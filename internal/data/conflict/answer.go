@@ -39,7 +39,7 @@ type Answer struct {
 	Value value.Value
 	// Unseen says that nobody has looked at the row, which follows from other answers. It is not stored.
 	Unseen bool
-	// Sweeping says that it takes theirs for every conflict row, and so for none by what that shows. Each source's work
+	// Sweeping says that it takes one side for every conflict row, and so for none by what that shows. Each source's work
 	// then goes on top of the earlier ones', as if they were merged one at a time.
 	Sweeping bool
 	// Unnamed says that it names neither the row nor its table. The rules and the members take no such answer. It is not stored.

@@ -49,7 +49,7 @@ type series struct {
 	drops []*record.Conflict
 	// spent are the answers that were replaced, or no longer fit their conflict rows, which then ask again.
 	spent []storedAnswer
-	// heldBack are the conflicts whose unseen answers would have undone an earlier turn's answer or work.
+	// heldBack are the conflicts that take no unseen answer, since that would undo an earlier turn's answer, or work that merges.
 	heldBack map[record.Identity]bool
 }
 

@@ -33,9 +33,11 @@ type closures struct {
 }
 
 // add enters what an answer has closed. A sum closes nothing, since only additions can merge with it.
+// Nor does ours, unless it mends a constraint: anywhere else it leaves the tables as they stand.
 func (all *closures) add(f fit) {
 	c := f.conflict
-	if f.takes(Ours) || f.Adds() || f.Sweeping || c.Kind == record.Rule || c.Table == nil || c.Aspects&record.OfRule != 0 {
+	leaves := f.takes(Ours) && !c.Kind.IsConstraint()
+	if leaves || f.Adds() || f.Sweeping || c.Kind == record.Rule || c.Table == nil || c.Aspects&record.OfRule != 0 {
 		return
 	}
 	addRow := func(l *table.Layout, key []byte, column int) {
@@ -125,6 +127,7 @@ func (t *turn) doubtsInClosures(merged *table.Editor) (doubts []bases.Doubt, err
 			return nil, err
 		}
 		doubts = append(doubts, inRow...)
+		t.justClosed = t.justClosed || c.by.fresh && len(inRow) > 0
 	}
 	return doubts, nil
 }
@@ -188,7 +191,14 @@ func (t *turn) showUnasked(found *record.Ledger) error {
 		if err != nil {
 			return err
 		}
-		if !hasUnknownBase(c) || c.Sides[Ours].Data == nil || t.unasked.clashed[stampOf(c, t.number).Identity] {
+		identity := stampOf(c, t.number).Identity
+		if t.unasked.clashed[identity] {
+			continue
+		}
+		if t.justClosed {
+			t.series.heldBack[identity] = true
+		}
+		if !hasUnknownBase(c) || c.Sides[Ours].Data == nil {
 			continue
 		}
 		c.Sides[Base] = c.Sides[Ours]

@@ -146,6 +146,10 @@ func isAsShown(t value.Type, cell, shown value.Value) bool {
 
 // asItStands returns a conflict with the ours that the tables hold by now, and reports whether that is another.
 func (o *Open) asItStands(ctx context.Context, c *record.Conflict) (_ *record.Conflict, overtaken bool, err error) {
+	if c.Kind.IsConstraint() {
+		c, err = o.withOtherCells(c)
+		return c, false, err
+	}
 	if c, err = o.withIncluded(c); err != nil {
 		return c, false, err
 	}
@@ -165,6 +169,21 @@ func (o *Open) asItStands(ctx context.Context, c *record.Conflict) (_ *record.Co
 		now.Adding = record.Replaced // the sum would start from a number that may no longer be in the count
 	}
 	return &now, true, err
+}
+
+// withOtherCells is asItStands for a broken constraint. Ours puts back the cells that it reads, and the others stay as they stand.
+func (o *Open) withOtherCells(c *record.Conflict) (*record.Conflict, error) {
+	ours := c.Sides[Ours]
+	if !o.InTurn || c.Column >= 0 || ours.Data == nil || !o.asChecked().hasLayout(c.Table) {
+		return c, nil
+	}
+	row, err := o.asChecked().rowAt(c.Table, ours.Key)
+	if err != nil || !row.Is(ours.ID()) {
+		return c, err
+	}
+	now := *c
+	now.Sides[Ours], err = withColumnsOf(c.Table, rowops.Change{Was: row, Now: ours}, c.Columns())
+	return &now, err
 }
 
 // lastAnswerAfter returns the last of the answers for later sources that have changed a conflict's cell or its row, or nil.

@@ -22,6 +22,8 @@ type turn struct {
 	doubts []bases.Doubt
 	// unasked is set with them.
 	unasked *unaskedMerge
+	// justClosed says that the running statement has caused one of them. Nobody has seen its conflict row yet.
+	justClosed bool
 	// open is the merge that it would be by itself, or nil if nothing needs that.
 	open *Open
 	// carried are the rounds of answers that have been carried out.

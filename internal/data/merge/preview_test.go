@@ -9,6 +9,7 @@ import (
 
 	"tabletrail/internal/data/conflict"
 	"tabletrail/internal/data/merge"
+	"tabletrail/internal/query"
 )
 
 const plotsBase = `
@@ -189,4 +190,21 @@ func TestResolveLeavesOpenWhatWasAnsweredOtherwise(t *testing.T) {
 	l.resolve(merge.Ours)
 	l.want("SELECT source, kind, ours, theirs FROM trail_conflicts", "ben,cell,2,9")
 	finishWith(l, merge.Ours)
+}
+
+// Ours for Ana's constraint makes Ben's addition ask. No call of resolve may turn that down before anybody has seen it.
+func TestOursForAConstraintTurnsDownNothingUnseen(t *testing.T) {
+	l := newLab(t).exec("CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER CHECK (n >= 0)); INSERT INTO t VALUES (1, 10)").commit()
+	l.on("shared").exec("UPDATE t SET n = n - 6").commit()
+	l.on("ana").exec("UPDATE t SET n = n - 7").commit()
+	l.on("ben").exec("UPDATE t SET n = n + 1").commit()
+
+	l.fork("curator", "shared").merge("ana", "ben")
+	finishWith(l, merge.Ours)
+	l.want("SELECT n FROM t", "5")
+
+	l.fork("curator", "shared").merge("ana", "ben")
+	_, err := l.session.Resolve(l.Context(), query.Resolution{Take: "ours", Filter: query.ConflictFilter{Table: "t"}})
+	l.ok(err)
+	l.want("SELECT source, ours, theirs, (SELECT n FROM t) FROM trail_conflicts", "ben,4,5,4")
 }

@@ -368,3 +368,38 @@ refuse: UPDATE trail_conflicts SET take = 'base' WHERE source = 'caz'
 do: UPDATE trail_conflicts SET value = ours + theirs - base
 done:
 want: SELECT n FROM t => 43
+
+== ours for a broken constraint is not changed unasked by a later branch
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, lo INT, hi INT, CHECK (lo <= hi)); INSERT INTO t VALUES (1, 1, 9)
+ours: UPDATE t SET lo = 5
+ana: UPDATE t SET hi = 3
+ben: UPDATE t SET hi = 7
+conflicts of ana ben: check,t,[1],- / cell,t,[1],hi
+want: SELECT ours ->> 'hi' FROM trail_conflicts WHERE source = 'ana' => 9
+do: UPDATE trail_conflicts SET take = 'ours' WHERE source = 'ana'
+want: SELECT * FROM t => 1,5,9
+want: SELECT source, ours, theirs FROM trail_conflicts => ben,9,7
+do: UPDATE trail_conflicts SET take = 'theirs'
+done:
+want: SELECT * FROM t => 1,5,7
+
+== a row that ours has mended is not deleted unasked by a later branch
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, ring INT UNIQUE); INSERT INTO t VALUES (1, 1), (2, 2)
+ours: UPDATE t SET ring = 7 WHERE id = 1
+ana: UPDATE t SET ring = 7 WHERE id = 2
+ben: DELETE FROM t WHERE id = 2
+conflicts of ana ben: unique,t,[1],ring / delete,t,[2],- / unique,t,[2],ring
+do: UPDATE trail_conflicts SET take = 'ours' WHERE source = 'ana'
+want: SELECT * FROM t => 1,7 / 2,2
+want: SELECT source, kind FROM trail_conflicts => ben,delete
+
+== ours for a broken constraint shows and keeps a later branch's change to another cell
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, lo INT, hi INT, note TEXT, CHECK (lo <= hi)); INSERT INTO t VALUES (1, 1, 9, 'old')
+ours: UPDATE t SET lo = 5
+ana: UPDATE t SET hi = 3
+ben: UPDATE t SET note = 'new'
+conflicts of ana ben: check,t,[1],-
+want: SELECT ours ->> 'hi', ours ->> 'note' FROM trail_conflicts => 9,new
+do: UPDATE trail_conflicts SET take = 'ours'
+done:
+want: SELECT * FROM t => 1,5,9,new
