@@ -29,7 +29,7 @@ func (m Merge) markMoved(ctx context.Context, ours, theirs answers) error {
 	finder := chainFinder{ties: moves.TiesOf(m.Graph, movers), chains: map[spot]*chain{}}
 	err = cmp.Or(finder.add(ctx, record.Ours, ours), finder.add(ctx, record.Theirs, theirs))
 	for i := 0; i < len(finder.all) && err == nil; i++ {
-		err = m.markChain(ctx, finder.all[i])
+		err = cmp.Or(m.markChain(ctx, finder.all[i]), m.markExistence(ctx, finder.all[i]))
 	}
 	return err
 }
@@ -148,4 +148,27 @@ func (m Merge) markInChain(ctx context.Context, c *chain, a Place, at spot, mark
 		err = m.Marker.Mark(ctx, a.rowAt([]byte(at.key)))
 	}
 	return err
+}
+
+// markExistence marks every key of a chain, if the sides' answers may differ on whether a row of it stays. The side that
+// kept that row may have given it any of those keys since.
+func (m Merge) markExistence(ctx context.Context, c *chain) (err error) {
+	for _, side := range [...]record.Side{record.Ours, record.Theirs} {
+		keeper, keeps := c.answers[side].find(func(p Place) bool { return p.keepsRow() || p.Answer.IsOverTangle() })
+		_, removes := c.answers[side.Other()].find(func(p Place) bool { return !p.keepsRow() || p.Answer.IsOverTangle() })
+		for i := 0; i < len(c.keys) && keeps && removes && err == nil; i++ {
+			err = m.Marker.Mark(ctx, keeper.rowAt(c.keys[i]))
+		}
+	}
+	return err
+}
+
+// find returns any one of the answers that pass a test.
+func (all answers) find(passes func(Place) bool) (Place, bool) {
+	for _, list := range all {
+		if i := slices.IndexFunc(list, passes); i >= 0 {
+			return list[i], true
+		}
+	}
+	return Place{}, false
 }
