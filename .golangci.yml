@@ -221,11 +221,11 @@ linters:
             - tabletrail/internal/files
             - tabletrail/internal/query/lite
             - tabletrail/internal/query/syntax
-        public:
-          files: ["${config-path}/*.go", "!$test"]
+        laptop:
+          files: ["**/internal/laptop/**", "!$test"]
           list-mode: lax
           deny: *module
-          allow:
+          allow: &product
             - tabletrail/internal/base
             - tabletrail/internal/storage
             - tabletrail/internal/members
@@ -235,6 +235,12 @@ linters:
             - tabletrail/internal/remote
             - tabletrail/internal/query
             - tabletrail/internal/files
+            - tabletrail/internal/laptop
+        public:
+          files: ["${config-path}/*.go", "!$test"]
+          list-mode: lax
+          deny: *module
+          allow: *product
         # The page and the command line reach the database through the public package alone.
         ui:
           files: ["**/internal/ui/**", "!$test"]

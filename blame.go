@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tabletrail/internal/base/seq"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/repo/inspect"
 )
@@ -28,7 +29,7 @@ func (s *State) Blame(ctx context.Context, revision, table string, key ...string
 	if err != nil {
 		return nil, err
 	}
-	return convertAll(cells, func(c inspect.Cell) BlamedCell {
+	return seq.Map(cells, func(c inspect.Cell) BlamedCell {
 		cell := BlamedCell{Column: c.Column, Value: Value(c.Value)}
 		if c.Commit != nil {
 			cell.Commit = new(marker.commitOf(c.Commit))
@@ -100,9 +101,9 @@ func (s *State) CellLog(ctx context.Context, t *Table, row *Row, column int) ([]
 	if err != nil {
 		return nil, err
 	}
-	key := convertAll(t.Key, func(i int) value.Value { return value.Value(row.Values[i]) })
+	key := seq.Map(t.Key, func(i int) value.Value { return value.Value(row.Values[i]) })
 	events, err := baseline.CellLog(ctx, row.ID, key, column)
-	return convertAll(events, func(e inspect.CellEvent) CellEvent {
+	return seq.Map(events, func(e inspect.CellEvent) CellEvent {
 		return CellEvent{Commit: marker.commitOf(e.Commit), Kind: ChangeKind(e.Kind), Value: Value(e.Value), Standing: Standing(e.Standing)}
 	}), err
 }

@@ -5,6 +5,7 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/repo"
+	"tabletrail/internal/repo/inspect"
 )
 
 // Branch returns the name of the current branch.
@@ -54,4 +55,25 @@ func (db *DB) addName(ctx context.Context, name, revision string, add func(*repo
 		return "", err
 	}
 	return named, nil
+}
+
+// Tags returns the commit of each tag of this copy and of its remotes. Where they share a name, the remote's is listed.
+func (s *State) Tags() (map[string]Hash, error) {
+	tags, err := s.work.AllTags()
+	return hashesOf(tags), err
+}
+
+// AddTag gives a revision's commit a name that never moves, and returns that commit. Push shares a tag, for good.
+func (db *DB) AddTag(ctx context.Context, name, revision string) (Hash, error) {
+	return db.addName(ctx, name, revision, (*repo.Work).AddTag)
+}
+
+// DeleteTag removes a tag that has not been shared.
+func (db *DB) DeleteTag(ctx context.Context, name string) error {
+	return db.repo.Edit(ctx, func(w *repo.Work) error { return w.DeleteTag(name) })
+}
+
+// UnsharedTags names this copy's tags that a remote lacked when it was last fetched from, or had on another commit.
+func (s *State) UnsharedTags(remote string) ([]string, error) {
+	return inspect.UnsharedTags(s.work, remote)
 }

@@ -62,7 +62,7 @@ type Cleaned struct {
 // beside any other call from any copy, and may be cut short anywhere.
 func (db *DB) CleanRemote(ctx context.Context, name string, o CleanOptions) (Cleaned, error) {
 	var done upkeep.Cleaned
-	err := db.onRemote(ctx, name, func(client *remote.Client) (err error) {
+	err := db.laptop.OnRemote(ctx, name, func(client *remote.Client) (err error) {
 		done, err = upkeep.Clean(ctx, client, upkeep.CleanOptions(o))
 		return err
 	})

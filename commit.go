@@ -4,8 +4,9 @@ import (
 	"context"
 	"fmt"
 
-	"tabletrail/internal/remote/format"
-	"tabletrail/internal/remote/ship"
+	"tabletrail/internal/base/seq"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/laptop/committing"
 	"tabletrail/internal/repo"
 )
 
@@ -32,56 +33,91 @@ type RowCounts struct {
 
 // String returns the counts as in "1 row added, 0 changed, 20 deleted".
 func (n RowCounts) String() string {
-	noun := "rows"
-	if n.Added == 1 {
-		noun = "row"
-	}
-	return fmt.Sprintf("%d %s added, %d changed, %d deleted", n.Added, noun, n.Changed, n.Deleted)
+	return committing.DescribeRows(table.Counts(n))
 }
 
 // Commit commits every change, and ends an open merge. The commit is on disk when it returns. The error may wrap
 // ErrNothingToCommit or ErrConflicts.
 func (db *DB) Commit(ctx context.Context, message string) (CommitResult, error) {
-	return db.commit(ctx, message, func(*repo.Work) error { return nil })
+	return commitResult(committing.Commit(ctx, db.laptop, message, func(*repo.Work) error { return nil }))
 }
 
 // CommitVersion is Commit for a caller that has shown someone a Status: it commits that Version and no other.
 // The error wraps ErrStale if anything has changed since.
 func (db *DB) CommitVersion(ctx context.Context, message, version string) (CommitResult, error) {
-	return db.commit(ctx, message, func(w *repo.Work) error { return w.RequireVersion(version) })
+	return commitResult(committing.Commit(ctx, db.laptop, message, func(w *repo.Work) error { return w.RequireVersion(version) }))
 }
 
-func (db *DB) commit(ctx context.Context, message string, check func(*repo.Work) error) (result CommitResult, err error) {
-	err = db.edit(ctx, func(w *repo.Work, who repo.Authorship) error {
-		if err := check(w); err != nil {
-			return err
-		}
-		was := w.Head
-		blobs, _ := findLargeBlobs(ctx, w) // only a warning, which must not cost the commit
-		missing, err := ship.Missing(ctx, w)
-		if err != nil && !format.IsDamage(err) { // damage elsewhere must not cost it either
-			return err
-		}
-		if err := w.Commit(ctx, who, message); err != nil {
-			return err
-		}
-		w.OweLost(ctx, missing)
-		for i := 1; i < len(w.Head.Parents); i++ { // it ends a merge that clashed
-			merged, err := w.Repo.Graph.Load(w.Head.Parents[i])
-			if err != nil {
-				return err
-			}
-			keepNews(w, who.Author, was, merged)
-		}
-		result = CommitResult{Commit: w.Head.Hash.String(), Branch: w.Branch, LargeBlobs: blobs, MissingFiles: convertAll(missing, fileOf)}
-		if len(w.Head.Parents) == 1 {
-			result.Rows = new(RowCounts(w.Head.Rows()))
-		}
-		result.WouldBeHeld, _ = wouldBeHeld(ctx, w) // only a warning, which must not cost the commit
-		return nil
-	})
+func commitResult(done committing.Result, err error) (CommitResult, error) {
 	if err != nil {
 		return CommitResult{}, err
 	}
+	return commitResultOf(done), nil
+}
+
+func commitResultOf(done committing.Result) CommitResult {
+	result := CommitResult{
+		Commit: done.Commit.Hash.String(), Branch: done.Branch, WouldBeHeld: done.WouldBeHeld, MissingFiles: seq.Map(done.MissingFiles, fileOf),
+		LargeBlobs: seq.MapOrNil(done.LargeBlobs, func(b committing.LargeBlobs) LargeBlobs { return LargeBlobs(b) }),
+	}
+	if len(done.Commit.Parents) == 1 {
+		result.Rows = new(RowCounts(done.Commit.Rows()))
+	}
+	return result
+}
+
+// LargeBlobs is a BLOB column in which a commit put so much that it should be a FILE. Every copy downloads a BLOB.
+type LargeBlobs struct {
+	Table  string `json:"table"`
+	Column string `json:"column"`
+	Bytes  int64  `json:"bytes"`
+	// Convert is the statement that makes the column a FILE.
+	Convert string `json:"convert"`
+}
+
+// UndoOptions say what Undo takes back. The zero value is the last commit.
+type UndoOptions struct {
+	// Commits is how many. Zero means one.
+	Commits int
+	// Version, if it is set, is that of the State that someone was shown. The error wraps ErrStale if anything has changed since.
+	Version string
+}
+
+// An UndoResult is what Undo did.
+type UndoResult struct {
+	// Undone are the commits that were taken back, newest first, and Head is the branch's last commit now.
+	Undone []Commit `json:"undone"`
+	Head   Hash     `json:"head"`
+	// Reopened means that the oldest of them had ended a merge, which is open again.
+	Reopened bool `json:"reopened"`
+}
+
+// Undo takes back the last commits, all or none, and keeps their changes uncommitted. What is then corrected or discarded
+// never reaches a host. A merge that had no clash is simply dropped, and can be made again.
+//
+// The error wraps ErrCannotUndo if a commit may have left this copy, or if another branch or a tag holds it.
+func (db *DB) Undo(ctx context.Context, o UndoOptions) (result UndoResult, err error) {
+	if o.Commits < 0 {
+		return result, fmt.Errorf("%d is no number of commits", o.Commits)
+	}
+	err = db.repo.Edit(ctx, func(w *repo.Work) error {
+		if o.Version != "" {
+			if err := w.RequireVersion(o.Version); err != nil {
+				return err
+			}
+		}
+		undone, err := w.Undo(ctx, max(o.Commits, 1))
+		result = UndoResult{Undone: seq.Map(undone, commitOf), Head: hashOf(w.Head.Hash), Reopened: !w.Merge.IsZero()}
+		return err
+	})
+	if err != nil {
+		return UndoResult{}, err
+	}
 	return result, nil
+}
+
+// Undoable returns up to most of the newest commits, newest first, as far as Undo would take them back.
+func (s *State) Undoable(most int) ([]Commit, error) {
+	commits, err := s.work.Undoable(most)
+	return seq.Map(commits, commitOf), err
 }

@@ -5,9 +5,14 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"sync"
 
+	"tabletrail/internal/laptop"
+	"tabletrail/internal/laptop/attached"
+	"tabletrail/internal/laptop/committing"
+	"tabletrail/internal/laptop/hosts"
 	"tabletrail/internal/members"
 	"tabletrail/internal/query"
 	"tabletrail/internal/query/check"
@@ -36,6 +41,7 @@ type DB struct {
 	NeedsName func(shared bool) bool
 
 	repo        *repo.Repo
+	laptop      *laptop.Laptop
 	upgradeNote string
 
 	mu    sync.Mutex
@@ -52,9 +58,10 @@ func opened(r *repo.Repo, err error) (*DB, error) {
 		return nil, err
 	}
 	db := &DB{repo: r, pools: map[string]*sql.DB{}}
-	r.Files.MayEvict = db.mayEvict
+	db.laptop = &laptop.Laptop{Repo: r, Sign: db.sign}
+	r.Files.MayEvict = func() bool { return attached.MayEvict(db.laptop) }
 	if r.HasOlderMerge() {
-		if err := db.reopenMerge(context.Background()); err != nil {
+		if db.upgradeNote, err = committing.ReopenMerge(context.Background(), db.laptop); err != nil {
 			return nil, errors.Join(fmt.Errorf("can't reopen the merge that an earlier release left open, which that release can still finish or abort: %w", err), r.Close())
 		}
 	}
@@ -127,13 +134,61 @@ func (db *DB) sign(w *repo.Work) (repo.Authorship, error) {
 	return who, err
 }
 
-// edit changes the database in one durable step, as whoever signs its commits.
-func (db *DB) edit(ctx context.Context, change func(*repo.Work, repo.Authorship) error) error {
-	return db.repo.Edit(ctx, func(w *repo.Work) error {
-		who, err := db.sign(w)
-		if err != nil {
-			return err
-		}
-		return change(w, who)
-	})
+// CloneOptions say where else a clone can look. The zero value is ready to use.
+type CloneOptions struct {
+	// Endpoint is the URL of an S3 host other than AWS, or several with commas between.
+	Endpoint string
+	// Seed is the folder of a nearby copy, from which the clone takes what it can.
+	Seed string
+}
+
+// Clone copies the database at url, which is s3://BUCKET/PREFIX, gs://, az:// or a folder, into dir, and opens it.
+// If it is cut short, the same call goes on from where it was.
+func Clone(ctx context.Context, url, dir string, o CloneOptions) (*DB, error) {
+	stored, err := dial.Address(ctx, url, o.Endpoint, Key{}, dir)
+	if err != nil {
+		return nil, err
+	}
+	return opened(hosts.Clone(ctx, stored, dir, o.Seed, nil, repoOptions()))
+}
+
+// UpgradeNote says what opening the database has changed that its user must know, or is empty. It is among the News too.
+func (db *DB) UpgradeNote() string { return db.upgradeNote }
+
+// Configure sets "user.name" and "user.email", which sign this copy's commits, and "files.cache", the megabytes of
+// fetched files that it keeps, all or nothing. An empty text removes a setting.
+func (db *DB) Configure(settings map[string]string) error {
+	return db.laptop.Configure(settings)
+}
+
+// Config returns the settings that are set. Unlike State, it also works on a clone that was cut short.
+func (db *DB) Config() (map[string]string, error) {
+	notes, err := db.repo.Metadata()
+	if err != nil {
+		return nil, err
+	}
+	return maps.Clone(notes.Config), nil
+}
+
+// Author returns who signs new commits: the DB's Author, else TABLETRAIL_AUTHOR, else the settings, else the login name.
+func (s *State) Author() (string, error) {
+	who, err := s.db.sign(s.work)
+	return who.Author, err
+}
+
+// HasName reports whether that is anybody's name, and not just a login which many people have, such as root.
+func (s *State) HasName() bool {
+	who, _ := s.db.sign(s.work) // an error is about the date
+	return !who.Nameless
+}
+
+// Remembered returns the folders of the databases that this user has called Remember for, the latest first. Those that
+// are not there now are left out.
+func Remembered() []string {
+	return laptop.Remembered()
+}
+
+// Remember puts the database's folder first among those that the page offers when it starts outside any.
+func (db *DB) Remember() error {
+	return db.laptop.Remember()
 }

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"tabletrail/internal/base/seq"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/repo/inspect"
@@ -125,10 +126,10 @@ func diffOf(found *inspect.Diff, err error) (*Diff, error) {
 	if err != nil {
 		return nil, err
 	}
-	tables := convertAll(found.Tables, func(t inspect.TableDiff) *TableDiff {
+	tables := seq.Map(found.Tables, func(t inspect.TableDiff) *TableDiff {
 		return &TableDiff{Schema: schemaOf(t.Layout()), Kind: ChangeKind(t.Kind()), found: t}
 	})
-	return &Diff{Tables: tables, Views: convertAll(found.Views, viewDiffOf), found: found}, nil
+	return &Diff{Tables: tables, Views: seq.Map(found.Views, viewDiffOf), found: found}, nil
 }
 
 func viewDiffOf(v inspect.ViewDiff) ViewDiff { return ViewDiff{Name: v.Name, Kind: ChangeKind(v.Kind)} }
@@ -143,7 +144,7 @@ func (d *Diff) Only(table string) (*Diff, error) {
 // Summarize counts the changes of every table. It reads no row of a table that was added or deleted whole.
 func (d *Diff) Summarize(ctx context.Context) ([]Summary, error) {
 	summaries, err := d.found.Summarize(ctx)
-	return convertAll(summaries, summaryOf), err
+	return seq.Map(summaries, summaryOf), err
 }
 
 func summaryOf(s inspect.Summary) Summary {

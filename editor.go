@@ -1,16 +1,18 @@
 package tabletrail
 
 import (
-	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
-	"fmt"
-	"maps"
 	"slices"
 
+	"tabletrail/internal/data/sqltext"
+	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
-	"tabletrail/internal/query/write"
+	"tabletrail/internal/laptop"
+	"tabletrail/internal/query/rowedit"
 	"tabletrail/internal/repo"
+	"tabletrail/internal/repo/inspect"
 )
 
 // An Editor changes the working set inside [DB.Edit]. It names rows by their IDs, so it reaches those that SQL can't
@@ -43,76 +45,37 @@ func (e *Editor) State() *State { return e.db.stateOf(new(*e.work)) }
 
 // Insert adds a row with these values, by the position of their columns. The other columns get their defaults.
 func (e *Editor) Insert(ctx context.Context, table string, cells map[int]Value) (RowID, error) {
-	return e.write(ctx, table, cells, func(t *write.Table) (write.Row, error) {
-		values := make([]value.Value, len(t.Columns))
-		for i := range values {
-			fallback, err := t.Default(i)
-			if err != nil {
-				return write.Row{}, err
-			}
-			values[i] = fallback
-		}
-		for i, v := range cells {
-			values[i] = value.Value(v)
-		}
-		return t.Insert(values, write.Abort, nil)
-	})
+	defer e.begin()()
+	key, err := rowedit.Insert(ctx, e.work, table, storedCells(cells))
+	return key, withConstraint(err)
 }
 
 // Update sets cells of one row, by the position of their columns. It returns the row's ID, which is new if its key changed.
 func (e *Editor) Update(ctx context.Context, table string, id RowID, cells map[int]Value) (RowID, error) {
-	old, err := e.stored(table, id)
-	if err != nil {
-		return nil, err
-	}
-	positions := slices.Sorted(maps.Keys(cells))
-	values := convertAll(positions, func(i int) value.Value { return value.Value(cells[i]) })
-	return e.write(ctx, table, cells, func(t *write.Table) (write.Row, error) {
-		return t.Update(old, positions, values, write.Abort)
-	})
+	defer e.begin()()
+	key, err := rowedit.Update(ctx, e.work, table, id, storedCells(cells))
+	return key, withConstraint(err)
 }
 
 // Add adds an amount, which may be negative, to a COUNTER in one row, as SET n = coalesce(n, 0) + amount does. Unlike
 // a value from Update, it merges with what others have added.
 func (e *Editor) Add(ctx context.Context, table string, id RowID, column int, amount int64) error {
-	old, err := e.stored(table, id)
-	if err != nil {
-		return err
-	}
-	l := e.work.Data.Catalog.Table(table)
-	if column < 0 || column >= len(l.Columns) || l.Columns[column].Type.Kind != value.KindCounter {
-		return fmt.Errorf("%s has no COUNTER at position %d", l.Name, column)
-	}
-	row := l.NewRow()
-	if err := row.Reset(old.Key, old.Cells); err != nil {
-		return err
-	}
-	was := row.Column(column)
-	sum := was.Int() + amount
-	if sum < was.Int() != (amount < 0) {
-		return fmt.Errorf("%s.%s can't hold %d + %d", l.Name, l.Columns[column].Name, was.Int(), amount)
-	}
-	added := Editor{db: e.db, work: new(*e.work)}
-	if id, err = added.Update(ctx, table, id, map[int]Value{column: Value(value.Int(sum))}); err != nil {
-		return err
-	}
-	if !was.IsNull() {
-		if err := added.work.NoteAddition(ctx, l, column, id, amount); err != nil {
-			return err
-		}
-	}
-	*e.work = *added.work
-	return nil
+	defer e.begin()()
+	return withConstraint(rowedit.Add(ctx, e.work, table, id, column, amount))
 }
 
 // Delete deletes one row, with all that goes along through foreign keys.
 func (e *Editor) Delete(ctx context.Context, table string, id RowID) error {
-	old, err := e.stored(table, id)
-	if err != nil {
-		return err
+	defer e.begin()()
+	return withConstraint(rowedit.Delete(ctx, e.work, table, id))
+}
+
+func storedCells(cells map[int]Value) map[int]value.Value {
+	converted := make(map[int]value.Value, len(cells))
+	for i, v := range cells {
+		converted[i] = value.Value(v)
 	}
-	_, err = e.write(ctx, table, nil, func(t *write.Table) (write.Row, error) { return write.Row{}, t.Delete(old) })
-	return err
+	return converted
 }
 
 // Restore is [DB.Restore].
@@ -141,54 +104,112 @@ func (db *DB) Restore(ctx context.Context, revision string, tables ...string) er
 	return db.Edit(ctx, func(e *Editor) error { return e.Restore(ctx, revision, tables...) })
 }
 
-// stored returns a row as the working set holds it. The error wraps ErrNoRow.
-func (e *Editor) stored(table string, id RowID) (write.Row, error) {
-	t, err := e.work.Data.Table(table)
-	if err != nil {
-		return write.Row{}, err
-	}
-	cells, found, err := t.Rows.Get(id)
-	if err != nil {
-		return write.Row{}, err
-	}
-	if !found {
-		return write.Row{}, fmt.Errorf("%w in %s", ErrNoRow, t.Name)
-	}
-	return write.Row{Key: id, Cells: cells}, nil
+// A ConstraintError says which constraint an [Editor]'s call would have broken, for programs that put it in their own words.
+type ConstraintError struct {
+	// Kind is "not_null", "check", "unique" or "foreign_key".
+	Kind string
+	// Table and Row name the row that breaks it, which need not be stored. For a foreign key it is the child.
+	Table string
+	Row   RowID
+	// Columns are the positions of those that the constraint reads.
+	Columns []int
+	// Other is the row that has the same unique values, Parent the table that a foreign key refers to, and Check a CHECK's expression.
+	Other  RowID
+	Parent string
+	Check  string
+
+	cause error
 }
 
-// write runs one change to a table as a statement of its own, and returns the ID of the row that it leaves.
-func (e *Editor) write(ctx context.Context, table string, cells map[int]Value, change func(*write.Table) (write.Row, error)) (RowID, error) {
-	defer e.begin()()
-	editor := e.work.Data.Edit()
-	work := *e.work
-	inserts := work.ResumeInserts()
-	writer := write.For(ctx, &work, editor, &inserts, write.Rules{Merging: !work.Merge.IsZero()})
-	t, err := writer.Table(table)
-	if err != nil {
-		return nil, err
+func (e *ConstraintError) Error() string { return e.cause.Error() }
+func (e *ConstraintError) Unwrap() error { return e.cause }
+
+// withConstraint returns a *ConstraintError for an error that is about a constraint, and any other as it is.
+func withConstraint(err error) error {
+	v, ok := errors.AsType[*table.Violation](err)
+	if !ok {
+		return err
 	}
-	for i := range cells {
-		if i < 0 || i >= len(t.Columns) {
-			return nil, fmt.Errorf("%s has no column at position %d", t.Name, i)
+	broken := &ConstraintError{Kind: string(v.Kind), Table: v.Table.Name, Row: v.Key, Columns: slices.Clone(v.Columns), Other: v.Other, cause: err}
+	if v.Link != nil {
+		broken.Parent = v.Link.Parent
+	}
+	if v.Check != nil {
+		broken.Check = v.Check.Expr
+		for _, name := range sqltext.Identifiers(v.Check.Expr) {
+			if i := v.Table.Position(name.Unquoted()); i >= 0 && !slices.Contains(broken.Columns, i) {
+				broken.Columns = append(broken.Columns, i)
+			}
 		}
 	}
-	row, err := change(t)
+	return broken
+}
+
+// A Sighting says which row somebody saw, since its [RowID] may go to another row. It stays good in later States and runs.
+type Sighting string
+
+// A Witness makes and checks the sightings of one table of a State's working set.
+type Witness struct{ table *inspect.Witness }
+
+// Witness returns that of a table.
+func (s *State) Witness(table string) (Witness, error) {
+	w, err := inspect.WitnessOf(s.work, table)
+	return Witness{w}, err
+}
+
+// See returns the sighting of a row.
+func (w Witness) See(id RowID) (Sighting, error) {
+	seen, err := w.table.See(id)
 	if err != nil {
-		return nil, withConstraint(err)
+		return "", err
 	}
-	id := bytes.Clone(row.Key)
-	deferred, err := writer.Finish(nil)
-	if err == nil {
-		err = deferred.Check(ctx, editor)
+	text, err := json.Marshal(seen)
+	return Sighting(text), err
+}
+
+// Knows reports whether a row is surely the one that was seen.
+// No row is that of a sighting which can't be read.
+func (w Witness) Knows(_ context.Context, sighting Sighting, id RowID) (bool, error) {
+	var seen inspect.Sighting
+	if isRead := json.Unmarshal([]byte(sighting), &seen) == nil; !isRead {
+		return false, nil
 	}
-	if err != nil {
-		return nil, withConstraint(err)
-	}
-	if work.Data, err = editor.Snapshot(ctx); err != nil {
-		return nil, err
-	}
-	work.SuspendInserts(inserts)
-	*e.work = work
-	return id, nil
+	return w.table.Knows(seen, id)
+}
+
+// ColumnNow returns the [Schema.ColumnID] under which a column goes on. That is another if a merge has joined it with
+// one that somebody else added under its name.
+func (w Witness) ColumnNow(id string) (string, error) {
+	now, err := w.table.ColumnNow(table.ID(id))
+	return string(now), err
+}
+
+// Drafts keep what a person has typed and the tables have not taken, so that it outlasts the program. Each is some
+// bytes under a name of lower-case letters, digits and hyphens. They stay on this copy, and are never committed or synced.
+// An attached file is kept for as long as a draft has its cell.
+type Drafts laptop.Drafts
+
+// Drafts returns those of this copy.
+func (db *DB) Drafts() Drafts {
+	return Drafts(db.laptop.Drafts())
+}
+
+// Names returns them in order.
+func (d Drafts) Names() ([]string, error) {
+	return laptop.Drafts(d).Names()
+}
+
+// Read returns one draft. The error wraps fs.ErrNotExist if there is none of that name.
+func (d Drafts) Read(name string) ([]byte, error) {
+	return laptop.Drafts(d).Read(name)
+}
+
+// Keep durably makes or replaces one.
+func (d Drafts) Keep(name string, content []byte) error {
+	return laptop.Drafts(d).Keep(name, content)
+}
+
+// Forget durably removes one, if it is there.
+func (d Drafts) Forget(name string) error {
+	return laptop.Drafts(d).Forget(name)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 
+	"tabletrail/internal/base/seq"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files"
 	"tabletrail/internal/query"
@@ -87,8 +88,8 @@ func (db *DB) ExportAllTo(ctx context.Context, to io.Writer, o ExportOptions) (*
 func (db *DB) exportOptions(o ExportOptions) files.ExportOptions {
 	return files.ExportOptions{
 		At: o.At, Format: files.Format(o.Format), Name: o.Name, Verbatim: o.Verbatim, Plain: o.Plain, Passing: o.Passing, Spell: spellerOf(o.Spell),
-		Points: convertAll(o.Points, func(p Point) files.Point { return files.Point(p) }), Run: db.runner(o.At),
-		Files: o.Files, Open: db.fetcher().Open,
+		Points: seq.Map(o.Points, func(p Point) files.Point { return files.Point(p) }), Run: db.runner(o.At),
+		Files: o.Files, Open: db.laptop.Fetcher().Open,
 	}
 }
 
@@ -115,8 +116,8 @@ func (db *DB) runner(at string) files.Runner {
 				}
 				return rows.Values(), nil
 			}
-			types := convertAll(rows.Columns(), func(c query.Column) value.Type { return c.Type })
-			sources := convertAll(rows.Columns(), func(c query.Column) files.Source { return files.Source{Table: c.Table, Column: c.Source} })
+			types := seq.Map(rows.Columns(), func(c query.Column) value.Type { return c.Type })
+			sources := seq.Map(rows.Columns(), func(c query.Column) files.Source { return files.Source{Table: c.Table, Column: c.Source} })
 			return read(files.Result{Names: rows.Names(), Types: types, Sources: sources, Next: next})
 		})
 		return err

@@ -1,23 +1,17 @@
 package tabletrail
 
 import (
-	"bytes"
 	"context"
-	"crypto/rand"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
-	"slices"
-	"strings"
+	"iter"
 
-	"tabletrail/internal/base/disk"
+	"tabletrail/internal/base/seq"
 	"tabletrail/internal/data/filestore"
 	"tabletrail/internal/data/value"
-	"tabletrail/internal/remote"
-	"tabletrail/internal/remote/dial"
+	"tabletrail/internal/laptop/attached"
 	"tabletrail/internal/remote/ship"
 )
 
@@ -78,7 +72,7 @@ func (db *DB) OpenFile(ctx context.Context, f File) (io.ReadSeekCloser, error) {
 	if err != nil {
 		return nil, err
 	}
-	r, err := db.fetcher().Open(ctx, stored)
+	r, err := db.laptop.Fetcher().Open(ctx, stored)
 	if err != nil {
 		return nil, err
 	}
@@ -95,64 +89,91 @@ func (db *DB) HasFile(f File) (bool, error) {
 	return place != filestore.Absent, err
 }
 
-func (db *DB) fetcher() *ship.Fetcher {
-	return &ship.Fetcher{Repo: db.repo, Dial: func(ctx context.Context, name string) (*remote.Client, error) {
-		return dial.Host(ctx, db.repo, name, nil)
-	}}
+// Files says where the bytes of FILE cells are. What it says of hosts is as of the last Fetch or Sync.
+type Files struct {
+	// Held are kept whatever happens, since the survey's home may lack them. Cached can be fetched again, and take at
+	// most CacheLimit bytes.
+	Held       FileCount `json:"held"`
+	Cached     FileCount `json:"cached"`
+	CacheLimit int64     `json:"cache_limit"`
+	// OnHost counts those of each remote.
+	OnHost map[string]FileCount `json:"on_host"`
+	// Unsent counts the committed files that this copy has yet to get to the survey's home, and FirstUnsent lists some.
+	Unsent      FileCount `json:"unsent"`
+	FirstUnsent []File    `json:"first_unsent"`
+	// Lost counts those that the survey's home had saved, and lacks.
+	Lost int `json:"lost"`
 }
 
-// sqlFiles carries out attach and writefile for one session.
-type sqlFiles struct {
-	db      *DB
-	fetcher *ship.Fetcher
+// Files returns where files are. It needs no network.
+func (db *DB) Files(ctx context.Context) (*Files, error) {
+	stock, err := attached.TakeStock(ctx, db.laptop)
+	if stock == nil {
+		return nil, err
+	}
+	found := &Files{
+		Held: FileCount(stock.Held), Cached: FileCount(stock.Cached), CacheLimit: stock.CacheLimit, OnHost: map[string]FileCount{},
+		Unsent: FileCount(stock.Unsent), FirstUnsent: seq.Map(stock.FirstUnsent, fileOf), Lost: stock.Lost,
+	}
+	for name, tally := range stock.OnHost {
+		found.OnHost[name] = FileCount(tally)
+	}
+	return found, err
 }
 
-func (s *sqlFiles) Attach(ctx context.Context, path string) (value.Value, error) {
-	if err := s.db.repo.BeginAttaching(); err != nil {
-		return value.Value{}, err
-	}
-	f, err := s.db.repo.Files.AddPath(ctx, path)
-	return f.Value(), err
+// A FileSelection picks the files in some rows. The zero value picks all of the working set's.
+type FileSelection struct {
+	// Table is a table or a view, and Where an SQL condition on its rows.
+	Table, Where string
+	// At is a revision to read in place of the working set.
+	At string
 }
 
-func (s *sqlFiles) Write(ctx context.Context, path string, cell value.Value) (int64, error) {
-	if cell.Class() == value.ClassBlob {
-		return int64(len(cell.Bytes())), writeOut(path, bytes.NewReader(cell.Bytes()))
-	}
-	f, ok := value.FileOf(cell)
-	if !ok {
-		return 0, errors.New("it writes a FILE or a BLOB, and this value is neither")
-	}
-	if s.fetcher == nil {
-		s.fetcher = s.db.fetcher()
-	}
-	r, err := s.fetcher.Open(ctx, f)
+// A FileStanding says where one file is.
+type FileStanding struct {
+	File
+	// Here means that this copy has it, and OnHost that the survey's home is known to. Lost means that the home had it once.
+	Here   bool `json:"here"`
+	OnHost bool `json:"on_host"`
+	Lost   bool `json:"lost"`
+}
+
+// ListFiles passes each selected file to found, once, in order of hash. It needs no network.
+func (db *DB) ListFiles(ctx context.Context, selection FileSelection, found func(FileStanding) error) error {
+	notes, err := db.repo.Metadata()
 	if err != nil {
-		return 0, err
-	}
-	defer r.Close()
-	return f.Size, writeOut(path, r)
-}
-
-// writeOut writes a file whole or not at all, and makes its folder if need be.
-func writeOut(path string, r io.Reader) error {
-	if slices.ContainsFunc(strings.Split(filepath.ToSlash(path), "/"), func(part string) bool { return strings.EqualFold(part, Folder) }) {
-		return fmt.Errorf("%s is among a database's own files", path)
-	}
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		return fmt.Errorf("%s is not an ordinary file: give the name of the file to write", path)
-	}
-	if err := os.MkdirAll(filepath.Dir(path), 0o777); err != nil {
 		return err
 	}
-	draft := filepath.Join(filepath.Dir(path), ".tabletrail-"+rand.Text()+".tmp")
-	defer os.Remove(draft)
-	err := disk.WriteNew(disk.OS, draft, func(w io.Writer) error {
-		_, err := io.Copy(w, r)
-		return err
+	return attached.With(ctx, db.laptop, attached.Selection(selection), func(files iter.Seq2[value.File, error]) error {
+		return ship.Survey(db.repo, notes, files, func(s ship.Standing) error {
+			return found(FileStanding{File: fileOf(s.File), Here: s.Here, OnHost: s.AtHome, Lost: s.Lost})
+		})
 	})
-	if err != nil {
-		return err
-	}
-	return os.Rename(draft, path)
+}
+
+// FetchedFiles is what FetchFiles did.
+type FetchedFiles struct {
+	// Here were on this copy already. NotSent are on no host yet, and Failed could not be fetched for another reason.
+	Fetched FileCount `json:"fetched"`
+	Here    FileCount `json:"here"`
+	NotSent FileCount `json:"not_sent"`
+	Failed  FileCount `json:"failed"`
+}
+
+// FetchFiles puts the selected files in the cache, as for a trip. It refuses if they would not all fit. If some fail,
+// it fetches the rest, and returns its result beside the first one's error.
+func (db *DB) FetchFiles(ctx context.Context, selection FileSelection) (result FetchedFiles, err error) {
+	err = attached.With(ctx, db.laptop, attached.Selection(selection), func(files iter.Seq2[value.File, error]) error {
+		done, err := db.laptop.Fetcher().FetchAll(ctx, files)
+		result = FetchedFiles{Fetched: FileCount(done.New), Here: FileCount(done.Here), NotSent: FileCount(done.NotSent), Failed: FileCount(done.Failed)}
+		return errors.Join(err, done.Failure)
+	})
+	return result, err
+}
+
+// DropFiles removes the selected files from the cache, and with the zero selection empties it. It never removes one
+// that the survey's home may lack.
+func (db *DB) DropFiles(ctx context.Context, selection FileSelection) (dropped FileCount, err error) {
+	tally, err := attached.Drop(ctx, db.laptop, attached.Selection(selection))
+	return FileCount(tally), err
 }

@@ -5,13 +5,148 @@ import (
 	"context"
 	"fmt"
 	"iter"
-	"strings"
 	"time"
 
+	"tabletrail/internal/base/seq"
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/members/audit"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/repo/inspect"
+	"tabletrail/internal/storage/chunk"
 )
+
+// A Commit is one version in the history.
+type Commit struct {
+	Hash    Hash   `json:"commit"`
+	Parents []Hash `json:"parents"`
+	Author  string `json:"author"`
+	// Time is in the author's own zone.
+	Time    time.Time `json:"date"`
+	Message string    `json:"message"`
+	// Unproved is set if the survey has names proved, and no key of Author's signed the commit. Only logs, blame and
+	// the commit of a diff set it.
+	Unproved bool `json:"unproved,omitempty"`
+}
+
+func commitOf(c *history.Commit) Commit {
+	return Commit{Hash: hashOf(c.Hash), Parents: seq.Map(c.Parents, hashOf), Author: c.Author, Time: c.Time, Message: c.Message}
+}
+
+// A nameMarker converts commits, and sets Unproved.
+type nameMarker struct{ *audit.Marker }
+
+func (s *State) nameMarker() (nameMarker, error) {
+	marker, err := audit.NewMarker(s.work)
+	return nameMarker{marker}, err
+}
+
+func (m nameMarker) commitOf(c *history.Commit) Commit {
+	commit := commitOf(c)
+	commit.Unproved = m.IsUnproved(c)
+	return commit
+}
+
+// Log yields a revision's commit and all its ancestors, newest first. An error ends the sequence.
+func (s *State) Log(ctx context.Context, revision string) iter.Seq2[Commit, error] {
+	return s.walk(ctx, revision, func(head *history.Commit) iter.Seq2[*history.Commit, error] {
+		return s.work.Repo.Graph.Log(head)
+	})
+}
+
+// FirstParents is Log without the commits that merges brought in.
+func (s *State) FirstParents(ctx context.Context, revision string) iter.Seq2[Commit, error] {
+	return s.walk(ctx, revision, func(head *history.Commit) iter.Seq2[*history.Commit, error] {
+		return s.work.Repo.Graph.Line(head, (*history.Commit).FirstParent)
+	})
+}
+
+// FirstParentsTo is FirstParents for a caller that looks for where an ancestor came in. Beyond the first n commits, it
+// may leave out those that are more than n above that place.
+func (s *State) FirstParentsTo(ctx context.Context, revision, ancestor string, n int) iter.Seq2[Commit, error] {
+	sought, err := s.work.Resolve(ancestor)
+	if err != nil {
+		return seq.Failed[Commit](err)
+	}
+	return s.walk(ctx, revision, func(head *history.Commit) iter.Seq2[*history.Commit, error] {
+		return inspect.FirstParentsTo(s.work.Repo.Graph, head, sought, n)
+	})
+}
+
+func (s *State) walk(ctx context.Context, revision string, from func(*history.Commit) iter.Seq2[*history.Commit, error]) iter.Seq2[Commit, error] {
+	head, err := s.work.Resolve(revision)
+	if err != nil {
+		return seq.Failed[Commit](err)
+	}
+	marker, err := s.nameMarker()
+	if err != nil {
+		return seq.Failed[Commit](err)
+	}
+	return func(yield func(Commit, error) bool) {
+		for c, err := range from(head) {
+			if err = cmp.Or(err, ctx.Err()); err != nil {
+				yield(Commit{}, err)
+				return
+			}
+			if !yield(marker.commitOf(c), nil) {
+				return
+			}
+		}
+	}
+}
+
+// Contains reports whether one revision is another, or is among its ancestors.
+func (s *State) Contains(revision, ancestor string) (bool, error) {
+	head, err := s.work.Resolve(revision)
+	if err != nil {
+		return false, err
+	}
+	old, err := s.work.Resolve(ancestor)
+	if err != nil {
+		return false, err
+	}
+	return s.work.Repo.Graph.IsAncestor(old, head)
+}
+
+// MergedBy returns the commits that a merge brought in: its ancestors that its first parent lacks. Each comes after
+// its children, and one laptop's commits stay together.
+func (s *State) MergedBy(merge Hash) ([]Commit, error) {
+	var h chunk.Hash
+	if err := h.UnmarshalText([]byte(merge)); err != nil {
+		return nil, err
+	}
+	c, err := s.work.Repo.Graph.Load(h)
+	if err != nil {
+		return nil, err
+	}
+	marker, err := s.nameMarker()
+	if err != nil {
+		return nil, err
+	}
+	merged, err := inspect.MergedBy(s.work.Repo.Graph, c)
+	return seq.Map(merged, marker.commitOf), err
+}
+
+// shortHash is how many digits of a hash people are shown.
+const shortHash = 12
+
+// A Hash names a commit, or some data, in 64 hexadecimal digits. A commit's is a revision.
+type Hash string
+
+// String returns all of the hash.
+func (h Hash) String() string { return string(h) }
+
+// Short returns as much of the hash as people are shown.
+func (h Hash) Short() string { return string(h[:min(len(h), shortHash)]) }
+
+func hashOf(h chunk.Hash) Hash { return Hash(h.String()) }
+
+func hashesOf(refs history.Refs) map[string]Hash {
+	hashes := make(map[string]Hash, len(refs))
+	for name, h := range refs {
+		hashes[name] = hashOf(h)
+	}
+	return hashes
+}
 
 // HistoryOptions pick commits, and say what is told of each. The zero value picks all of the current branch's.
 type HistoryOptions struct {
@@ -50,133 +185,49 @@ type HistoryEntry struct {
 func ParsePeriod(text string) (first, last time.Time, err error) { return repo.ParsePeriod(text) }
 
 // Admits reports whether a commit has the author and the time that the options ask for.
-func (o HistoryOptions) Admits(c Commit) bool { return o.admits(c.Author, c.Time) }
+func (o HistoryOptions) Admits(c Commit) bool { return o.picker(nil).Admits(c.Author, c.Time) }
 
-func (o HistoryOptions) admits(author string, at time.Time) bool {
-	inTime := !at.Before(o.Since) && (o.Until.IsZero() || !at.After(o.Until))
-	return inTime && o.admitsAuthor(author)
-}
-
-func (o HistoryOptions) admitsAuthor(author string) bool {
-	return o.Author == "" || strings.Contains(strings.ToLower(author), strings.ToLower(o.Author))
+func (o HistoryOptions) picker(g *history.Graph) *inspect.Picker {
+	return &inspect.Picker{Graph: g, Author: o.Author, Table: o.Table, Since: o.Since, Until: o.Until, WithoutSyncs: o.WithoutSyncs}
 }
 
 // History is Log with a choice of commits. An error ends the sequence. It wraps ErrNoTable if no commit has had the table.
 func (s *State) History(ctx context.Context, o HistoryOptions) iter.Seq2[HistoryEntry, error] {
 	head, err := s.work.Resolve(cmp.Or(o.Revision, "HEAD"))
 	if err != nil {
-		return failed[HistoryEntry](err)
+		return seq.Failed[HistoryEntry](err)
 	}
 	marker, err := s.nameMarker()
 	if err != nil {
-		return failed[HistoryEntry](err)
+		return seq.Failed[HistoryEntry](err)
 	}
 	return func(yield func(HistoryEntry, error) bool) {
-		picker := &commitPicker{HistoryOptions: o, marker: marker, graph: s.work.Repo.Graph}
-		for c, err := range inspect.WithStandings(s.work, head, picker.picked(ctx, head)) {
+		picker := o.picker(s.work.Repo.Graph)
+		for c, err := range inspect.WithStandings(s.work, head, picker.Picked(ctx, head)) {
 			var entry HistoryEntry
 			if err = cmp.Or(err, ctx.Err()); err == nil {
-				entry, err = picker.entry(ctx, c.Item, c.Standings)
+				entry, err = o.entry(ctx, picker, c.Item, c.Standings)
+				entry.Commit = marker.commitOf(c.Item)
 			}
 			if !yield(entry, err) || err != nil {
 				return
 			}
 		}
-		if _, err := s.work.Data.Table(o.Table); o.Table != "" && !picker.follower.Found() && err != nil {
+		if _, err := s.work.Data.Table(o.Table); o.Table != "" && !picker.FoundTable() && err != nil {
 			yield(HistoryEntry{}, fmt.Errorf("%w: %s", ErrNoTable, o.Table))
 		}
 	}
 }
 
-type commitPicker struct {
-	HistoryOptions
-	marker   *nameMarker
-	graph    *history.Graph
-	follower *inspect.Follower
-}
-
-// candidates yields the commits of a head's history that may be picked, and perhaps others.
-func (p *commitPicker) candidates(head *history.Commit) iter.Seq2[*history.Commit, error] {
-	var filter history.Filter
-	if p.Table != "" {
-		var err error
-		if p.follower, err = inspect.Follow(p.graph, head, p.Table); err != nil {
-			return failed[*history.Commit](err)
-		}
-		filter = p.follower.Filter()
-	}
-	if !p.Since.IsZero() || !p.Until.IsZero() {
-		filter = history.MadeBetween(p.Since, p.Until)
-	}
-	if p.Author != "" && p.Since.IsZero() && p.Table == "" {
-		return p.graph.LogBy(p.admitsAuthor, head)
-	}
-	return p.graph.LogOf(filter, head)
-}
-
-// picked yields the commits of a head's history that the options ask for.
-func (p *commitPicker) picked(ctx context.Context, head *history.Commit) iter.Seq2[*history.Commit, error] {
-	return func(yield func(*history.Commit, error) bool) {
-		for c, err := range p.candidates(head) {
-			picked := false
-			if err = cmp.Or(err, ctx.Err()); err == nil {
-				picked, err = p.picks(c)
-			}
-			if (picked || err != nil) && !yield(c, err) || err != nil {
-				return
-			}
-		}
-	}
-}
-
-func (p *commitPicker) picks(c *history.Commit) (bool, error) {
-	table, err := p.tableIn(c)
-	if p.Table != "" && table == "" || !p.admits(c.Author, c.Time) {
-		return false, err
-	}
-	if p.WithoutSyncs || table != "" && len(c.Parents) > 1 { // such a merge has edits only where it added two counts up
-		automatic, err := p.graph.MadeBySync(c)
-		return !automatic && err == nil, err
-	}
-	return true, nil
-}
-
-// tableIn returns the name that the chosen table has in a commit, if there is one and the commit changed it.
-func (p *commitPicker) tableIn(c *history.Commit) (string, error) {
-	if p.Table == "" {
-		return "", nil
-	}
-	return p.follower.Changed(c)
-}
-
-func (p *commitPicker) entry(ctx context.Context, c *history.Commit, standings *inspect.Standings) (HistoryEntry, error) {
+// entry returns what the options ask to be told of a commit.
+func (o HistoryOptions) entry(ctx context.Context, picker *inspect.Picker, c *history.Commit, standings *inspect.Standings) (HistoryEntry, error) {
 	standing, err := standings.Of(ctx, c)
-	entry := HistoryEntry{Commit: p.marker.commitOf(c), Standing: Standing(standing)}
-	if !p.Stat || err != nil {
+	entry := HistoryEntry{Standing: Standing(standing)}
+	if !o.Stat || err != nil {
 		return entry, err
 	}
-	table, err := p.tableIn(c)
-	if err == nil {
-		err = p.count(ctx, c, table, &entry)
-	}
+	tables, views, err := picker.Changes(ctx, c)
+	entry.Tables = seq.Map(tables, summaryOf)
+	entry.Views = seq.Map(views, viewDiffOf)
 	return entry, err
-}
-
-func (p *commitPicker) count(ctx context.Context, c *history.Commit, table string, entry *HistoryEntry) error {
-	entry.Tables = []Summary{}
-	entry.Views = []ViewDiff{}
-	if len(c.Parents) > 1 {
-		return nil
-	}
-	diff, err := inspect.Commit(ctx, p.graph, c)
-	if err == nil && table != "" {
-		err = diff.Only(table)
-	}
-	if err != nil {
-		return err
-	}
-	tables, err := diff.Summarize(ctx)
-	entry.Tables = append(entry.Tables, convertAll(tables, summaryOf)...)
-	entry.Views = append(entry.Views, convertAll(diff.Views, viewDiffOf)...)
-	return err
 }

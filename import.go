@@ -7,10 +7,13 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"time"
 
+	"tabletrail/internal/base/seq"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/files"
 	"tabletrail/internal/files/grid"
+	"tabletrail/internal/files/setting"
 )
 
 // An ImportMode says what becomes of the rows that a table already has.
@@ -191,6 +194,100 @@ func importedOf(done *files.Imported) *Imported {
 	return &Imported{
 		Table: done.Table, Rows: done.Rows, Added: done.Added, Changed: done.Changed, Deleted: done.Deleted,
 		Columns: done.Columns, ExportOf: done.ExportOf, Base: done.Base, Kept: done.Kept, KeptRows: done.KeptRows,
-		Conflicts: done.Conflicts, DryRun: done.DryRun, Notes: done.Notes, Tables: convertAll(done.Tables, importedOf),
+		Conflicts: done.Conflicts, DryRun: done.DryRun, Notes: done.Notes, Tables: seq.Map(done.Tables, importedOf),
 	}
+}
+
+// A QuestionKind says what a Question asks.
+type QuestionKind string
+
+// The kinds of question.
+const (
+	AskBase      = QuestionKind(files.AskBase)      // which version of the table did the file begin as?
+	AskRepeat    = QuestionKind(files.AskRepeat)    // was this file imported before, or is it another with edits of its own?
+	AskRemoved   = QuestionKind(files.AskRemoved)   // what becomes of the rows that were taken out of the file?
+	AskRespelled = QuestionKind(files.AskRespelled) // is 7 for 007 an edit, or only how a spreadsheet saved it?
+	AskKeys      = QuestionKind(files.AskKeys)      // are keys that look alike different, and has every row kept its key?
+)
+
+// A Question is the error of an import whose result depends on something that only the user knows. Nothing has
+// changed. Import again after passing the Answer of one choice to [ImportOptions.Answer].
+type Question struct {
+	Kind QuestionKind `json:"kind"`
+	// Why says what is in doubt, and names an example.
+	Why string `json:"why"`
+	// Rows describes the first few of the rows that it is about, if it is about rows.
+	Rows    []string `json:"rows,omitempty"`
+	Choices []Choice `json:"choices"`
+
+	message string
+}
+
+// A Choice is one way to answer a Question.
+type Choice struct {
+	// Text says when this is the right choice, as a sentence without its full stop. It holds Who, When and What.
+	Text   string `json:"text"`
+	Answer Answer `json:"answer"`
+	// Who, When and What describe the export, commit or import that the choice names, if it names one.
+	Who  string    `json:"who,omitempty"`
+	When time.Time `json:"when,omitzero"`
+	What string    `json:"what,omitempty"`
+	// Overwrites is how many cells and rows of earlier work the choice would overwrite, and Losses describes the
+	// first few. Ask before taking such a choice.
+	Overwrites int64    `json:"overwrites,omitempty"`
+	Losses     []string `json:"losses,omitempty"`
+}
+
+// An Answer holds values for the ImportOptions of the same names. Those that are empty say nothing.
+type Answer struct {
+	Base      string `json:"base,omitempty"`
+	SameAs    string `json:"same_as,omitempty"`
+	Removed   string `json:"removed,omitempty"`
+	Respelled string `json:"respelled,omitempty"`
+	Verbatim  bool   `json:"verbatim,omitempty"`
+	ExactKeys bool   `json:"exact_keys,omitempty"`
+}
+
+func (q *Question) Error() string { return cmp.Or(q.message, q.Why) }
+
+// questionOf converts the question that err holds. It keeps err's text, which names the file.
+func questionOf(q *files.Question, err error) *Question {
+	choices := seq.Map(q.Choices, func(c files.Choice) Choice {
+		return Choice{Text: c.Text, Answer: Answer(c.Answer), Who: c.Who, When: c.When, What: c.What, Overwrites: c.Overwrites, Losses: c.Losses}
+	})
+	return &Question{Kind: QuestionKind(q.Kind), Why: q.Why, Rows: q.Rows, Choices: choices, message: err.Error()}
+}
+
+// A Setting is an option of an import or export that an error or a note names, with the value that it proposes, if any.
+type Setting struct {
+	// Name is that of the option in lower case, with hyphens between words, such as "header-line".
+	Name  string `json:"name"`
+	Value string `json:"value,omitempty"`
+}
+
+// A SettingError is a refusal that names settings: those that would settle it, or one that is wrong.
+type SettingError struct {
+	Settings []Setting
+	Err      error
+}
+
+func (e *SettingError) Error() string { return e.Err.Error() }
+
+// Unwrap returns Err.
+func (e *SettingError) Unwrap() error { return e.Err }
+
+// withSettings returns an error of import or export, as a SettingError if it names settings.
+func withSettings(err error) error {
+	named, ok := errors.AsType[*setting.Error](err)
+	if !ok {
+		return err
+	}
+	return &SettingError{Settings: seq.Map(named.Settings, func(s setting.Setting) Setting { return Setting(s) }), Err: err}
+}
+
+func spellerOf(spell func(Setting) string) setting.Speller {
+	if spell == nil {
+		return nil
+	}
+	return func(s setting.Setting) string { return spell(Setting(s)) }
 }

@@ -1,29 +1,16 @@
 package tabletrail
 
 import (
-	"bytes"
-	"cmp"
-	"crypto/rand"
-	"encoding/json"
+	"context"
 	"errors"
-	"fmt"
 	"io"
-	"io/fs"
-	"os"
-	"path/filepath"
-	"slices"
-	"strings"
 
-	"tabletrail/internal/base/userdir"
+	"tabletrail/internal/base/seq"
 	"tabletrail/internal/data/filestore"
+	"tabletrail/internal/laptop/invite"
 	"tabletrail/internal/members"
-	"tabletrail/internal/storage/chunk"
-)
-
-const (
-	invitationFormat = 3
-	// MaxInvitation is the most bytes that an invitation's file has.
-	MaxInvitation = filestore.MarkedWithin
+	"tabletrail/internal/remote/dial"
+	"tabletrail/internal/repo"
 )
 
 // An Invitation is all that one person needs to join a survey. It holds their key, so it is a secret.
@@ -46,130 +33,122 @@ type Invitation struct {
 // A Pass is the secret of an invitation. It is never printed.
 type Pass = members.Secret
 
-// invitationFile is an Invitation as it is written. Check shows whether it has been changed by accident.
-type invitationFile struct {
-	Format int    `json:"tabletrail_invitation"`
-	Note   string `json:"note"`
-	Invitation
-	Check string `json:"check"`
-}
-
-func (inv Invitation) check() string {
-	fields := []string{inv.Name, inv.Email, inv.URL, inv.Endpoint, inv.Survey, inv.Key.ID, inv.Key.Secret, inv.Key.Region}
-	if inv.Pass != "" {
-		fields = append(fields, string(inv.Pass))
-	}
-	if inv.First != "" {
-		fields = append(fields, inv.First)
-	}
-	return chunk.Sum([]byte(strings.Join(fields, "\x00"))).Short()
-}
-
-// author returns the person as their commits name them.
-func (inv Invitation) author() string {
-	if inv.Email == "" {
-		return inv.Name
-	}
-	return inv.Name + " <" + inv.Email + ">"
-}
+// MaxInvitation is the most bytes that an invitation's file has.
+const MaxInvitation = filestore.MarkedWithin
 
 // Title returns a name for the survey that can also be a folder's: the last part of its address.
 func (inv Invitation) Title() string {
-	parts := strings.FieldsFunc(inv.URL, func(r rune) bool { return r < ' ' || strings.ContainsRune(`/\:*?"<>|`, r) })
-	if len(parts) == 0 {
-		return "survey"
-	}
-	return cmp.Or(strings.Trim(parts[len(parts)-1], ". "), "survey")
+	return invite.Invitation(inv).Title()
 }
 
 // Save writes the invitation to a file that only this user can read. It replaces no file but another invitation.
 func (inv Invitation) Save(path string) error {
-	if err := checkInvitationPath(path); err != nil {
-		return err
-	}
-	return userdir.WritePrivate(path, inv.Text())
+	return invite.Invitation(inv).Save(path)
 }
 
 // SaveAside is Save in two steps. It writes the file under another name, and end then gives it its own, or removes it.
 func (inv Invitation) SaveAside(path string) (end func(keep bool) error, err error) {
-	if err := checkInvitationPath(path); err != nil {
-		return nil, err
-	}
-	aside := filepath.Join(filepath.Dir(path), ".tabletrail-"+rand.Text()+".tmp")
-	return func(keep bool) error {
-		if keep {
-			return os.Rename(aside, path)
-		}
-		return os.Remove(aside)
-	}, userdir.WritePrivate(aside, inv.Text())
-}
-
-func checkInvitationPath(path string) error {
-	if full, _ := filepath.Abs(path); slices.Contains(strings.Split(filepath.ToSlash(full), "/"), Folder) {
-		return fmt.Errorf("%s is inside a database, whose copies would carry the key: choose another folder", path)
-	}
-	if _, err := ReadInvitation(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s is there already, and is no invitation: choose another name", path)
-	}
-	return nil
+	return invite.Invitation(inv).SaveAside(path)
 }
 
 // Text returns what Save writes.
 func (inv Invitation) Text() []byte {
-	var text bytes.Buffer
-	out := json.NewEncoder(&text)
-	out.SetEscapeHTML(false)
-	out.SetIndent("", "  ")
-	note := "Start tabletrail, and drop this file on its page. It is for you alone: delete it afterwards."
-	_ = out.Encode(invitationFile{invitationFormat, note, inv, inv.check()}) // it has only plain values
-	return text.Bytes()
+	return invite.Invitation(inv).Text()
 }
 
 // FileName returns a name for the invitation's file, which differs for each address and is the same on every system.
 func (inv Invitation) FileName() string {
-	address := members.Address(inv.author())
-	plain := strings.Map(func(r rune) rune {
-		if r >= 'a' && r <= 'z' || r >= '0' && r <= '9' || strings.ContainsRune("@.-_", r) {
-			return r
-		}
-		return '_'
-	}, address)
-	if plain != address || len(plain) > 100 || !strings.Contains(plain, "@") || plain[0] == '.' || plain[0] == '-' {
-		plain = fmt.Sprintf("%s-%.60s", chunk.Sum([]byte(address)).Short(), plain)
-	}
-	return plain + ".invitation"
+	return invite.Invitation(inv).FileName()
 }
 
 // ReadInvitation reads the file that Save wrote.
 func ReadInvitation(path string) (Invitation, error) {
-	f, err := os.Open(path)
-	if err != nil {
-		return Invitation{}, err
-	}
-	defer f.Close()
-	text, err := io.ReadAll(io.LimitReader(f, MaxInvitation+1))
-	if err != nil {
-		return Invitation{}, err
-	}
-	inv, err := ParseInvitation(text)
-	if err != nil {
-		return inv, fmt.Errorf("%s: %w", path, err)
-	}
-	return inv, nil
+	inv, err := invite.ReadInvitation(path)
+	return Invitation(inv), err
 }
 
 // ParseInvitation reads the text of such a file, which mail or an editor may have given other line ends. Its errors quote none of it.
 func ParseInvitation(text []byte) (Invitation, error) {
-	if len(text) > MaxInvitation || !bytes.Contains(text, []byte(filestore.InvitationMark)) {
-		return Invitation{}, errors.New("this file is no invitation to a survey")
+	inv, err := invite.ParseInvitation(text)
+	return Invitation(inv), err
+}
+
+// A Key lets one person use a bucket. ID and Secret are S3's access key, or Azure's account and its shared access signature.
+// For Google, Secret is the text of a key file. Region is S3's. It is never printed, and never stored with a database.
+type Key = dial.Key
+
+// ErrNoKey means that Invite found no key to hand on.
+var ErrNoKey = invite.ErrNoKey
+
+// InviteOptions say who is invited, and how they reach the host.
+type InviteOptions struct {
+	// Person is "Name <mail>", or just the name.
+	Person string
+	// Remote is the one to join, or empty for the survey's home. URL and Endpoint replace its address, if the person reaches it by another.
+	Remote, URL, Endpoint string
+	// Key is the person's. NoKey is for a host that needs none, or a person who has their own. EnvironmentKey hands on
+	// the one in the environment's variables instead, which is likely this user's own.
+	Key                   Key
+	NoKey, EnvironmentKey bool
+}
+
+// Invite makes an invitation to this database, which must have been synced. It needs no network. It lists the person
+// among the members, in a commit of its own: see ShareMembers. A new survey's first invitation also has names proved.
+//
+// While names are not proved, one who can't change the members gets an invitation that lists nobody.
+func (db *DB) Invite(ctx context.Context, o InviteOptions) (inv Invitation, err error) {
+	err = db.InviteAll(ctx, []InviteOptions{o}, func(made Invitation) error {
+		inv = made
+		return nil
+	})
+	return inv, err
+}
+
+// InviteAll is Invite for many, in one commit. It checks all of them, and then gives each invitation to keep. If that
+// fails, nobody is listed. The commit may yet fail, so keep should replace no earlier invitation: see SaveAside.
+func (db *DB) InviteAll(ctx context.Context, people []InviteOptions, keep func(Invitation) error) error {
+	options := seq.Map(people, func(o InviteOptions) invite.Options { return invite.Options(o) })
+	return invite.All(ctx, db.laptop, options, func(inv invite.Invitation) error { return keep(Invitation(inv)) })
+}
+
+// ReadStaff reads a list of people to invite, in any format that Import takes. It has the columns name and email, and
+// may have key_id and secret for each person's own bucket key. Other columns are passed over. All else, and the key
+// of a row that has none, comes from common.
+func (db *DB) ReadStaff(ctx context.Context, fileName string, from io.Reader, common InviteOptions) ([]InviteOptions, error) {
+	people, err := invite.ReadStaff(ctx, db.laptop, fileName, from, invite.Options(common))
+	return seq.MapOrNil(people, func(o invite.Options) InviteOptions { return InviteOptions(o) }), err
+}
+
+// JoinOptions say where else Join can look. The zero value is ready to use.
+type JoinOptions struct {
+	// Seed is as for Clone.
+	Seed string
+	// From is the folder of a carrier, such as a crew's stick, to clone in place of the invitation's host. It needs no
+	// network, and becomes the copy's Origin.
+	From string
+}
+
+// Join clones the survey of an invitation into dir, and opens it. The copy signs commits with the person's name. Their key is
+// kept in this user's own settings folder. If it is cut short, the same call goes on from where it was. If dir holds a copy
+// already, Join is Accept. It writes nothing to the host: the invitation is used up when the person's first work lands.
+// The error may wrap ErrUsedInvitation or ErrRevokedInvitation.
+func Join(ctx context.Context, inv Invitation, dir string, o JoinOptions) (*DB, error) {
+	if db, err := opened(repo.Open(dir, repoOptions())); err == nil {
+		if err := db.Accept(ctx, inv); err != nil {
+			return nil, errors.Join(err, db.Close())
+		}
+		return db, nil
 	}
-	var file invitationFile
-	err := json.Unmarshal(bytes.TrimPrefix(text, []byte("\uFEFF")), &file)
-	switch {
-	case file.Format > invitationFormat:
-		return Invitation{}, errors.New("this invitation was made by a newer tabletrail: upgrade this one")
-	case err != nil || file.Format < 1 || file.Check != file.check():
-		return Invitation{}, errors.New("this invitation has been damaged or edited: ask for it to be sent again")
-	}
-	return file.Invitation, nil
+	return opened(invite.Join(ctx, invite.Invitation(inv), dir, invite.JoinOptions(o), repoOptions()))
+}
+
+// Accept gives a copy the name, the address and the key in an invitation, once the host has taken the key. The error wraps
+// ErrOtherDatabase if it is an invitation to another survey.
+func (db *DB) Accept(ctx context.Context, inv Invitation) error {
+	return invite.Accept(ctx, db.laptop, invite.Invitation(inv))
+}
+
+// Try asks the host whether it takes the invitation's key, and holds its survey. It changes nothing.
+func (inv Invitation) Try(ctx context.Context) error {
+	return invite.Invitation(inv).Try(ctx)
 }

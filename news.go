@@ -1,30 +1,29 @@
 package tabletrail
 
 import (
-	"fmt"
+	"cmp"
+	"context"
+	"iter"
 	"slices"
 
+	"tabletrail/internal/base/seq"
 	"tabletrail/internal/data/conflict"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/laptop/news"
 	"tabletrail/internal/remote"
-	"tabletrail/internal/repo"
-	"tabletrail/internal/storage/chunk"
 )
-
-// News is written down in the very step in which a branch gains the commits that tell it. So a program that is closed, or
-// a page that is reloaded, loses none.
 
 // A NewsKind says what a curator did with somebody's work.
 type NewsKind string
 
 // The kinds of news.
 const (
-	NewsDecided  NewsKind = "decided"  // clashes were settled
-	NewsAccepted NewsKind = "accepted" // work that a rule held was taken
-	NewsRejected NewsKind = "rejected" // work was turned down
-	NewsReopened NewsKind = "reopened" // an upgrade has put edits in an open merge on a branch
-	NewsUnknown  NewsKind = "unknown"  // the commits could not be read
+	NewsDecided  NewsKind = news.Decided  // clashes were settled
+	NewsAccepted NewsKind = news.Accepted // work that a rule held was taken
+	NewsRejected NewsKind = news.Rejected // work was turned down
+	NewsReopened NewsKind = news.Reopened // an upgrade has put edits in an open merge on a branch
+	NewsUnknown  NewsKind = news.Unknown  // the commits could not be read
 )
 
 // News is what one commit decided about the work of this copy's author. It stays until MarkRead.
@@ -41,62 +40,30 @@ type News struct {
 	Why   string   `json:"why,omitempty"`
 }
 
-const (
-	// newsNote names the laptop's record of its unread news.
-	newsNote = "news"
-	// decisionsShown is the most decisions that are spelled out at once.
-	decisionsShown = 20
-)
+func newsOf(item news.Item) News {
+	c := item.Commit
+	return News{
+		ID: item.ID, Kind: NewsKind(item.Kind), Author: item.Author, Count: item.Count, Notes: item.Notes, Why: item.Why,
+		Commit: Commit{Hash: hashOf(c.Hash), Parents: seq.Map(c.Parents, hashOf), Author: c.Author, Time: c.Time, Message: c.Message},
+	}
+}
 
 // News returns what this copy's author has not marked as read, oldest first.
 func (s *State) News() ([]News, error) {
-	unread, err := unreadIn(s.work.Metadata)
-	if len(unread) == 0 {
-		return nil, err
-	}
-	self, err := s.self()
-	return slices.DeleteFunc(unread, func(item News) bool { return !self.Is(item.Author) }), err
-}
-
-func unreadIn(n *repo.Metadata) (unread []News, err error) {
-	_, err = n.Recall(newsNote, &unread)
-	return unread, err
+	unread, err := news.Unread(s.db.laptop, s.work)
+	return seq.MapOrNil(unread, newsOf), err
 }
 
 // MarkRead drops the news with these ids, once somebody has been shown it.
 func (db *DB) MarkRead(ids ...string) error {
-	if len(ids) == 0 {
-		return nil
-	}
-	return db.repo.ChangeMetadata(func(n *repo.Metadata) error {
-		unread, err := unreadIn(n)
-		if err != nil {
-			return err
-		}
-		return n.Remember(newsNote, withoutNews(unread, ids))
-	})
-}
-
-func withoutNews(news []News, ids []string) []News {
-	return slices.DeleteFunc(news, func(item News) bool { return slices.Contains(ids, item.ID) })
+	return news.MarkRead(db.laptop, ids...)
 }
 
 // NotesOf spells out some news: the first decisions, how many more there are, and every rejection.
-func NotesOf(news []News) (notes []string) {
-	var last []string
-	decisions := 0
-	for _, item := range news {
-		if item.Kind != NewsDecided && item.Kind != NewsAccepted {
-			last = append(last, item.Notes...)
-			continue
-		}
-		decisions += item.Count
-		notes = append(notes, item.Notes[:min(len(item.Notes), decisionsShown-len(notes))]...)
-	}
-	if decisions > len(notes) {
-		notes = append(notes, fmt.Sprintf("...and %d more decisions about your work: the table trail_resolutions holds the clashes", decisions-len(notes)))
-	}
-	return append(notes, last...)
+func NotesOf(items []News) (notes []string) {
+	return news.Notes(seq.Map(items, func(item News) news.Item {
+		return news.Item{Kind: string(item.Kind), Count: item.Count, Notes: item.Notes}
+	}))
 }
 
 // DecisionsIn returns how many decisions some news tells of.
@@ -107,67 +74,121 @@ func DecisionsIn(news []News) (decisions int) {
 	return decisions
 }
 
-// keepNews writes down, with the work, the news in the commits that now has and was lacks. It does so for all who have
-// committed on this copy, and returns the author's.
-func keepNews(w *repo.Work, author string, was, now *history.Commit) (own []News) {
-	var all []News
-	for _, self := range w.Metadata.People(author) {
-		news := newsFor(self, w.Repo.Graph, was, now)
-		if self[0] == author {
-			own = news
+// A Fate says that a decision took a whole row from its table, or brought it back.
+type Fate string
+
+// The fates of a row.
+const (
+	RowDeleted = Fate(conflict.Deleted)
+	RowRevived = Fate(conflict.Revived)
+)
+
+// A Decision is a conflict that was settled.
+type Decision struct {
+	Conflict
+	// Commit ended the merge. Its author decided.
+	Commit Commit
+	// Take is the answer that the conflict got, as in trail_resolutions. A later answer may have overruled that: Result
+	// is what stood in the end, and Kept says which sides had it.
+	Take   string
+	Result Value
+	Kept   [3]bool
+	// Fate is empty unless the whole row went or came back.
+	Fate Fate
+	// Own is the side that this copy's author wrote. Only OwnDecisions sets it.
+	Own Side
+}
+
+func decisionOf(r record.Resolution, by *history.Commit) *Decision {
+	d := &Decision{
+		Conflict: *conflictOf(conflict.Row{Values: r.Values, Absent: r.Absent}), Commit: commitOf(by),
+		Take: Value(r.Get("take")).Text(), Result: Value(r.Get("result")),
+	}
+	for side, v := range d.Sides {
+		d.Kept[side] = v.Equal(d.Result)
+	}
+	if d.Kept[Ours] || d.Kept[Theirs] {
+		d.Kept[Base] = false
+	}
+	if d.Take == conflict.TakeBoth {
+		d.Kept = [3]bool{Ours: true, Theirs: true}
+	}
+	if d.Kind == record.Delete.String() && d.Result.IsNull() {
+		d.Fate = RowDeleted
+	}
+	return d
+}
+
+// ownDecisionOf describes the last word on something that one person wrote. Its long values are cut short.
+func ownDecisionOf(v conflict.Decision) *Decision {
+	d := decisionOf(v.Resolution, v.Commit)
+	d.Own = Side(v.Side)
+	d.Fate = Fate(v.Fate)
+	if d.Take != conflict.TakeBoth {
+		d.Kept[d.Own] = v.Won
+	}
+	return d
+}
+
+// Decisions yields all those in the current branch's history, newest first. Each is valid only until the next. An error
+// ends the sequence.
+func (s *State) Decisions(ctx context.Context) iter.Seq2[*Decision, error] {
+	return func(yield func(*Decision, error) bool) {
+		for c, err := range s.work.Repo.Graph.LogOf(history.Deciding(), s.work.Head) {
+			if err = cmp.Or(err, ctx.Err()); err != nil {
+				yield(nil, err)
+				return
+			}
+			if (!c.Resolutions.IsZero() || c.TurnsDown()) && !s.yieldDecisions(c, yield) {
+				return
+			}
 		}
-		all = append(all, news...)
 	}
-	if len(all) == 0 {
-		return nil
-	}
-	w.ChangeMetadata(func(n *repo.Metadata) error {
-		unread, _ := unreadIn(n) // a damaged list is begun anew
-		ids := convertAll(all, func(item News) string { return item.ID })
-		return n.Remember(newsNote, append(withoutNews(unread, ids), all...))
-	})
-	return own
 }
 
-// newsFor returns one person's news. A failure is only mentioned, since it must not keep a branch from moving.
-func newsFor(self repo.Self, g *history.Graph, was, now *history.Commit) []News {
-	news, err := decisionNews(self, g, was, now)
-	var rejected []Rejection
-	if err == nil {
-		rejected, err = ownRejections(g, was, now, self)
-	}
-	for _, r := range rejected {
-		news = append(news, News{ID: r.Head, Kind: NewsRejected, Commit: r.Commit, Count: 1, Notes: []string{r.note()}, Why: r.Why})
-	}
-	if err != nil {
-		news = append(news, News{Kind: NewsUnknown, Commit: commitOf(now), Notes: []string{fmt.Sprint("can't tell what was decided about your work: ", err)}})
-	}
-	for i, item := range news {
-		news[i].Author = self[0]
-		news[i].ID = chunk.Sum(fmt.Appendln(nil, self[0], item.Commit.Hash, item.Kind, item.ID)).Short()
-	}
-	return news
-}
-
-// decisionNews returns one item for each commit and kind.
-func decisionNews(self repo.Self, g *history.Graph, was, now *history.Commit) (news []News, err error) {
-	for v, err := range conflict.Decisions(g, was, now, self.Is, remote.ReviewPrefix) {
+// yieldDecisions yields those of one commit, and reports whether more are wanted.
+func (s *State) yieldDecisions(c *history.Commit, yield func(*Decision, error) bool) bool {
+	for r, err := range record.Answers(s.work.Repo.Graph, c) {
 		if err != nil {
-			return news, err
+			yield(nil, err)
+			return false
+		}
+		if !yield(decisionOf(r, c), nil) {
+			return false
+		}
+	}
+	return true
+}
+
+// OwnDecisions returns the last word that others had on each thing that this copy's author wrote, newest first. It
+// passes over the first skip, and returns at most limit. Rows that a decision took along are among them. A long
+// Result is cut short.
+func (s *State) OwnDecisions(skip, limit int) ([]*Decision, error) {
+	self, err := s.db.laptop.Self(s.work)
+	if err != nil {
+		return nil, err
+	}
+	graph := s.work.Repo.Graph
+	var all []conflict.Decision
+	for v, err := range conflict.Decisions(graph, nil, s.work.Head, self.Is, remote.ReviewPrefix) {
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, v)
+	}
+	slices.SortStableFunc(all, func(a, b conflict.Decision) int { return cmp.Compare(b.Commit.Height, a.Commit.Height) })
+	var decisions []*Decision
+	for _, v := range all[min(max(skip, 0), len(all)):] {
+		if len(decisions) >= limit {
+			break
+		}
+		whole, err := v.Sides(graph)
+		if err != nil {
+			return nil, err
 		}
 		d := ownDecisionOf(v)
-		kind := NewsDecided
-		if d.Kind == record.Rule.String() {
-			kind = NewsAccepted
-		}
-		at := slices.IndexFunc(news, func(item News) bool { return item.Commit.Hash == d.Commit.Hash && item.Kind == kind })
-		if at < 0 {
-			at = len(news)
-			news = append(news, News{Kind: kind, Commit: d.Commit})
-		}
-		if news[at].Count++; news[at].Count <= decisionsShown {
-			news[at].Notes = append(news[at].Notes, d.note(v.Won))
-		}
+		copy(d.Sides[:], publicValues(nil, whole))
+		decisions = append(decisions, d)
 	}
-	return news, nil
+	return decisions, nil
 }

@@ -3,17 +3,15 @@ package tabletrail
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
-	"tabletrail/internal/base/remedy"
-	"tabletrail/internal/bucket"
-	"tabletrail/internal/data/history"
-	"tabletrail/internal/remote"
+	"tabletrail/internal/base/seq"
+	"tabletrail/internal/laptop/committing"
+	"tabletrail/internal/laptop/hosts"
+	"tabletrail/internal/laptop/syncing"
 	"tabletrail/internal/remote/dial"
-	"tabletrail/internal/remote/ship"
+	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
 )
 
@@ -48,7 +46,7 @@ func (db *DB) Remotes() ([]Remote, error) {
 func (s *State) Remotes() []Remote { return remotesOf(s.work.Metadata) }
 
 func remotesOf(notes *repo.Metadata) []Remote {
-	return convertAll(slices.Sorted(maps.Keys(notes.Remotes)), func(name string) Remote {
+	return seq.Map(slices.Sorted(maps.Keys(notes.Remotes)), func(name string) Remote {
 		stored := notes.Remotes[name]
 		return Remote{
 			Name: name, URL: stored.URL, Endpoint: stored.Endpoint, HasKey: stored.Key != "", Reached: !stored.Branches.IsZero(),
@@ -68,127 +66,116 @@ func RequireAbsolute(url string) error { return dial.RequireFull(url) }
 
 // AddRemote names a host to share the database through; url and endpoint are as for Clone.
 func (db *DB) AddRemote(ctx context.Context, name, url, endpoint string) error {
-	return db.setRemote(ctx, name, url, endpoint, refuseReplacing(name))
-}
-
-func refuseReplacing(name string) func(repo.Remote) error {
-	return func(repo.Remote) error {
-		return remedy.RemoveRemote.About(name, fmt.Errorf("there is already a remote %s", name), ": change its address instead")
-	}
+	return hosts.AddRemote(ctx, db.laptop, name, url, endpoint)
 }
 
 // SetRemote is AddRemote, but also corrects the address of a remote that has never been reached.
 func (db *DB) SetRemote(ctx context.Context, name, url, endpoint string) error {
-	return db.setRemote(ctx, name, url, endpoint, func(old repo.Remote) error {
-		if old.Branches.IsZero() {
-			return nil
-		}
-		return fmt.Errorf("this database is shared through %s already", old.URL)
-	})
-}
-
-func (db *DB) setRemote(ctx context.Context, name, url, endpoint string, mayReplace func(old repo.Remote) error) error {
-	stored, err := dial.Address(ctx, url, endpoint, Key{}, db.Dir())
-	if err != nil {
-		return err
-	}
-	return db.storeRemote(name, stored, mayReplace)
-}
-
-// storeRemote stores a remote. If one has that name already, mayReplace can refuse.
-func (db *DB) storeRemote(name string, stored repo.Remote, mayReplace func(old repo.Remote) error) error {
-	if history.CheckName(name) != nil || strings.Contains(name, "/") {
-		return fmt.Errorf("%q can't be a remote's name: use one word, such as %s", name, repo.Origin)
-	}
-	return db.repo.ChangeMetadata(func(n *repo.Metadata) error {
-		if old, taken := n.Remotes[name]; taken {
-			if err := mayReplace(old); err != nil {
-				return err
-			}
-		}
-		n.Remotes[name] = stored
-		return nil
-	})
+	return hosts.SetRemote(ctx, db.laptop, name, url, endpoint)
 }
 
 // RemoveRemote forgets a host, which itself is left as it is. It refuses a carrier from which this copy still has others'
 // work or files to take home, and a host to which it has yet to give back lost work.
 func (db *DB) RemoveRemote(name string) error {
-	w, err := db.repo.View()
-	if err != nil {
-		return err
-	}
-	stranded, err := remote.OnlyCarriedFrom(w, name)
-	if err != nil {
-		return err
-	}
-	if len(stranded) > 0 {
-		left := fmt.Errorf("%s has work by %s that this laptop has yet to take home", name, stranded[0].Tip.Author)
-		return remedy.CarryFirst.For(left, ": sync with the survey's home first")
-	}
-	if left, err := ship.AnyLeftOn(db.repo, w.Metadata, name); err != nil {
-		return err
-	} else if left {
-		return fmt.Errorf("%s has files that the survey's home lacks, and that this laptop has not taken along: sync with it first, or remove it by force", name)
-	}
-	if lost, err := remote.HasLostWork(db.repo, w.Metadata.Remotes[name]); err != nil {
-		return err
-	} else if lost {
-		return fmt.Errorf("%s has lost work that this laptop has yet to put back: recover it and sync first, or remove it by force", name)
-	}
-	return db.DiscardRemote(name)
+	return hosts.RemoveRemote(db.laptop, name)
 }
 
 // DiscardRemote is RemoveRemote that leaves such work on the carrier.
 func (db *DB) DiscardRemote(name string) error {
-	return db.repo.ChangeMetadata(func(n *repo.Metadata) error {
-		if _, ok := n.Remotes[name]; !ok {
-			return fmt.Errorf("there is no remote %s", name)
-		}
-		return n.RemoveRemote(name)
-	})
+	return hosts.DiscardRemote(db.laptop, name)
 }
 
-// onRemote calls use with a client for a remote.
-func (db *DB) onRemote(ctx context.Context, name string, use func(*remote.Client) error) error {
-	client, err := db.dial(ctx, cmp.Or(name, Origin), nil)
+// A RemoteChange says what ChangeRemote changes. What is nil stays as it is.
+type RemoteChange struct {
+	URL, Endpoint *string
+	// Key is kept in this user's own settings folder. The zero Key removes it from there, so that the environment's is used.
+	Key *Key
+}
+
+// ChangeRemote gives a remote another address or key, once the host has taken that, and has shown that it holds the same
+// survey. What this copy knows of the host stays, so only what is new there is fetched. Only to remove a key needs no network.
+func (db *DB) ChangeRemote(ctx context.Context, name string, change RemoteChange) error {
+	return hosts.ChangeRemote(ctx, db.laptop, name, hosts.RemoteChange(change))
+}
+
+// AddRemoteWithKey is AddRemote for a bucket whose key is to be kept in this user's own settings folder. The host must take it,
+// unless it is zero.
+func (db *DB) AddRemoteWithKey(ctx context.Context, name, url, endpoint string, key Key) error {
+	return hosts.AddRemoteWithKey(ctx, db.laptop, name, url, endpoint, key)
+}
+
+// A survey has one home, the host that applies its rules. Every other remote is a carrier, such as a crew's stick. A
+// Sync with a carrier shares work among the crew, and the next Sync of any of them with the home takes it all along.
+// A copy of the home, and a former home, can only be read.
+
+// HomeOptions say how SetHome may go about it. The zero value is ready to use.
+type HomeOptions struct {
+	// Force goes on although the old home can't be told. If that is still in use, the survey has two homes until a copy
+	// that knows of the move syncs with it.
+	Force bool
+}
+
+// SetHome makes a remote the survey's home. It answers ErrWhichHome, which needs no network, or moves the home: the new
+// one gets all that the old one has, and that takes no more work. The error may wrap ErrNotCurator.
+func (db *DB) SetHome(ctx context.Context, name string, o HomeOptions) error {
+	return hosts.SetHome(ctx, db.laptop, name, o.Force)
+}
+
+// HomeAddress returns the address at which the survey's home was named, or nothing if this copy has heard of no home.
+func (s *State) HomeAddress() (string, error) {
+	home, err := format.DecodeHome(s.work.Metadata.Home)
+	return home.Address, err
+}
+
+// Fetch downloads all that was saved on a remote before the call, and changes no table. It returns the hash of each
+// of the remote's branches.
+func (db *DB) Fetch(ctx context.Context, remote string) (map[string]string, error) {
+	branches, err := db.laptop.Fetch(ctx, cmp.Or(remote, repo.Origin))
 	if err != nil {
-		return err
-	}
-	if err = use(client); remote.IsLoss(err) {
-		_ = client.NoteLoss() // a copy that can't be written to drops no file either
-	}
-	return err
-}
-
-// onRemoteOrHome is onRemote, where no name means the survey's home. That is origin, unless the home has moved.
-func (db *DB) onRemoteOrHome(ctx context.Context, name string, use func(*remote.Client) error) error {
-	notes, err := db.repo.Metadata()
-	if err != nil {
-		return err
-	}
-	return db.onRemote(ctx, cmp.Or(name, notes.HomeRemote()), use)
-}
-
-// dial returns a client for a remote, which acts as this copy's author. Traffic is counted in stats, unless it is nil.
-func (db *DB) dial(ctx context.Context, name string, stats *bucket.Stats) (*remote.Client, error) {
-	if err := db.findHomeAgain(ctx, name); err != nil {
 		return nil, err
 	}
-	client, err := dial.Host(ctx, db.repo, name, stats)
-	if err != nil {
-		return nil, err
+	hashes := make(map[string]string, len(branches))
+	for name, h := range branches {
+		hashes[name] = h.String()
 	}
-	return client, db.introduce(client)
+	return hashes, nil
 }
 
-// introduce tells a client whose laptop this is.
-func (db *DB) introduce(client *remote.Client) error {
+// Queued returns how many syncs were saved on a remote and not merged yet, when it was last fetched from.
+func (db *DB) Queued(remote string) (int, error) {
 	notes, err := db.repo.Metadata()
 	if err != nil {
-		return err
+		return 0, err
 	}
-	who, _ := db.sign(&repo.Work{Metadata: notes}) // an error is about the date
-	client.Options.Author = who.Author
-	return nil
+	return notes.Remotes[cmp.Or(remote, repo.Origin)].Queued, nil
+}
+
+// Pull fetches, and merges a remote's branch into the current one, which an empty name stands for. Unlike Sync, it
+// brings a clash to this copy.
+func (db *DB) Pull(ctx context.Context, remote, branch string) (MergeResult, error) {
+	return mergeResult(committing.Pull(ctx, db.laptop, remote, branch))
+}
+
+// A PushResult is what a push did.
+type PushResult struct {
+	Remote string `json:"remote"`
+	// Branch is the name of the branch or tag, and Commit its hash.
+	Branch string `json:"branch"`
+	Commit string `json:"commit"`
+	// Moved is false if the host had the commit there already.
+	Moved bool `json:"moved"`
+	// FilesSent counts the files of FILE cells that followed the commits.
+	FilesSent int `json:"files_sent,omitempty"`
+}
+
+// Push saves a branch or a tag on a remote, without merging; an empty name stands for the current branch. The error
+// may wrap ErrNotFastForward, ErrNotCurator, ErrUnknownOutcome, ErrUnreachable or ErrFilesUnsent.
+func (db *DB) Push(ctx context.Context, remoteName, name string) (PushResult, error) {
+	done, err := syncing.Push(ctx, db.laptop, remoteName, name)
+	return PushResult(done), err
+}
+
+// DeleteRemoteBranch deletes a branch from a host, where its commits stay readable. It reports whether the branch was there.
+func (db *DB) DeleteRemoteBranch(ctx context.Context, remoteName, branch string) (deleted bool, err error) {
+	return syncing.DeleteRemoteBranch(ctx, db.laptop, remoteName, branch)
 }

@@ -4,15 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
-	"slices"
-	"strings"
 
-	"tabletrail/internal/data/history"
+	"tabletrail/internal/base/seq"
 	"tabletrail/internal/data/rules"
-	"tabletrail/internal/data/table"
-	"tabletrail/internal/members"
-	"tabletrail/internal/remote"
+	"tabletrail/internal/laptop/gate"
+	"tabletrail/internal/laptop/roster"
 	"tabletrail/internal/repo"
 )
 
@@ -33,7 +29,7 @@ func (s *Snapshot) Rules() ([]Rule, error) {
 	if err != nil {
 		return nil, err
 	}
-	return convertAll(rules.All(), func(name string) Rule {
+	return seq.Map(rules.All(), func(name string) Rule {
 		if text, ok := set[name]; ok {
 			return Rule{Name: name, Value: text, Set: true}
 		}
@@ -47,45 +43,7 @@ func (s *Snapshot) Rules() ([]Rule, error) {
 // To have names proved also admits this laptop, and everybody but a curator who has synced from just one. The error
 // wraps ErrLockedOut if no curator would be left with a laptop that is admitted.
 func (db *DB) SetRules(ctx context.Context, values map[string]string) error {
-	return db.edit(ctx, func(w *repo.Work, who repo.Authorship) error {
-		before := w.Data
-		committed, err := db.repo.Graph.Catalog(w.Head)
-		for _, name := range slices.Sorted(maps.Keys(values)) {
-			switch {
-			case err != nil:
-			case strings.TrimSpace(values[name]) == "":
-				w.Data, err = rules.Unset(ctx, w.Data, name, committed)
-			default:
-				w.Data, err = rules.Set(ctx, w.Data, name, values[name])
-			}
-		}
-		if err == nil {
-			err = db.admitFirst(ctx, w, before, who.Author)
-		}
-		if err != nil {
-			return err
-		}
-		return rules.CheckWayIn(before, w.Data)
-	})
-}
-
-// admitFirst lists the first keys in a working set that has just come to have names proved.
-func (db *DB) admitFirst(ctx context.Context, w *repo.Work, before table.Snapshot, author string) error {
-	was, err := rules.Of(before)
-	if was.NamesProved || err != nil {
-		return err
-	}
-	if now, err := rules.Of(w.Data); !now.NamesProved || err != nil {
-		return err
-	}
-	if committed, err := rules.At(ctx, w.Repo.Graph, w.Head, w.Head); committed.NamesProved || err != nil {
-		return err
-	}
-	rows, err := db.firstKeys(ctx, w, author)
-	if err == nil {
-		w.Data, err = members.Put(ctx, w.Data, rows...)
-	}
-	return err
+	return roster.SetRules(ctx, db.laptop, values)
 }
 
 // SetRule is SetRules for one rule.
@@ -107,64 +65,10 @@ func (s *State) TrustsAuthor() (bool, error) {
 func (s *State) MayReview(ctx context.Context) (bool, error) {
 	shared, err := s.work.RemoteHead(repo.Survey, s.work.Branch)
 	if err == nil {
-		err = s.db.requireCurator(ctx, s.work, cmp.Or(shared, s.work.Head))
+		err = gate.RequireCurator(ctx, s.db.laptop, s.work, cmp.Or(shared, s.work.Head))
 	}
 	if errors.Is(err, ErrNotCurator) {
 		return false, nil
 	}
 	return err == nil, err
-}
-
-// requireCurator returns an error that wraps ErrNotCurator unless the rules of a shared commit let this copy's author review.
-func (db *DB) requireCurator(ctx context.Context, w *repo.Work, shared *history.Commit) error {
-	who, err := db.sign(w)
-	if err != nil {
-		return err
-	}
-	inForce, err := w.RulesAt(ctx, shared)
-	if err != nil {
-		return err
-	}
-	return db.requireCuratorUnder(inForce, "review", who.Author)
-}
-
-// requireCuratorToMerge is requireCurator if any of these commits is the head of a remote's review branch.
-func (db *DB) requireCuratorToMerge(ctx context.Context, w *repo.Work, branches history.Refs, sources ...repo.Source) error {
-	isMerged := func(name string) bool {
-		return slices.ContainsFunc(sources, func(src repo.Source) bool {
-			return src.Commit.Hash == branches[name] && !isSharedHead(branches, src)
-		})
-	}
-	if branches[w.Branch].IsZero() || !slices.ContainsFunc(remote.Reviews(branches, w.Branch), isMerged) {
-		return nil
-	}
-	shared, err := db.repo.Graph.Load(branches[w.Branch])
-	if err != nil {
-		return err
-	}
-	return db.requireCurator(ctx, w, shared)
-}
-
-// isSharedHead reports whether a source is named as a branch that holds no work for review, and is where a remote has that.
-func isSharedHead(branches history.Refs, src repo.Source) bool {
-	isShared := func(name string) bool { return branches[name] == src.Commit.Hash && !remote.IsReview(name) }
-	_, withoutRemote, _ := strings.Cut(src.Name, "/")
-	return isShared(src.Name) || isShared(withoutRemote)
-}
-
-// wouldBeHeld returns the reasons for which the survey's rules, as last heard of, would hold part of the current branch's
-// next sync. Before the first sync, it judges the last commit by its parent's rules.
-func wouldBeHeld(ctx context.Context, w *repo.Work) ([]string, error) {
-	if w.Branch != repo.MainBranch {
-		return nil, nil
-	}
-	shared, err := w.LastShared()
-	if shared == nil && err == nil {
-		shared, err = w.Repo.Graph.Load(w.Head.Parents[0])
-	}
-	if err != nil {
-		return nil, err
-	}
-	breaches, err := w.Breaches(ctx, shared, w.Head)
-	return reasonsOf(breaches), err
 }

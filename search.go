@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"tabletrail/internal/base/seq"
 	"tabletrail/internal/data/sqltext"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/query/browse"
@@ -84,12 +85,12 @@ func Fold(text string) string { return string(browse.AppendFolded(nil, []byte(te
 
 // QueryFor returns the SQL that selects some of the table's rows.
 func (t *Table) QueryFor(ids []RowID) string {
-	literals := convertAll(ids, func(id RowID) string { return fmt.Sprintf("x'%x'", []byte(id)) })
+	literals := seq.Map(ids, func(id RowID) string { return fmt.Sprintf("x'%x'", []byte(id)) })
 	return fmt.Sprintf("SELECT * FROM %s WHERE %s IN (%s)", sqltext.Quote(t.Name), scan.KeyColumn, strings.Join(literals, ", "))
 }
 
 func (s Search) query() browse.Query {
-	filters := convertAll(s.Filters, func(f Filter) browse.Filter {
+	filters := seq.Map(s.Filters, func(f Filter) browse.Filter {
 		return browse.Filter{Column: f.Column, Op: browse.Op(f.Op), Value: f.Value, AnyCase: f.AnyCase}
 	})
 	var beside []browse.Caption

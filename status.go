@@ -1,9 +1,13 @@
 package tabletrail
 
 import (
+	"cmp"
 	"context"
 
+	"tabletrail/internal/base/seq"
 	"tabletrail/internal/data/value"
+	"tabletrail/internal/laptop/desk"
+	"tabletrail/internal/laptop/syncing"
 	"tabletrail/internal/remote/ship"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/repo/inspect"
@@ -89,7 +93,7 @@ func (s *State) Status(ctx context.Context) (*Status, error) {
 	if err != nil {
 		return nil, err
 	}
-	held, own, err := s.countHeld(ctx, false)
+	held, own, err := desk.CountHeld(ctx, s.db.laptop, s.work, false)
 	if err != nil {
 		return nil, err
 	}
@@ -111,7 +115,7 @@ func (s *State) Status(ctx context.Context) (*Status, error) {
 	}
 	status := &Status{
 		Branch: found.Branch, Head: hashOf(found.Head), Version: found.Version, Clean: found.Clean,
-		Tables: convertAll(found.Tables, summaryOf), Views: convertAll(found.Views, viewDiffOf),
+		Tables: seq.Map(found.Tables, summaryOf), Views: seq.Map(found.Views, viewDiffOf),
 		Upstream: found.Upstream, Ahead: found.Ahead, Behind: found.Behind, Unmerged: found.Unmerged,
 		Unsaved: found.Unsaved, Shared: found.Shared, Queued: found.Queued, InQueue: found.InQueue, Rewound: found.Rewound, UnsharedTags: tags,
 		Home: home, OnCarrier: found.OnCarrier, ToCarry: found.ToCarry, Carriers: append([]string{}, found.Carriers...), WaitsOn: found.WaitsOn,
@@ -133,4 +137,83 @@ func (s *State) countUnsentFiles(status *Status) error {
 	onlyHere, err := ship.OnlyHere(w.Repo, w.Metadata, w.Head.Hash)
 	status.FilesOnCarrier = status.UnsentFiles - onlyHere.Files
 	return err
+}
+
+// A Safety answers "is my work safe?".
+type Safety string
+
+// The answers, from the worst to the best.
+const (
+	SafetyMerging     Safety = "merging"     // a merge is open
+	SafetyUncommitted Safety = "uncommitted" // there are uncommitted changes
+	SafetyUnknown     Safety = "unknown"     // the host may or may not have the commits, and the next Sync says which
+	SafetyLaptopOnly  Safety = "laptop-only" // some commits are nowhere else
+	SafetyRowsSaved   Safety = "rows-saved"  // the commits have left, and some of their files are nowhere else
+	SafetyOnCarrier   Safety = "on-carrier"  // some are on a carrier, and not yet in the survey
+	SafetyInReview    Safety = "in-review"   // the host has them all, and some wait for a curator
+	SafetySaved       Safety = "saved"       // the host has them all
+)
+
+// Safety returns the worst that is true of any of the current branch's work.
+func (s *Status) Safety() Safety {
+	switch {
+	case len(s.Merging) > 0:
+		return SafetyMerging
+	case !s.Clean:
+		return SafetyUncommitted
+	default:
+		return s.CommitSafety()
+	}
+}
+
+// CommitSafety is Safety for the commits alone.
+func (s *Status) CommitSafety() Safety {
+	unsaved := s.Unsaved > 0 && s.acknowledged == ""
+	switch {
+	case !s.Shared:
+		return SafetyLaptopOnly
+	case s.Rewound, unsaved && s.Unanswered:
+		return SafetyUnknown
+	case unsaved && s.OnCarrier != s.Unsaved:
+		return SafetyLaptopOnly
+	case s.UnsentFiles > s.FilesOnCarrier:
+		return SafetyRowsSaved
+	case unsaved || s.UnsentFiles > 0:
+		return SafetyOnCarrier
+	case s.waitsForReview():
+		return SafetyInReview
+	default:
+		return SafetySaved
+	}
+}
+
+func (s *Status) waitsForReview() bool {
+	if s.Unsaved > 0 {
+		return s.acknowledged == InReview
+	}
+	return s.OwnHeld > 0 || s.Ahead > s.InQueue && len(s.Reviews) > 0
+}
+
+// After returns a copy whose Safety also heeds a sync's report. A sync knows that the work is safe before this copy's
+// picture of the host has caught up, which may take long on a slow link.
+func (s *Status) After(report SyncReport) *Status {
+	after := *s
+	switch {
+	case report.Commit != s.Head.String():
+	case report.Home:
+		after.acknowledged = cmp.Or(report.RowsOutcome, report.Outcome)
+	default:
+		after.OnCarrier = after.Unsaved
+	}
+	return &after
+}
+
+// OnlyCarries reports whether none of the commits that the survey's home lacks is work of anyone who uses this copy.
+func (s *State) OnlyCarries() (bool, error) {
+	return syncing.OnlyCarries(s.db.laptop, s.work)
+}
+
+// UnsavedBranches names the branches, other than the current one, that have commits which neither it nor the survey's home has.
+func (s *State) UnsavedBranches() ([]string, error) {
+	return inspect.UnsavedBranches(s.work)
 }

@@ -4,12 +4,17 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
+	"time"
 
+	"tabletrail/internal/base/seq"
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/laptop/attached"
+	"tabletrail/internal/laptop/repair"
 	"tabletrail/internal/remote"
+	"tabletrail/internal/remote/dial"
+	"tabletrail/internal/remote/ship"
 	"tabletrail/internal/remote/upkeep"
 	"tabletrail/internal/repo"
-	"tabletrail/internal/storage/chunk"
 )
 
 // A Verification is what a check of this copy found. Damage is a result, and not an error.
@@ -31,20 +36,8 @@ type Verification struct {
 // Verify reads every chunk that a branch, a tag or an uncommitted change leads to, checks its hash, and checks each
 // index against its rows. It changes nothing.
 func (db *DB) Verify(ctx context.Context) (*Verification, error) {
-	found, err := db.repo.Verify(ctx)
-	if err != nil {
-		return nil, err
-	}
-	v := &Verification{}
-	v.set(found)
-	return v, db.verifyFiles(ctx, v)
-}
-
-func (v *Verification) set(found repo.Verified) {
-	v.Chunks = found.Chunks
-	v.Indexes = found.Indexes
-	v.Damage = found.Damage
-	v.Unreadable = found.Unreadable
+	found, err := repair.Verify(ctx, db.laptop)
+	return (*Verification)(found), err
 }
 
 // RepairOptions tune Repair. The zero value is ready to use.
@@ -55,24 +48,11 @@ type RepairOptions struct {
 	Lost func(error)
 }
 
-func (o RepairOptions) tell(lost []error) {
-	if o.Lost == nil {
-		return
-	}
-	for _, loss := range lost {
-		o.Lost(loss)
-	}
-}
-
 // Repair mends the database that Open would find from dir, even if it doesn't open: from its own files, and then from
 // a remote's. It drops nothing that can still be read, and returns what is left.
 func Repair(ctx context.Context, dir string, o RepairOptions) (*Verification, error) {
-	mended, err := repo.Mend(ctx, dir, repo.Options{})
-	v := &Verification{Repaired: mended.Repaired}
-	if mended.Lost != nil {
-		v.Lost = []error{mended.Lost}
-		o.tell(v.Lost)
-	}
+	options := repair.Options(o)
+	v, err := repair.Store(ctx, dir, options)
 	if err != nil {
 		return nil, err
 	}
@@ -80,49 +60,10 @@ func Repair(ctx context.Context, dir string, o RepairOptions) (*Verification, er
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(cmp.Or(db.repair(ctx, v, o), db.repairFiles(ctx, v, o)), db.CloseContext(ctx)); err != nil {
+	if err := errors.Join(cmp.Or(repair.Chunks(ctx, db.laptop, v, options), repair.Files(ctx, db.laptop, v, options)), db.CloseContext(ctx)); err != nil {
 		return nil, err
 	}
-	return v, nil
-}
-
-// repair mends whatever damage a database that opens still has, and adds its findings to v.
-func (db *DB) repair(ctx context.Context, v *Verification, o RepairOptions) error {
-	found, err := db.repo.Verify(ctx)
-	if err != nil {
-		return err
-	}
-	if len(found.Damage) == 0 {
-		v.set(found)
-		return nil
-	}
-	done, err := db.repo.Repair(ctx, db.supplier(o.Remote))
-	o.tell(done.Lost)
-	if len(done.Damage) == 0 {
-		if err != nil {
-			return err
-		}
-		v.Repaired = append(v.Repaired, found.Damage...)
-	}
-	v.set(done.Verified)
-	v.Reset = done.Reset
-	v.Lost = append(v.Lost, done.Lost...)
-	v.Unfinished = err
-	return nil
-}
-
-func (db *DB) supplier(name string) repo.Supplier {
-	return func(ctx context.Context, into chunk.Store) error {
-		dialled := false
-		err := db.onRemote(ctx, name, func(client *remote.Client) error {
-			dialled = true
-			return upkeep.Supply(ctx, client, into)
-		})
-		if !dialled {
-			return fmt.Errorf("the repair needs a host: %w", err)
-		}
-		return err
-	}
+	return (*Verification)(v), nil
 }
 
 // A RemoteVerification is what a check of a host found. Damage is a result, and not an error.
@@ -140,7 +81,7 @@ type RemoteVerification struct {
 // uploads again what is damaged, as far as this copy has it. With no name, it checks the survey's home.
 func (db *DB) VerifyRemote(ctx context.Context, name string, repair bool) (*RemoteVerification, error) {
 	var found upkeep.Verified
-	err := db.onRemoteOrHome(ctx, name, func(client *remote.Client) (err error) {
+	err := db.laptop.OnRemoteOrHome(ctx, name, func(client *remote.Client) (err error) {
 		name = client.Name
 		found, err = upkeep.Verify(ctx, client, repair)
 		return err
@@ -164,4 +105,98 @@ func (db *DB) VerifyRemote(ctx context.Context, name string, repair bool) (*Remo
 		v.Carrier = name
 	}
 	return v, nil
+}
+
+// FileVerifyOptions tune VerifyRemoteFiles. The zero value downloads every file.
+type FileVerifyOptions struct {
+	// SizesOnly checks that the host has each file's pieces, with their sizes, and downloads none.
+	SizesOnly bool
+	// Repair sends again the damaged files that this copy has.
+	Repair bool
+}
+
+// A FileVerification is what a check of a host's files found. Damage is a result, and not an error.
+type FileVerification struct {
+	Checked FileCount
+	// Damage names what is wrong, and Repaired what was wrong and has been put right.
+	Damage, Repaired []error
+	// Lost counts the files that the host once saved, and lacks. Those that this copy's cells still have are damage.
+	Lost int
+}
+
+// VerifyRemoteFiles checks the bytes of every FILE cell that a host has saved against their hash. It keeps none.
+func (db *DB) VerifyRemoteFiles(ctx context.Context, name string, o FileVerifyOptions) (*FileVerification, error) {
+	var found ship.Verified
+	err := db.laptop.OnRemoteOrHome(ctx, name, func(client *remote.Client) (err error) {
+		found, err = ship.Verify(ctx, client, ship.VerifyOptions(o))
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	result := &FileVerification{Checked: FileCount(found.Checked), Damage: found.Damage, Repaired: found.Repaired, Lost: found.Lost()}
+	if result.Lost == 0 {
+		return result, nil
+	}
+	return result, attached.Each(ctx, db.laptop, func(f value.File) {
+		if loss := found.Loss(f); loss != nil {
+			result.Damage = append(result.Damage, loss)
+		}
+	})
+}
+
+// A Recovery is what RecoverRemote found and did.
+type Recovery struct {
+	// Renewed is set if the host got a new identity, after which each copy's next Sync puts back what it has.
+	Renewed bool
+	// Repaired names the damage that this copy has put right, and Damage what it could not.
+	Repaired, Damage []error
+	// Rescued counts the commits that were found whole beside the damage. This copy's next Sync puts them back.
+	Rescued int
+	// Lost are the commits that the host once acknowledged and can't give any more, oldest first.
+	Lost []LostCommit
+	// LogLost is set if the host's log could not be read. Lost then lacks any work that was only in its lost part.
+	LogLost bool
+	// LostFiles counts the files of FILE cells that the host had saved and lacks. Each comes back with the next Sync of
+	// a copy that has it.
+	LostFiles int
+	// RescuedFiles counts those that were found whole though the log doesn't name them. This copy's next Sync sends them.
+	RescuedFiles int
+}
+
+// A LostCommit is one that a host can't give.
+type LostCommit struct {
+	Hash Hash `json:"commit"`
+	// Record is the first in the host's log that needs it, and Refs are the branches and tags that the record moved.
+	Record uint64   `json:"record"`
+	Refs   []string `json:"refs"`
+	// Gone is set if the commit itself was in a damaged file, so that nothing more is known of it. Otherwise it is still
+	// on the host, and only lacks an ancestor or some of its rows.
+	Gone    bool      `json:"-"`
+	Author  string    `json:"author,omitempty"`
+	Time    time.Time `json:"time,omitzero"`
+	Message string    `json:"message,omitempty"`
+}
+
+// RecoverRemote lets everyone go on with a host that was restored from a backup, emptied or damaged. It reads all that
+// the host holds, and mends what this copy can. A sound host is left as it is. It is safe to call it again.
+func (db *DB) RecoverRemote(ctx context.Context, name string) (*Recovery, error) {
+	client, err := dial.ToRecover(ctx, db.repo, cmp.Or(name, Origin))
+	if err == nil {
+		err = db.laptop.Introduce(client)
+	}
+	if err != nil {
+		return nil, err
+	}
+	done, err := upkeep.Recover(ctx, client)
+	if err != nil {
+		return nil, err
+	}
+	lost := seq.Map(done.Lost, func(c upkeep.LostCommit) LostCommit {
+		return LostCommit{Hash: hashOf(c.Hash), Record: c.Record, Refs: c.Refs, Gone: c.Gone, Author: c.Author, Time: c.Time, Message: c.Message}
+	})
+	return &Recovery{
+		Renewed: done.Renewed, Repaired: done.Repaired, Damage: done.Damage, Rescued: done.Rescued, Lost: lost, LogLost: done.LogLost,
+		LostFiles: done.LostFiles, RescuedFiles: done.RescuedFiles,
+	}, nil
 }

@@ -7,20 +7,19 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"tabletrail/internal/laptop"
+	"tabletrail/internal/laptop/syncing"
 	"tabletrail/internal/remote/dial"
-	"tabletrail/internal/remote/ship"
 	"tabletrail/internal/remote/watch"
-	"tabletrail/internal/repo"
-	"tabletrail/internal/repo/inspect"
 )
 
 // reopenWatchedAfter is how long Watch keeps a database open, since that keeps its old files from being removed.
 const reopenWatchedAfter = 10 * time.Minute
 
-// WatchSetting is the setting that is "on" if the page watches this copy. Commits are then saved without a click, which
+// WatchSetting is "page.watch", which is "on" if the page watches this copy. Commits are then saved without a click, which
 // gains no speed. It is off because what has been sent can't be undone, and a link may be metered. Turn it on for
 // people who forget to sync. No journal entry measures it.
-const WatchSetting = "page.watch"
+const WatchSetting = laptop.WatchSetting
 
 // WatchOptions say what Watch does, and who listens. The zero value is ready to use.
 type WatchOptions struct {
@@ -91,21 +90,12 @@ func (w *watched) due() (due bool, err error) {
 	if _, err := dial.Stored(w.db.repo, w.Remote); err != nil {
 		return false, err
 	}
-	due, err = hasAnythingFor(s.work, w.Remote)
+	due, err = syncing.HasAnythingFor(s.work, w.Remote)
 	due = due || w.AtStart
 	if !due && err == nil {
 		w.idle = version
 	}
 	return due, err
-}
-
-func hasAnythingFor(w *repo.Work, remote string) (bool, error) {
-	unsaved, _, err := inspect.Unsaved(w, remote)
-	if len(unsaved) > 0 || err != nil || !ship.MaySend(w.Metadata, remote) {
-		return len(unsaved) > 0, err
-	}
-	files, err := ship.Unsent(w.Repo, w.Metadata, remote, w.Head.Hash)
-	return files.Files > 0, err
 }
 
 func (w *watched) sync(ctx context.Context) (err error) {

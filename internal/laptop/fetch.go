@@ -1,0 +1,70 @@
+package laptop
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"tabletrail/internal/base/async"
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/members/audit"
+	"tabletrail/internal/remote"
+	"tabletrail/internal/repo"
+)
+
+// Fetch downloads what a remote has gained, checks the names on it, and returns its branches.
+func (l *Laptop) Fetch(ctx context.Context, name string) (history.Refs, error) {
+	before, err := l.Repo.View()
+	if err == nil {
+		err = l.OnRemote(ctx, name, func(client *remote.Client) error { return client.Fetch(ctx) })
+	}
+	if err == nil {
+		err = l.CheckArrivals(ctx, before)
+	}
+	if err != nil {
+		return nil, err
+	}
+	notes, err := l.Repo.Metadata()
+	if err != nil {
+		return nil, err
+	}
+	return notes.RemoteBranches(name)
+}
+
+// CheckArrivals checks what main has gained since the database was as before. It goes on from the same place next
+// time if it fails.
+func (l *Laptop) CheckArrivals(ctx context.Context, before *repo.Work) error {
+	was, err := before.RemoteHead(repo.Survey, repo.MainBranch)
+	if err == nil {
+		err = audit.CatchUp(context.WithoutCancel(ctx), l.Repo, was)
+	}
+	if err != nil {
+		return fmt.Errorf("can't check the names on what has arrived: %w", err)
+	}
+	return nil
+}
+
+// checkEvery is how often a long sync checks what it has downloaded so far.
+const checkEvery = 500 * time.Millisecond
+
+// CheckMeanwhile calls CheckArrivals again and again until it is stopped, so that little is left to check when a sync ends.
+func (l *Laptop) CheckMeanwhile(ctx context.Context, before *repo.Work) (stop func()) {
+	if before.Data.Catalog.Table(table.KeysTable) == nil {
+		return func() {}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() {
+		for async.Pause(ctx, checkEvery) {
+			if l.CheckArrivals(ctx, before) != nil { // the last check tells of it
+				return
+			}
+		}
+	})
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}

@@ -1,0 +1,85 @@
+package hosts
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"tabletrail/internal/laptop"
+	"tabletrail/internal/members/audit"
+	"tabletrail/internal/remote"
+	"tabletrail/internal/remote/dial"
+	"tabletrail/internal/repo"
+)
+
+// Clone copies a remote into dir, and gives the copy some settings before it is finished. If it is cut short, the same
+// call goes on from where it was.
+func Clone(ctx context.Context, stored repo.Remote, dir, seed string, settings map[string]string, o repo.Options) (_ *repo.Repo, err error) {
+	made := FirstMissing(dir, filepath.Join(dir, repo.Folder))
+	var r *repo.Repo
+	if seed == "" {
+		r, err = repo.Create(dir, o)
+	} else {
+		r, err = repo.CreateFrom(dir, seed, o)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := cloneInto(ctx, r, stored, settings); err != nil {
+		notes, unread := r.Metadata()
+		barren := errors.Is(err, remote.ErrEmpty) || unread == nil && notes.Remotes[repo.Origin].Seen == stored.Seen
+		err = errors.Join(fmt.Errorf("cloning %s: %w", stored.URL, err), r.Close())
+		if made != "" && seed == "" && barren { // there is nothing to go on from
+			_ = os.RemoveAll(filepath.Join(dir, repo.Folder))
+			_ = os.Remove(made)
+		}
+		return nil, err
+	}
+	return r, nil
+}
+
+// FirstMissing returns the first of some paths that doesn't exist, if any.
+func FirstMissing(paths ...string) string {
+	for _, path := range paths {
+		if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+			return path
+		}
+	}
+	return ""
+}
+
+func cloneInto(ctx context.Context, r *repo.Repo, stored repo.Remote, settings map[string]string) error {
+	err := r.ChangeMetadata(func(n *repo.Metadata) error {
+		if earlier := n.Remotes[repo.Origin]; earlier.URL == stored.URL {
+			stored.Branches = earlier.Branches
+			stored.Tags = earlier.Tags
+			stored.Seen = earlier.Seen
+			stored.Landings = earlier.Landings
+			stored.Cargo = earlier.Cargo
+			stored.Shipments = earlier.Shipments
+			stored.LostShipments = earlier.LostShipments
+		}
+		n.Remotes[repo.Origin] = stored
+		laptop.ApplySettings(n, settings)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	host, err := dial.Host(ctx, r, repo.Origin, nil)
+	if err != nil {
+		return err
+	}
+	if err = host.Clone(ctx); errors.Is(err, remote.ErrEmpty) {
+		return fmt.Errorf("%w: check the address, or sync the first copy to it", remote.ErrEmpty)
+	}
+	if err != nil {
+		return err
+	}
+	// The copy is finished, and can't be cloned again. If this check fails, main is taken as it is, as a long history is.
+	_ = audit.Begin(context.WithoutCancel(ctx), r)
+	return nil
+}

@@ -1,0 +1,155 @@
+package syncing
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"tabletrail/internal/base/async"
+	"tabletrail/internal/laptop"
+	"tabletrail/internal/laptop/attached"
+	"tabletrail/internal/remote"
+	"tabletrail/internal/remote/land"
+	"tabletrail/internal/remote/ship"
+	"tabletrail/internal/repo"
+)
+
+// A fileSync is the part of one sync that follows the rows.
+type fileSync struct {
+	host   *remote.Client
+	before *repo.Work
+	watch  *syncWatch
+	// counting finds the files that are due, beside the saving of the rows.
+	counting *async.Task[ship.Tally]
+	// told is set if the work had no files to wait for.
+	told bool
+	// metLosses is set if the laptop has just learnt that the host may have lost files.
+	metLosses bool
+}
+
+func newFileSync(host *remote.Client, before *repo.Work, watch *syncWatch) *fileSync {
+	return &fileSync{host: host, before: before, watch: watch, counting: async.Start(func() (ship.Tally, error) {
+		return ship.Unsent(before.Repo, before.Metadata, host.Name, before.Head.Hash)
+	})}
+}
+
+// rowsSaved returns the function that hears that the rows are safe. With no file to send, all the work is.
+func (f *fileSync) rowsSaved(o Options) func(land.Report) {
+	known := f.host.Mirror.Identity
+	return func(r land.Report) {
+		w := f.watch
+		due, err := f.counting.Wait()
+		mayHaveLost := f.host.Current().Identity != known && !f.before.Metadata.Remotes[f.host.Name].Shipments.IsZero()
+		f.told = due.Files == 0 && err == nil && !mayHaveLost && !f.endsHearsay()
+		w.rowsSaved = time.Since(w.began)
+		w.unsent = ship.Tally(due)
+		w.awaitsFiles = !f.told
+		if f.told {
+			w.saved = w.rowsSaved
+		}
+		if o.RowsSaved != nil {
+			o.RowsSaved(w.describe(r))
+		}
+		if o.Saved != nil && f.told {
+			o.Saved(w.describe(r))
+		}
+	}
+}
+
+// endsHearsay reports whether the host is the home, of whose files the laptop has so far had only carriers' receipts. It
+// may have been restored since.
+func (f *fileSync) endsHearsay() bool {
+	n := f.before.Metadata
+	hadReceipts := len(n.RemotesThatAre(repo.Home)) == 0 && len(n.RemotesThatAre(repo.Carrier)) > 0
+	return hadReceipts && f.host.AtHome() && !f.host.Repo.Files.IsUnused()
+}
+
+// send sends the files, unless the link has ended. The error wraps ErrFilesUnsent.
+func (f *fileSync) send(ctx context.Context, o Options, rows land.Report) error {
+	w := f.watch
+	sent := ship.Sent{Left: ship.Tally(w.unsent)}
+	err := context.Cause(ctx)
+	if errors.Is(rows.Behind, remote.ErrUnreachable) {
+		err = rows.Behind
+	}
+	if err == nil && f.endsHearsay() {
+		err = ship.Claim(ctx, f.host.Repo, repo.WholeHistory)
+	}
+	if err == nil {
+		sent, err = ship.Send(ctx, f.host, rows.Commit, func(left ship.Tally) {
+			w.unsent = ship.Tally(left)
+			if o.SendingFiles != nil {
+				o.SendingFiles(w.describe(rows))
+			}
+		})
+	}
+	w.filesSent, w.unsent = ship.Tally(sent.Saved), ship.Tally(sent.Left)
+	f.metLosses = sent.MetLosses
+	switch {
+	case f.told:
+	case err != nil:
+		return attached.UnsentError(sent.Left, err)
+	default:
+		w.awaitsFiles = false
+		w.listener(&w.saved, o.Saved)(rows)
+	}
+	return nil
+}
+
+// tellLosses says, once, how many files a recovered host still lacks.
+func (f *fileSync) tellLosses(report *Report) {
+	r := f.host.Repo
+	notes, err := r.Metadata()
+	if !f.metLosses || err != nil {
+		return
+	}
+	if lost, _ := ship.CountLost(r, notes, f.host.Name); lost > 0 { // Files tells of a failure
+		report.Notes = append(report.Notes, fmt.Sprintf("%s has lost files that were saved, and still lacks %d. Each comes back with the next sync of a laptop that has it", f.host.Name, lost))
+	}
+}
+
+// carry takes on the files that a carrier has and the survey's home lacks.
+func (f *fileSync) carry(ctx context.Context, report *Report) {
+	if report.AtHome || report.Behind != nil && !errors.Is(report.Behind, remote.ErrClosed) || ctx.Err() != nil {
+		return
+	}
+	taken, err := ship.Carry(ctx, f.host, f.before.Metadata)
+	report.FilesToCarry = ship.Tally(taken)
+	if err != nil {
+		report.Notes = append(report.Notes, fmt.Sprint("this laptop can't take all of the crew's files along: ", err))
+	}
+}
+
+// fetchFilesLeft gives the home the files that it turns out to lack, from the carriers whose news this sync has brought
+// there. On the carrier, the laptop could not tell a loss from its own old news of the home.
+func fetchFilesLeft(ctx context.Context, l *laptop.Laptop, f *fileSync, report *Report) {
+	notes, err := l.Repo.Metadata()
+	if !report.AtHome || report.Behind != nil || f.watch.unsent.Files > 0 || ctx.Err() != nil || err != nil {
+		return
+	}
+	for _, name := range notes.RemotesThatAre(repo.Carrier) {
+		if was := f.before.Metadata.Remotes[name]; was.Branches == was.Delivered {
+			continue
+		}
+		left, err := ship.AnyLeftOn(l.Repo, notes, name)
+		if left {
+			err = copyFiles(ctx, l, name, f)
+		}
+		if err != nil {
+			report.Notes = append(report.Notes, fmt.Sprintf("%s has files that the survey's home may lack, so sync with it and with the home again: %v", name, err))
+		}
+	}
+}
+
+// copyFiles sends a carrier's files on. It doesn't fetch from the home again, so the report still names the head that was last seen.
+func copyFiles(ctx context.Context, l *laptop.Laptop, from string, f *fileSync) error {
+	source, err := l.Dial(ctx, from, nil)
+	if err != nil {
+		return err
+	}
+	copied, err := ship.Copy(ctx, source, f.host)
+	f.watch.filesSent.Files += copied.Files
+	f.watch.filesSent.Bytes += copied.Bytes
+	return err
+}

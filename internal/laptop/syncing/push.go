@@ -1,0 +1,83 @@
+package syncing
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/laptop"
+	"tabletrail/internal/laptop/attached"
+	"tabletrail/internal/laptop/gate"
+	"tabletrail/internal/remote"
+	"tabletrail/internal/repo"
+)
+
+// A PushResult is what a push did.
+type PushResult struct {
+	Remote    string
+	Branch    string
+	Commit    string
+	Moved     bool
+	FilesSent int
+}
+
+// Push saves a branch or a tag on a remote, without merging; an empty name stands for the current branch.
+func Push(ctx context.Context, l *laptop.Laptop, remoteName, name string) (PushResult, error) {
+	if err := prepareToSend(ctx, l); err != nil {
+		return PushResult{}, err
+	}
+	w, err := l.Repo.View()
+	if err != nil {
+		return PushResult{}, err
+	}
+	result := PushResult{Remote: cmp.Or(remoteName, repo.Origin), Branch: cmp.Or(name, w.Branch)}
+	err = l.OnRemote(ctx, result.Remote, func(client *remote.Client) error {
+		tip, isTag, err := tipOf(w, result.Branch)
+		if err != nil {
+			return err
+		}
+		push := client.Push
+		if isTag {
+			push = client.PushTag
+		}
+		gate.Guard(l, client)
+		result.Commit = tip.Hash.String()
+		if result.Moved, err = push(ctx, result.Branch, tip); err == nil {
+			result.FilesSent, err = attached.Push(ctx, client, tip.Hash)
+		}
+		if err == nil && result.Moved && result.Branch == repo.MainBranch && !client.AtHome() {
+			_ = client.TellOfHome(ctx) // the push is done, and the next sync there tells it too
+		}
+		return err
+	})
+	return result, err
+}
+
+// tipOf returns the commit of the branch with a name, or else of the tag.
+func tipOf(w *repo.Work, name string) (tip *history.Commit, isTag bool, err error) {
+	head := w.Branches[name]
+	isTag = head.IsZero()
+	if isTag {
+		tags, err := w.AllTags()
+		if err != nil {
+			return nil, false, err
+		}
+		head = cmp.Or(w.Tags[name], tags[name])
+	}
+	if head.IsZero() {
+		return nil, false, fmt.Errorf("there is no branch or tag %s", name)
+	}
+	tip, err = w.Repo.Graph.Load(head)
+	return tip, isTag, err
+}
+
+// DeleteRemoteBranch deletes a branch from a host, where its commits stay readable.
+func DeleteRemoteBranch(ctx context.Context, l *laptop.Laptop, remoteName, branch string) (deleted bool, err error) {
+	err = l.OnRemote(ctx, remoteName, func(client *remote.Client) (err error) {
+		gate.Guard(l, client)
+		deleted, err = client.Delete(ctx, branch)
+		return err
+	})
+	return deleted, err
+}

@@ -1,0 +1,136 @@
+// Package syncing is one whole sync or push, as a person sees it. A sync commits, sends changes to the members, has
+// remote/land exchange the rows, sends the files, and reports what became of it all.
+package syncing
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"tabletrail/internal/bucket"
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/laptop"
+	"tabletrail/internal/laptop/committing"
+	"tabletrail/internal/laptop/news"
+	"tabletrail/internal/laptop/roster"
+	"tabletrail/internal/remote"
+	"tabletrail/internal/remote/land"
+	"tabletrail/internal/remote/ship"
+	"tabletrail/internal/repo"
+)
+
+// Options say what a sync does, and who listens.
+type Options struct {
+	Remote                  string
+	Message                 string
+	KeepEdits               bool
+	Committed               func(committing.Result)
+	Saved                   func(Report)
+	RowsSaved, SendingFiles func(Report)
+	Merged                  func(Report)
+	UpToDate                func(Report)
+	FarBehind               func()
+	Leading                 func()
+	Joining                 func()
+}
+
+// Sync saves the current branch's commits on the host, merged with everyone's, and brings this copy up to date.
+func Sync(ctx context.Context, l *laptop.Laptop, o Options) (Report, error) {
+	began := time.Now()
+	stats := &bucket.Stats{}
+	host, err := l.Dial(ctx, cmp.Or(o.Remote, repo.Origin), stats)
+	if err == nil && o.Message != "" {
+		err = commitBeforeSync(ctx, l, o)
+	}
+	if err == nil {
+		err = prepareToSend(ctx, l)
+	}
+	if err != nil {
+		return Report{}, err
+	}
+	before, err := l.Repo.View()
+	if err != nil {
+		return Report{}, err
+	}
+	first := sendMembersFirst(ctx, l, before, host.Name)
+	who, err := l.Sign(before)
+	if err != nil {
+		return Report{}, err
+	}
+	if o.FarBehind != nil {
+		host.Options.FarBehind = o.FarBehind
+	}
+	watch := &syncWatch{began: began, stats: stats}
+	files := newFileSync(host, before, watch)
+	defer files.counting.Join()
+	stopChecking := l.CheckMeanwhile(ctx, before)
+	var arrived []news.Item
+	done, err := land.Sync(ctx, host, land.Options{
+		Who:        who,
+		KeepEdits:  o.KeepEdits || o.Message != "", // another writer may have gone on since that commit
+		Understudy: understudy(l),
+		Hurried:    ship.MaySend(before.Metadata, host.Name),
+		Saved:      files.rowsSaved(o),
+		Merged:     watch.listener(&watch.merged, o.Merged),
+		UpToDate:   watch.listener(&watch.upToDate, o.UpToDate),
+		Leading:    o.Leading,
+		Joining:    o.Joining,
+		Moved: func(w *repo.Work, was, now *history.Commit) {
+			arrived = append(arrived, news.Keep(w, who.Author, was, now)...)
+		},
+	})
+	stopChecking()
+	if errors.Is(err, land.ErrClashes) {
+		return pullAndSync(ctx, l, o, host.Name)
+	}
+	if err != nil {
+		return Report{}, first.explain(err)
+	}
+	watch.upToDate = cmp.Or(watch.upToDate, time.Since(began))
+	report := watch.describe(done)
+	completeReport(ctx, l, &report, before, host.Name, arrived)
+	if errors.Is(done.Behind, remote.ErrClosed) { // it can take no files either
+		files.carry(ctx, &report)
+		return report, nil
+	}
+	addLooseEnds(ctx, l, &report, before, done)
+	unsent := files.send(ctx, o, done)
+	files.tellLosses(&report)
+	files.carry(ctx, &report)
+	fetchFilesLeft(ctx, l, files, &report)
+	watch.update(&report)
+	return report, unsent
+}
+
+// pullAndSync is Sync for a side branch that clashes with the host's.
+func pullAndSync(ctx context.Context, l *laptop.Laptop, o Options, remoteName string) (Report, error) {
+	pulled, err := committing.Pull(ctx, l, remoteName, "")
+	if errors.Is(err, repo.ErrDirty) {
+		return Report{}, fmt.Errorf("this branch clashes with %s's, which can't be settled yet: %w", remoteName, err)
+	}
+	if err := cmp.Or(err, pulled.Err()); err != nil {
+		return Report{}, err
+	}
+	return Sync(ctx, l, o)
+}
+
+func commitBeforeSync(ctx context.Context, l *laptop.Laptop, o Options) error {
+	done, err := committing.Commit(ctx, l, o.Message, func(*repo.Work) error { return nil })
+	if err == nil && o.Committed != nil {
+		o.Committed(done)
+	}
+	if errors.Is(err, repo.ErrNothingToCommit) {
+		return nil
+	}
+	return err
+}
+
+// prepareToSend lists this laptop's key if that is due, and owes the files that may be only here.
+func prepareToSend(ctx context.Context, l *laptop.Laptop) error {
+	if err := roster.JoinBeforeSending(ctx, l); err != nil {
+		return err
+	}
+	return ship.Claim(ctx, l.Repo, repo.SinceShared)
+}
