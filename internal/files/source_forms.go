@@ -17,7 +17,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 
@@ -300,35 +299,23 @@ func (im *importer) typePhotos(ctx context.Context) error {
 	return err
 }
 
-// placeKey matches the key of a repeat's row. It has all of that but the row's number, and before that the submission's key.
-var placeKey = regexp.MustCompile(`^(([^/]+)/.*)\[(\d+)\]$`)
-
-// placeOfRow returns the parts of such a key, or nil.
-func (d *draft) placeOfRow(key []byte) []string {
-	if len(d.layout.KeyColumns) != 1 || !bytes.Contains(key, []byte("[")) {
-		return nil
-	}
-	row := d.layout.NewRow()
-	if row.Reset(key, nil) != nil {
-		return nil
-	}
-	return placeKey.FindStringSubmatch(string(row.Column(d.layout.KeyColumns[0]).Bytes()))
-}
-
 func keyOfPlace(siblings string, n int) []byte {
 	return value.AppendKey(nil, value.Text(fmt.Sprintf("%s[%d]", siblings, n)))
 }
 
 // leftRepeat reports whether a row that a download lacks has been taken out of a submission that it has.
 func (d *draft) leftRepeat(key []byte) bool {
-	place := d.placeOfRow(key)
-	return place != nil && (d.feed.submissions[place[2]] || d.holds(keyOfPlace(place[1], 1)))
+	place, ok := d.layout.RepeatKey(key)
+	return ok && (d.feed.submissions[place.Submission] || d.holds(keyOfPlace(place.Siblings, 1)))
 }
 
 // isOtherRepeat reports whether a repeat's row that a download changes may be another that has moved up to its place. One
 // that only gains a photo is the same.
 func (d *draft) isOtherRepeat(key, was, is []byte) bool {
-	if d.feed == nil || d.feed.source.ExactKeys || d.placeOfRow(key) == nil {
+	if d.feed == nil || d.feed.source.ExactKeys {
+		return false
+	}
+	if _, ok := d.layout.RepeatKey(key); !ok {
 		return false
 	}
 	before, beforeErr := origin.Decode(d.layout, key, was)
@@ -342,49 +329,24 @@ func (d *draft) isOtherRepeat(key, was, is []byte) bool {
 	})
 }
 
-// askDeletedRepeats returns a Question if a repeat's row that has been deleted here may be back in another place.
-func (im *importer) askDeletedRepeats(_ context.Context, d *draft) error {
-	for i := 0; im.feed != nil && i < len(d.replaced); i++ {
-		siblings := d.placeOfRow(d.replaced[i])[1]
-		for n := 1; ; n++ {
-			key := keyOfPlace(siblings, n)
-			was, wasThere, wasErr := d.base.Get(key)
-			is, _, isErr := d.rows.Get(key)
-			_, isKept, keptErr := d.current.Get(key)
-			if err := errors.Join(wasErr, isErr, keptErr); err != nil {
-				return err
-			}
-			if !wasThere {
-				break
-			}
-			if !isKept && !isSameRow(was, is) {
-				why := fmt.Sprintf("the rows of a repeat have changed or moved, so %s, which was deleted here, may come back as %s: "+
-					"if it does, delete it again", d.layout.DescribeKey(key), d.layout.DescribeKey(d.replaced[i]))
-				return &Question{Kind: AskKeys, Why: why, Choices: []Choice{keptKeys}}
-			}
-		}
-	}
-	return nil
-}
-
 // askRenumberedRepeats returns a Question if a file that is no source's changes a repeat's row, and lacks a later one.
 func (im *importer) askRenumberedRepeats(_ context.Context, d *draft) error {
 	if im.feed != nil || im.ExactKeys || d.labels != nil || d.Changed == 0 || len(d.odd.columns) == 0 {
 		return nil
 	}
 	for change, err := range tree.Diff(d.base, d.rows) {
-		place := d.placeOfRow(change.Key)
-		if err != nil || place == nil {
+		place, ok := d.layout.RepeatKey(change.Key)
+		if err != nil || !ok {
 			return err
 		}
 		if change.Old == nil || change.New == nil {
 			continue
 		}
-		n, _ := strconv.Atoi(place[3]) // which is digits
-		for d.holds(keyOfPlace(place[1], n)) {
+		n := place.Number
+		for d.holds(keyOfPlace(place.Siblings, n)) {
 			n++
 		}
-		if _, isLacked, err := d.base.Get(keyOfPlace(place[1], n)); err != nil || isLacked {
+		if _, isLacked, err := d.base.Get(keyOfPlace(place.Siblings, n)); err != nil || isLacked {
 			return cmp.Or(err, im.renumbered(change.Key))
 		}
 	}
