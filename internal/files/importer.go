@@ -168,6 +168,7 @@ func (im *importer) nameColumns() (err error) {
 	}
 	if im.feed != nil {
 		s.isDownload = true
+		im.feed.addOmittedMembers(s)
 		im.feed.narrow(&im.ImportOptions, s.Names)
 	}
 	if s.places, err = wanted(s.Names, im.Ignore); err != nil {

@@ -46,9 +46,12 @@ type feed struct {
 	next download
 	// rows are the part as it was last downloaded.
 	rows tree.Tree
-	// earlier are the roots of the downloads before that, and headings are this one's, as it has them.
+	// earlier are the roots of the downloads before that, and headings are this one's, before any is renamed.
 	earlier  []chunk.Hash
 	headings []string
+	// members are the headings of all its downloads in JSON. This one has only the first width of its headings itself.
+	members []string
+	width   int
 }
 
 func importSource(ctx context.Context, r *repo.Repo, name string, data *io.SectionReader, o ImportOptions) (*Imported, error) {
@@ -59,7 +62,7 @@ func importSource(ctx context.Context, r *repo.Repo, name string, data *io.Secti
 }
 
 func (j *sourceImport) run(ctx context.Context, name string, data *io.SectionReader) (_ *Imported, err error) {
-	if name, err = j.recall(name); err != nil {
+	if name, err = j.recall(ctx, name); err != nil {
 		return nil, err
 	}
 	parts, done, err := j.unpack(ctx, data)
@@ -93,8 +96,8 @@ func (j *sourceImport) run(ctx context.Context, name string, data *io.SectionRea
 }
 
 // recall reads the source's past, adds the options that it remembers, and returns the name of its table.
-func (j *sourceImport) recall(name string) (_ string, err error) {
-	if j.pasts, err = recallSource(j.work, j.Source); err != nil {
+func (j *sourceImport) recall(ctx context.Context, name string) (_ string, err error) {
+	if j.pasts, err = recallSource(ctx, j.work, j.Source); err != nil {
 		return "", err
 	}
 	var l *table.Layout
@@ -217,7 +220,7 @@ func (j *sourceImport) finish(ctx context.Context, conflicts int64) (*Imported, 
 func (im *importer) fitFeed(ctx context.Context) (err error) {
 	f := im.feed
 	headings := slices.Clone(im.sheet.Names)
-	f.next = download{Source: im.Source, Part: f.name, IsNewTable: im.sheet.fresh, Headings: map[string]table.ID{}}
+	f.next = download{Source: im.Source, Part: f.name, IsNewTable: im.sheet.fresh, Headings: map[string]table.ID{}, Members: f.members}
 	if f.past != nil {
 		maps.Copy(f.next.Headings, f.past.last.Headings)
 	}
@@ -233,7 +236,7 @@ func (im *importer) fitFeed(ctx context.Context) (err error) {
 		return err
 	}
 	l := im.table.Layout
-	if l.Keyless() || slices.ContainsFunc(l.KeyColumns, func(i int) bool { return !slices.Contains(im.sheet.places, i) }) {
+	if l.Keyless() || slices.ContainsFunc(l.KeyColumns, func(i int) bool { return !slices.Contains(im.sheet.places[:f.width], i) }) {
 		return fmt.Errorf("a source's rows are known by their keys, so %s needs a key, and the download must have it", l.Name)
 	}
 	for at, i := range im.sheet.places {
@@ -299,7 +302,9 @@ func (im *importer) refitFed(ctx context.Context) error {
 		case s.places[at] < 0:
 		case i >= 0:
 			s.Names[at] = l.Columns[i].Name
-			known++
+			if at < im.feed.width {
+				known++
+			}
 		case isKnown:
 			s.places[at] = ignored
 		case names.find(heading) < 0:

@@ -12,6 +12,7 @@ import (
 	"strconv"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/grid"
@@ -22,9 +23,9 @@ import (
 )
 
 // Each import of a source leaves a field in its commit, with the rows in which its download differed from the last. Those
-// fields add up to the last download, on any laptop. An import that has been taken back leaves its field out of the sum.
+// fields add up to the last download, on any laptop. What has been taken back or turned down is left out of the sum.
 
-// A download is what such a field says. The field's two trees have the rows that were added or changed, and those that went.
+// A download is what such a field says. The field's two trees have the rows that changed, as they are and as they were.
 type download struct {
 	// Import is the ID of its history.Import.
 	Import string `json:"import"`
@@ -36,12 +37,16 @@ type download struct {
 	Options sourceOptions `json:"options,omitzero"`
 	// Headings has the column of every heading that the part has ever had.
 	Headings map[string]table.ID `json:"headings"`
+	// Members are all the headings that it has had in JSON.
+	Members []string `json:"members,omitempty"`
 	// Brought names the columns in which it had a value that the last one lacked. A commit must show some of each.
 	Brought map[table.ID]string `json:"brought,omitempty"`
 	// Schema is that of the trees.
 	Schema table.Schema `json:"schema"`
 
-	trees []chunk.Hash
+	field history.Field
+	// declined are the changes to its table that were held from its sync, and turned down.
+	declined []table.TableDelta
 }
 
 // sourceOptions are the ImportOptions that a source remembers.
@@ -129,10 +134,9 @@ type sourcePast struct {
 	last      *download
 }
 
-// recallSource returns the pasts of a source's parts. A curator who turns rows down has decided on them, so they stay
-// downloaded.
-func recallSource(w *repo.Work, name string) (map[string]*sourcePast, error) {
-	fields, err := w.Recorded(history.TagDownload)
+// recallSource returns the pasts of a source's parts.
+func recallSource(ctx context.Context, w *repo.Work, name string) (map[string]*sourcePast, error) {
+	fields, declined, err := w.Downloads(ctx)
 	if len(fields) == 0 {
 		return nil, err
 	}
@@ -140,24 +144,62 @@ func recallSource(w *repo.Work, name string) (map[string]*sourcePast, error) {
 	if err != nil {
 		return nil, err
 	}
-	pasts := map[string]*sourcePast{}
+	parts := map[string][]*download{}
 	for _, f := range fields {
-		d := &download{trees: f.Trees}
-		if err := json.Unmarshal(f.Bytes, d); err != nil || len(f.Trees) != 2 {
+		d := &download{field: f}
+		if err := json.Unmarshal(f.Bytes, d); err != nil {
 			return nil, fmt.Errorf("%w: the record of a download", chunk.ErrCorrupt)
 		}
 		if table.Fold(d.Source) != table.Fold(name) || slices.ContainsFunc(undone, func(u history.Field) bool { return string(u.Bytes) == d.Import }) {
 			continue
 		}
-		past := pasts[d.Part]
-		if past == nil || past.table != f.Table || d.IsNewTable {
-			past = &sourcePast{table: f.Table}
-			pasts[d.Part] = past
+		d.declined = slices.DeleteFunc(slices.Clone(declined[d.Import]), func(t table.TableDelta) bool { return t.Layout().ID != f.Table })
+		if !slices.ContainsFunc(d.declined, isRedefined) { // or else all its changes to the table were turned down
+			parts[d.Part] = append(parts[d.Part], d)
+		}
+	}
+	pasts := map[string]*sourcePast{}
+	for part, downloads := range parts {
+		pasts[part] = pastOf(w.Data.Catalog, downloads)
+	}
+	return pasts, nil
+}
+
+// pastOf keeps the downloads into the part's present table, since that was made.
+func pastOf(catalog *table.Catalog, all []*download) (past *sourcePast) {
+	for _, d := range all {
+		id := d.field.Table
+		if past != nil && withID(catalog, past.table) != nil && withID(catalog, id) == nil {
+			continue
+		}
+		if past == nil || past.table != id || d.IsNewTable {
+			past = &sourcePast{table: id}
 		}
 		past.downloads = append(past.downloads, d)
 		past.last = d
 	}
-	return pasts, nil
+	l := withID(catalog, past.table)
+	for _, other := range all {
+		for i := 0; l != nil && other.IsNewTable && other.field.Table != l.ID && i < len(past.downloads); i++ {
+			past.downloads[i].takeColumnIDs(other, l)
+		}
+	}
+	return past
+}
+
+// takeColumnIDs is for a table that two laptops made side by side. Their merge gave each column the ID of either.
+func (d *download) takeColumnIDs(other *download, l *table.Layout) {
+	for heading, id := range other.Headings {
+		at := slices.IndexFunc(d.Schema.Columns, func(c table.Column) bool { return c.ID == d.Headings[heading] })
+		if at >= 0 && slices.ContainsFunc(l.Columns, func(c table.Column) bool { return c.ID == id }) {
+			d.Schema.Columns[at].ID = id
+			d.Headings[heading] = id
+		}
+	}
+}
+
+func isRedefined(t table.TableDelta) bool {
+	return t.From == nil || t.To == nil || !table.SameSchema(t.From, t.To)
 }
 
 // loadLastDownload makes that the base. At first there is none, unless the user has named a revision.
@@ -185,55 +227,68 @@ func (im *importer) loadLastDownload(ctx context.Context) (err error) {
 	return nil
 }
 
-// treesOf returns a download's trees in the table's present layout.
-func (im *importer) treesOf(ctx context.Context, d *download) (written, gone tree.Tree, err error) {
-	then, err := table.Compile(d.Schema)
-	if err != nil {
-		return written, gone, err
-	}
+// treesOf returns a download's trees in the table's present layout, without the rows that were turned down.
+func (im *importer) treesOf(ctx context.Context, d *download) (after, before tree.Tree, err error) {
 	env := im.work.Repo.Env
-	written, writtenErr := env.CarryWithDefaults(ctx, table.Table{Layout: then, Rows: env.Trees.Open(d.trees[0])}, im.table.Layout)
-	gone, goneErr := env.CarryWithDefaults(ctx, table.Table{Layout: then, Rows: env.Trees.Open(d.trees[1])}, im.table.Layout)
-	return written, gone, errors.Join(writtenErr, goneErr)
-}
-
-func (im *importer) withDownload(ctx context.Context, rows tree.Tree, d *download) (tree.Tree, error) {
-	written, gone, err := im.treesOf(ctx, d)
-	if err != nil || rows.Root().IsZero() {
-		return written, err
+	then, err := history.OpenDownload(env, d.field, d.Schema)
+	if err != nil {
+		return after, before, err
 	}
-	return applyChanges(ctx, rows, tree.Diff(gone, written), func(tree.Change) bool { return true })
+	carry := func(rows tree.Tree) (tree.Tree, error) {
+		rows, err := d.withoutDeclined(ctx, then.Layout, rows)
+		if err != nil {
+			return rows, err
+		}
+		return env.CarryWithDefaults(ctx, table.Table{Layout: then.Layout, Rows: rows}, im.table.Layout)
+	}
+	after, afterErr := carry(then.After)
+	before, beforeErr := carry(then.Before)
+	return after, before, errors.Join(afterErr, beforeErr)
 }
 
-// applyChanges gives some rows the new side of the wanted changes.
-func applyChanges(ctx context.Context, rows tree.Tree, changes tree.Changes, wanted func(tree.Change) bool) (tree.Tree, error) {
-	return rows.Apply(ctx, func(yield func(tree.Edit, error) bool) {
-		for c, err := range changes {
-			if (err != nil || wanted(c)) && !yield(tree.Edit{Key: c.Key, Value: c.New, Delete: c.New == nil}, err) {
-				return
+func (d *download) withoutDeclined(ctx context.Context, l *table.Layout, rows tree.Tree) (tree.Tree, error) {
+	kept := rows.Edit()
+	for _, t := range d.declined {
+		for c, err := range rowops.ConvertChanges(table.NewLenientConverter(t.To, l), t.Rows) {
+			if err == nil {
+				err = kept.Delete(c.Key)
+			}
+			if err != nil {
+				return rows, err
 			}
 		}
-	})
+	}
+	return kept.Flush(ctx)
+}
+
+// withDownload adds a download cell by cell, as a merge adds those that two laptops imported side by side.
+func (im *importer) withDownload(ctx context.Context, rows tree.Tree, d *download) (tree.Tree, error) {
+	after, before, err := im.treesOf(ctx, d)
+	if err != nil || rows.Root().IsZero() {
+		return after, err
+	}
+	return withEdits(ctx, im.table.Layout, rows, tree.Diff(before, after))
 }
 
 // recordDownload tells the next commit what is new in a download, if anything is.
 func (im *importer) recordDownload(ctx context.Context, d *draft) error {
 	f := im.feed
-	if f.past != nil && f.rows.Root() == d.rows.Root() && maps.Equal(f.next.Headings, f.past.last.Headings) && f.next.Options.equal(f.past.last.Options) {
+	if f.past != nil && f.rows.Root() == d.rows.Root() && maps.Equal(f.next.Headings, f.past.last.Headings) &&
+		slices.Equal(f.members, f.past.last.Members) && f.next.Options.equal(f.past.last.Options) {
 		return nil
 	}
 	none := d.env.Trees.Open(chunk.Hash{})
-	written, writtenErr := applyChanges(ctx, none, tree.Diff(f.rows, d.rows), func(c tree.Change) bool { return c.New != nil })
-	gone, goneErr := applyChanges(ctx, none, tree.Diff(d.rows, f.rows), func(c tree.Change) bool { return c.Old == nil })
 	l := d.layout
+	after, afterErr := withEdits(ctx, l, none, tree.Diff(f.rows, d.rows))
+	before, beforeErr := withEdits(ctx, l, none, tree.Diff(d.rows, f.rows))
 	f.next.Import = origin.NewID()
 	f.next.Schema = table.Schema{ID: l.ID, Name: l.Name, Columns: l.Columns, Key: l.Key, Rekeyed: l.Rekeyed, Pinned: l.Pinned}
 	broughtErr := f.noteBrought(d)
 	text, err := json.Marshal(f.next)
-	if err := errors.Join(writtenErr, goneErr, broughtErr, err); err != nil {
+	if err := errors.Join(afterErr, beforeErr, broughtErr, err); err != nil {
 		return err
 	}
-	im.work.Facts = im.work.Facts.With(history.Field{Tag: history.TagDownload, Table: l.ID, Bytes: text, Trees: []chunk.Hash{written.Root(), gone.Root()}})
+	im.work.Facts = im.work.Facts.With(history.Field{Tag: history.TagDownload, Table: l.ID, Bytes: text, Trees: []chunk.Hash{after.Root(), before.Root()}})
 	return im.work.RecordImport(history.Import{Table: l.ID, ID: f.next.Import})
 }
 

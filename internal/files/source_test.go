@@ -117,6 +117,15 @@ func TestASourcesFirstDownloadIntoRowsThatAreThere(t *testing.T) {
 	}
 }
 
+func TestJSONEmptiesOnlyTheMembersThatItHasHad(t *testing.T) {
+	d := newDB(t, "SELECT 1")
+	d.download("_id,age,note,version 1,8,hi,v1", fromServer)
+	d.load("", d.write("a.json", `[{"_id":1,"age":9,"note":"hi"}]`), fromServer)
+	d.load("", d.write("b.json", `[{"_id":1}]`), ImportOptions{Source: "people", Ignore: []string{"note"}})
+	d.expect("SELECT * FROM people", "1,NULL,'hi','v1'")
+	d.refuse("", d.write("c.json", `[{"age":3}]`), fromServer, "key")
+}
+
 func TestAnOlderDownloadIsAskedAbout(t *testing.T) {
 	d := newDB(t, "SELECT 1")
 	d.download("KEY,age a,340 b,8", fromServer)

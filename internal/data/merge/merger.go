@@ -198,6 +198,9 @@ func (m *Merger) sourceFor(ctx context.Context, theirs *history.Commit, name str
 	if err := m.markTwins(ctx, &src, marker); err != nil {
 		return src, fmt.Errorf("comparing the files that %s imported: %w", theirs.Hash.Short(), err)
 	}
+	if err := m.markDownloads(ctx, &src, marker); err != nil {
+		return src, fmt.Errorf("comparing the downloads that %s imported: %w", theirs.Hash.Short(), err)
+	}
 	src.base, err = marker.Base(ctx)
 	return src, err
 }

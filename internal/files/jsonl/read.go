@@ -25,7 +25,7 @@ type reader struct {
 }
 
 // Open reads a file of UTF-8 once, to find its columns: all the members that any object has. One that an object
-// lacks is grid.Absent.
+// lacks is grid.Absent, and so is any that the caller appends to Names.
 func Open(ctx context.Context, in grid.Input) (*grid.File, error) {
 	r := &reader{in: in, layout: members}
 	r.Scan = r.scan
