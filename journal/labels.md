@@ -32,6 +32,17 @@ Each import of a source records how its download differed from the last, in its 
 
 ODK Central and Kobo know a repeat's row only by its place. I first asked when the rows seemed to have moved up, but a nightly feed has nobody to ask. A row whose answers change is now a new row, so the office's work on the old one clashes. ODK's layout was read from its server's source. Kobo's has not been checked against a real download.
 
+### What the record left open
+
+| fault | rule | what lost |
+| --- | --- | --- |
+| Two laptops import one change, and one takes it back. That side equals the base again, so the other's import undid the deletion or correction. | The base is unknown where both sides' downloads wrote, so the sides clash there unless they agree. | Putting the downloaded row in the base needs no review, but a reverted import would then silently delete the other laptop's submissions. |
+| A corrected row of a repeat moves up. `ours` had Cy twice and lost Di. | The rows that began or ended in one submission's repeats are one group in the merge. This also replaced the import's question about deleted rows. | I first meant to group them in the import. That misses the commoner order, where the correction is synced after the night's download. Following a row by its cells would be a guess. |
+| A rejected sync left its record, so its submissions never came again. | A record loses the rows that a curator turned down. | I had taken a rejection for a decision on each submission. Dropping the whole record when only held rows were rejected would bring back rows that had landed and been deleted. |
+| A member that every object of the JSON left out kept its cells. | The record lists the members that the source's JSON has had, and a missing one is empty. | Emptying every missing heading would erase the columns that only the server's CSV has. |
+
+The losing options were reasoned through, and not built. A record now also has the old version of each changed row. So records add up cell by cell, as the merge does, in whichever order two laptops' commits come.
+
 ## Size and speed
 
 The guesses' removal took `internal/files` from 20,566 lines to 18,021, without tests. Sources, repeats, wider types and the [new readings](readings.md) brought it back to about 20,200.
