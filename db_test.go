@@ -14,23 +14,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tabletrail"
+	"tabletrail/internal/lab/apitest"
 )
 
-func newDB(t *testing.T, schema string) *tabletrail.DB {
-	db := must(tabletrail.Init(t.Context(), t.TempDir()))
-	t.Cleanup(func() { check(db.Close()) })
-	must(db.Exec(t.Context(), schema))
-	must(db.Commit(t.Context(), "Start"))
-	return db
-}
-
-func one(db *sql.DB, query string, args ...any) (v any) {
-	check(db.QueryRow(query, args...).Scan(&v))
-	return v
-}
-
 func TestValuesComeBackInTheirGoTypes(t *testing.T) {
-	db := newDB(t, "CREATE TABLE t (k INTEGER PRIMARY KEY, r REAL, s TEXT, b BLOB, ok BOOLEAN, d DATE, at TIMESTAMP, n DECIMAL(5,2))")
+	db := apitest.NewDB(t, "CREATE TABLE t (k INTEGER PRIMARY KEY, r REAL, s TEXT, b BLOB, ok BOOLEAN, d DATE, at TIMESTAMP, n DECIMAL(5,2))")
 	at := time.Date(2026, 3, 4, 5, 6, 7, 8000, time.FixedZone("", 3600))
 	insert := must(db.SQL().Prepare("INSERT INTO t (r, s, b, ok, d, at) VALUES (?, ?, ?, ?, :day, :at)"))
 	defer insert.Close()
@@ -53,7 +41,7 @@ func TestValuesComeBackInTheirGoTypes(t *testing.T) {
 }
 
 func TestNoFailedTransactionKeepsTheLock(t *testing.T) {
-	db := newDB(t, "CREATE TABLE p (k INTEGER PRIMARY KEY); CREATE TABLE c (k INTEGER PRIMARY KEY REFERENCES p DEFERRABLE INITIALLY DEFERRED)")
+	db := apitest.NewDB(t, "CREATE TABLE p (k INTEGER PRIMARY KEY); CREATE TABLE c (k INTEGER PRIMARY KEY REFERENCES p DEFERRABLE INITIALLY DEFERRED)")
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	tx := must(db.SQL().BeginTx(ctx, nil))
@@ -72,7 +60,7 @@ func TestNoFailedTransactionKeepsTheLock(t *testing.T) {
 
 func TestWriteInsideOwnTransactionFailsAndLosesNothing(t *testing.T) {
 	t.Parallel()
-	db := newDB(t, "CREATE TABLE t (k INTEGER PRIMARY KEY)")
+	db := apitest.NewDB(t, "CREATE TABLE t (k INTEGER PRIMARY KEY)")
 	second := must(tabletrail.Open(db.Dir()))
 	defer second.Close()
 	tx := must(db.SQL().BeginTx(t.Context(), nil))
@@ -90,19 +78,19 @@ func TestWriteInsideOwnTransactionFailsAndLosesNothing(t *testing.T) {
 
 func TestStatementPastTheLimitIsRefused(t *testing.T) {
 	t.Parallel()
-	db := newDB(t, "CREATE TABLE t (k INTEGER)")
+	db := apitest.NewDB(t, "CREATE TABLE t (k INTEGER)")
 	_, err := db.Exec(t.Context(), "INSERT INTO t VALUES (1);\nINSERT INTO t VALUES (1)"+strings.Repeat(",(1)", 4_200_000))
-	if err == nil || !strings.Contains(err.Error(), "line 2: the statement has more than") || one(db.SQL(), "SELECT count(*) FROM t") != int64(0) {
+	if err == nil || !strings.Contains(err.Error(), "line 2: the statement has more than") || apitest.One(db.SQL(), "SELECT count(*) FROM t") != int64(0) {
 		t.Errorf("got %v", err)
 	}
 }
 
 func TestDataSources(t *testing.T) {
-	db := newDB(t, "CREATE TABLE t (k INTEGER PRIMARY KEY)")
+	db := apitest.NewDB(t, "CREATE TABLE t (k INTEGER PRIMARY KEY)")
 	must(db.Exec(t.Context(), "INSERT INTO t VALUES (1)"))
 	old := must(sql.Open("tabletrail", db.Dir()+"?at=HEAD"))
 	defer old.Close()
-	if _, err := old.Exec("INSERT INTO t VALUES (2)"); err == nil || one(old, "SELECT count(*) FROM t") != int64(0) {
+	if _, err := old.Exec("INSERT INTO t VALUES (2)"); err == nil || apitest.One(old, "SELECT count(*) FROM t") != int64(0) {
 		t.Errorf("a commit was written to, or shows uncommitted rows (%v)", err)
 	}
 	direct := must(old.Driver().Open(db.Dir()))
@@ -118,7 +106,7 @@ func TestDataSources(t *testing.T) {
 // Writers move units between two rows, and commit, while readers and history queries check that none is ever lost.
 func TestManyGoroutinesShareOneDB(t *testing.T) {
 	const writers, moves = 6, 15
-	db := newDB(t, "CREATE TABLE t (k INTEGER PRIMARY KEY, n INTEGER); INSERT INTO t VALUES (1, 1000), (2, 0)")
+	db := apitest.NewDB(t, "CREATE TABLE t (k INTEGER PRIMARY KEY, n INTEGER); INSERT INTO t VALUES (1, 1000), (2, 0)")
 	group, ctx := errgroup.WithContext(t.Context())
 	for range writers {
 		group.Go(func() error {
@@ -136,8 +124,8 @@ func TestManyGoroutinesShareOneDB(t *testing.T) {
 		group.Go(func() error {
 			for range moves {
 				must(db.Status(ctx))
-				now := one(db.SQL(), "SELECT sum(n) FROM t")
-				torn := one(db.At("HEAD"), "SELECT count(*) FROM (SELECT 1 FROM trail_history_t GROUP BY commit_hash HAVING sum(n) <> 1000)")
+				now := apitest.One(db.SQL(), "SELECT sum(n) FROM t")
+				torn := apitest.One(db.At("HEAD"), "SELECT count(*) FROM (SELECT 1 FROM trail_history_t GROUP BY commit_hash HAVING sum(n) <> 1000)")
 				if now != int64(1000) || torn != int64(0) {
 					return fmt.Errorf("the rows add up to %v, and %v commits are torn", now, torn)
 				}
@@ -148,7 +136,7 @@ func TestManyGoroutinesShareOneDB(t *testing.T) {
 	if err := group.Wait(); err != nil {
 		t.Fatal(err)
 	}
-	if got := one(db.At("HEAD"), "SELECT n FROM t WHERE k = 2"); got != int64(writers*moves) {
+	if got := apitest.One(db.At("HEAD"), "SELECT n FROM t WHERE k = 2"); got != int64(writers*moves) {
 		t.Errorf("%v moves were committed, want %d", got, writers*moves)
 	}
 }
@@ -156,7 +144,7 @@ func TestManyGoroutinesShareOneDB(t *testing.T) {
 func TestAClashIsSavedReviewedAndTold(t *testing.T) {
 	ctx := t.Context()
 	host := filepath.Join(t.TempDir(), "host")
-	ana := newDB(t, "CREATE TABLE t (k INTEGER PRIMARY KEY, n INTEGER); INSERT INTO t VALUES (1, 1)")
+	ana := apitest.NewDB(t, "CREATE TABLE t (k INTEGER PRIMARY KEY, n INTEGER); INSERT INTO t VALUES (1, 1)")
 	check(ana.AddRemote(ctx, "origin", host, ""))
 	must(ana.Push(ctx, "", ""))
 	ben := must(tabletrail.Clone(ctx, host, t.TempDir(), tabletrail.CloneOptions{}))
@@ -186,7 +174,7 @@ func TestAClashIsSavedReviewedAndTold(t *testing.T) {
 	must(ana.Exec(ctx, "UPDATE trail_conflicts SET value = 4"))
 	must(ana.Sync(ctx, tabletrail.SyncOptions{Message: "Four"}))
 	report = must(ben.Sync(ctx, tabletrail.SyncOptions{}))
-	if report.Decided != 1 || !strings.Contains(report.Notes[0], "Ana chose 4; yours was 3") || one(ben.SQL(), "SELECT n FROM t") != int64(4) {
+	if report.Decided != 1 || !strings.Contains(report.Notes[0], "Ana chose 4; yours was 3") || apitest.One(ben.SQL(), "SELECT n FROM t") != int64(4) {
 		t.Errorf("after the review: %+v", report)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tabletrail"
+	"tabletrail/internal/lab/apitest"
 )
 
 func TestOnlyAQuerysComputedColumnsAreAskedAbout(t *testing.T) {
@@ -21,7 +22,7 @@ func TestOnlyAQuerysComputedColumnsAreAskedAbout(t *testing.T) {
 		{"SELECT id, width AS depth, note FROM t", "id,depth|1,7|2,9", true},
 		{"SELECT 3 - id AS id, depth, note FROM t", "id,depth|2,1|1,2", true},
 	} {
-		db := newDB(t, `CREATE TABLE t (id INTEGER PRIMARY KEY, depth REAL, width REAL, note TEXT); CREATE TABLE other (id INTEGER, note TEXT, n INTEGER);
+		db := apitest.NewDB(t, `CREATE TABLE t (id INTEGER PRIMARY KEY, depth REAL, width REAL, note TEXT); CREATE TABLE other (id INTEGER, note TEXT, n INTEGER);
 			INSERT INTO t VALUES (1, 1, 7, 'a'), (2, 2, 9, 'b'), (3, 3, 4, 'c')`)
 		dir := t.TempDir()
 		must(db.ExportQuery(t.Context(), c.query, filepath.Join(dir, "query.csv"), tabletrail.ExportOptions{}))

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"tabletrail"
+	"tabletrail/internal/lab/apitest"
 )
 
 // sheet writes a file whose lines are divided by bars here.
@@ -19,93 +20,93 @@ func sheet(t *testing.T, text string) string {
 	return path
 }
 
-func (p person) load(table, path string, o tabletrail.ImportOptions) {
+func load(p apitest.Person, table, path string, o tabletrail.ImportOptions) {
 	p.Helper()
-	if _, err := p.db.Import(p.Context(), table, path, o); err != nil {
+	if _, err := p.DB.Import(p.Context(), table, path, o); err != nil {
 		p.Fatal(err)
 	}
 }
 
 // settle reviews all that waits, for one side.
-func (p person) settle(side tabletrail.Side) {
-	_, _ = p.db.Review(p.Context(), tabletrail.ReviewOptions{}) // whose error says that there are conflict rows
-	must(p.db.Resolve(p.Context(), tabletrail.ResolveOptions{Take: side.String()}))
-	p.sync()
+func settle(p apitest.Person, side tabletrail.Side) {
+	_, _ = p.DB.Review(p.Context(), tabletrail.ReviewOptions{}) // whose error says that there are conflict rows
+	must(p.DB.Resolve(p.Context(), tabletrail.ResolveOptions{Take: side.String()}))
+	p.Sync()
 }
 
 func TestWhatAFileHeldBeforeACorrectionNeverReachesTheHost(t *testing.T) {
 	const correct = "UPDATE t SET note = 'fine' WHERE note LIKE '+44%'"
 	update := tabletrail.ImportOptions{Mode: tabletrail.Update}
-	imports := map[string]func(person){
-		"an edited export": func(p person) { p.save(p.export(), "first", phone, "30", "31") },
-		"a second save": func(p person) {
-			path := p.export()
-			p.save(path, "30", "31")
-			p.save(path, "first", phone)
+	imports := map[string]func(apitest.Person){
+		"an edited export": func(p apitest.Person) { p.Save(p.Export(), "first", apitest.Phone, "30", "31") },
+		"a second save": func(p apitest.Person) {
+			path := p.Export()
+			p.Save(path, "30", "31")
+			p.Save(path, "first", apitest.Phone)
 		},
-		"a list of changes": func(p person) { p.load("t", sheet(p.T, "k,note|a,"+phone), update) },
-		"a new key":         func(p person) { p.load("t", sheet(p.T, "k,note,n|d,"+phone+",1"), update) },
-		"a file's name": func(p person) {
-			path := filepath.Join(p.TempDir(), phone+".csv")
-			check(os.Rename(p.export(), path))
-			p.save(path, "30", "31")
+		"a list of changes": func(p apitest.Person) { load(p, "t", sheet(p.T, "k,note|a,"+apitest.Phone), update) },
+		"a new key":         func(p apitest.Person) { load(p, "t", sheet(p.T, "k,note,n|d,"+apitest.Phone+",1"), update) },
+		"a file's name": func(p apitest.Person) {
+			path := filepath.Join(p.TempDir(), apitest.Phone+".csv")
+			check(os.Rename(p.Export(), path))
+			p.Save(path, "30", "31")
 		},
-		"a clash that the file lost": func(p person) {
-			path := p.export()
-			p.commit("UPDATE t SET note = 'newer' WHERE k = 'a'")
-			p.save(path, "first", phone, "30", "31")
-			must(p.db.Resolve(p.Context(), tabletrail.ResolveOptions{Take: "ours"}))
-			p.commit("")
+		"a clash that the file lost": func(p apitest.Person) {
+			path := p.Export()
+			p.Commit("UPDATE t SET note = 'newer' WHERE k = 'a'")
+			p.Save(path, "first", apitest.Phone, "30", "31")
+			must(p.DB.Resolve(p.Context(), tabletrail.ResolveOptions{Take: "ours"}))
+			p.Commit("")
 		},
-		"a clash that the file won": func(p person) {
-			path := p.export()
-			p.commit("UPDATE t SET note = 'newer' WHERE k = 'a'")
-			p.save(path, "first", phone)
-			must(p.db.Resolve(p.Context(), tabletrail.ResolveOptions{Take: "theirs"}))
-			p.exec(correct)
-			p.commit("")
+		"a clash that the file won": func(p apitest.Person) {
+			path := p.Export()
+			p.Commit("UPDATE t SET note = 'newer' WHERE k = 'a'")
+			p.Save(path, "first", apitest.Phone)
+			must(p.DB.Resolve(p.Context(), tabletrail.ResolveOptions{Take: "theirs"}))
+			p.Exec(correct)
+			p.Commit("")
 		},
-		"a clash that was abandoned": func(p person) {
-			path := p.export()
-			p.commit("UPDATE t SET note = 'newer' WHERE k = 'a'")
-			p.save(path, "first", phone, "30", "31")
-			check(p.db.AbortMerge(p.Context()))
+		"a clash that was abandoned": func(p apitest.Person) {
+			path := p.Export()
+			p.Commit("UPDATE t SET note = 'newer' WHERE k = 'a'")
+			p.Save(path, "first", apitest.Phone, "30", "31")
+			check(p.DB.AbortMerge(p.Context()))
 		},
-		"rows without a key": func(p person) {
-			p.load("raw", sheet(p.T, "pond,tel|mill,"+phone+"|weir,none"), tabletrail.ImportOptions{})
-			p.exec("UPDATE raw SET tel = NULL")
+		"rows without a key": func(p apitest.Person) {
+			load(p, "raw", sheet(p.T, "pond,tel|mill,"+apitest.Phone+"|weir,none"), tabletrail.ImportOptions{})
+			p.Exec("UPDATE raw SET tel = NULL")
 		},
-		"part of a made-up key": func(p person) {
-			p.commit("CREATE TABLE calls (tel TEXT, id UUID DEFAULT (uuid()), PRIMARY KEY (tel, id))")
-			p.load("calls", sheet(p.T, "tel|"+phone+"|none"), tabletrail.ImportOptions{})
-			p.exec("DELETE FROM calls WHERE tel <> 'none'")
+		"part of a made-up key": func(p apitest.Person) {
+			p.Commit("CREATE TABLE calls (tel TEXT, id UUID DEFAULT (uuid()), PRIMARY KEY (tel, id))")
+			load(p, "calls", sheet(p.T, "tel|"+apitest.Phone+"|none"), tabletrail.ImportOptions{})
+			p.Exec("DELETE FROM calls WHERE tel <> 'none'")
 		},
-		"a table that is dropped": func(p person) {
-			p.load("raw", sheet(p.T, "pond,"+phone+"|mill,"+phone), tabletrail.ImportOptions{HeaderLine: 1})
-			p.exec("INSERT INTO t (k) SELECT pond FROM raw; DROP TABLE raw")
+		"a table that is dropped": func(p apitest.Person) {
+			load(p, "raw", sheet(p.T, "pond,"+apitest.Phone+"|mill,"+apitest.Phone), tabletrail.ImportOptions{HeaderLine: 1})
+			p.Exec("INSERT INTO t (k) SELECT pond FROM raw; DROP TABLE raw")
 		},
 	}
-	endings := map[string]func(person){
-		"corrected":        func(p person) { p.exec(correct) },
-		"deleted":          func(p person) { p.exec("DELETE FROM t WHERE note LIKE '+44%'") },
-		"without a column": func(p person) { p.exec("ALTER TABLE t DROP COLUMN note") },
-		"restored":         func(p person) { check(p.db.Restore(p.Context(), "HEAD", "t")) },
-		"undone": func(p person) {
-			p.commit("UPDATE t SET n = n + 1")
-			p.undo(1)
-			p.exec(correct)
+	endings := map[string]func(apitest.Person){
+		"corrected":        func(p apitest.Person) { p.Exec(correct) },
+		"deleted":          func(p apitest.Person) { p.Exec("DELETE FROM t WHERE note LIKE '+44%'") },
+		"without a column": func(p apitest.Person) { p.Exec("ALTER TABLE t DROP COLUMN note") },
+		"restored":         func(p apitest.Person) { check(p.DB.Restore(p.Context(), "HEAD", "t")) },
+		"undone": func(p apitest.Person) {
+			p.Commit("UPDATE t SET n = n + 1")
+			p.Undo(1)
+			p.Exec(correct)
 		},
 	}
 	for name, load := range imports {
 		for ending, mend := range endings {
 			t.Run(name+", "+ending, func(t *testing.T) {
 				t.Parallel()
-				ana, _ := newPair(t)
+				ana, _ := apitest.NewPair(t)
 				load(ana)
 				mend(ana)
-				ana.exec("INSERT INTO t (k) VALUES ('the sign of this sync')")
-				ana.sync()
-				if ana.hostHas(phone) || !ana.hostHas("the sign of this sync") {
+				ana.Exec("INSERT INTO t (k) VALUES ('the sign of this sync')")
+				ana.Sync()
+				if ana.HostHas(apitest.Phone) || !ana.HostHas("the sign of this sync") {
 					t.Error("the host has the number, or can't be searched")
 				}
 			})
@@ -140,17 +141,17 @@ func TestOneFileOnTwoLaptopsIsNotAddedTwice(t *testing.T) {
 			for _, side := range []tabletrail.Side{tabletrail.Ours, tabletrail.Theirs} {
 				t.Run(fmt.Sprint(kind, ", ", name, ", ", side), func(t *testing.T) {
 					t.Parallel()
-					team := newTeam(t, 2, schema)
-					ana, ben := person{t, team[0]}, person{t, team[1]}
-					ana.load("seen", sheet(t, monday), tabletrail.ImportOptions{})
-					ana.exec(c.before)
-					ben.load("seen", sheet(t, c.second), tabletrail.ImportOptions{})
-					ana.sync()
-					if report, _ := ben.db.Sync(t.Context(), tabletrail.SyncOptions{Message: "Work"}); report.Outcome == tabletrail.InReview {
-						ana.settle(side)
+					team := apitest.NewTeam(t, 2, schema)
+					ana, ben := apitest.Person{T: t, DB: team[0]}, apitest.Person{T: t, DB: team[1]}
+					load(ana, "seen", sheet(t, monday), tabletrail.ImportOptions{})
+					ana.Exec(c.before)
+					load(ben, "seen", sheet(t, c.second), tabletrail.ImportOptions{})
+					ana.Sync()
+					if report, _ := ben.DB.Sync(t.Context(), tabletrail.SyncOptions{Message: "Work"}); report.Outcome == tabletrail.InReview {
+						settle(ana, side)
 					}
-					ana.sync()
-					wantAnswers(t, ana.db, map[string]string{countSeen: "2"})
+					ana.Sync()
+					apitest.WantAnswers(t, ana.DB, map[string]string{countSeen: "2"})
 				})
 			}
 		}
@@ -159,18 +160,18 @@ func TestOneFileOnTwoLaptopsIsNotAddedTwice(t *testing.T) {
 
 func TestDifferentFilesOfNewRowsDoNotClash(t *testing.T) {
 	for _, schema := range sightingTables {
-		team := newTeam(t, 2, schema)
-		ana, ben := person{t, team[0]}, person{t, team[1]}
-		ana.load("seen", sheet(t, monday+"|ford,teal,3"), tabletrail.ImportOptions{})
-		ben.load("seen", sheet(t, "site,species,n|ford,heron,1|mill,egret,21|mill,coot,5"), tabletrail.ImportOptions{})
-		ana.sync()
-		ben.sync()
-		wantAnswers(t, ben.db, map[string]string{countSeen: "6"})
+		team := apitest.NewTeam(t, 2, schema)
+		ana, ben := apitest.Person{T: t, DB: team[0]}, apitest.Person{T: t, DB: team[1]}
+		load(ana, "seen", sheet(t, monday+"|ford,teal,3"), tabletrail.ImportOptions{})
+		load(ben, "seen", sheet(t, "site,species,n|ford,heron,1|mill,egret,21|mill,coot,5"), tabletrail.ImportOptions{})
+		ana.Sync()
+		ben.Sync()
+		apitest.WantAnswers(t, ben.DB, map[string]string{countSeen: "6"})
 	}
 }
 
 // withNewRows returns an export of the table seen with more rows, which are written as for sheet.
-func (p person) withNewRows(export, rows string) string {
+func withNewRows(p apitest.Person, export, rows string) string {
 	lines := strings.Split(rows, "|")
 	head, _, _ := strings.Cut(export, "\n")
 	for _, row := range lines[1:] {
@@ -188,10 +189,10 @@ func (p person) withNewRows(export, rows string) string {
 }
 
 // exportSeen adds one sighting, and returns the text of an export.
-func (p person) exportSeen() string {
-	p.commit("INSERT INTO seen (site, species, n) VALUES ('bay', 'rail', 4)")
+func exportSeen(p apitest.Person) string {
+	p.Commit("INSERT INTO seen (site, species, n) VALUES ('bay', 'rail', 4)")
 	var text strings.Builder
-	must(p.db.ExportTo(p.Context(), "seen", &text, tabletrail.ExportOptions{Name: "seen.csv"}))
+	must(p.DB.ExportTo(p.Context(), "seen", &text, tabletrail.ExportOptions{Name: "seen.csv"}))
 	return text.String()
 }
 
@@ -202,65 +203,108 @@ func TestAFileThatAnotherLaptopHasImported(t *testing.T) {
 			monday + "|mill,coot,7": "3",
 			"site,species,n|ford,heron,1|mill,egret,2": "2",
 		} {
-			team := newTeam(t, 2, schema)
-			ana, ben := person{t, team[0]}, person{t, team[1]}
+			team := apitest.NewTeam(t, 2, schema)
+			ana, ben := apitest.Person{T: t, DB: team[0]}, apitest.Person{T: t, DB: team[1]}
 			if kind == "no such table" {
 				continue
 			}
-			export := ana.exportSeen()
+			export := exportSeen(ana)
 			o := tabletrail.ImportOptions{Mode: tabletrail.Update}
-			ana.load("seen", ana.withNewRows(export, monday), o)
-			ana.sync()
-			ben.sync()
-			path := ben.withNewRows(export, second)
-			_, err := ben.db.Import(t.Context(), "seen", path, o)
+			load(ana, "seen", withNewRows(ana, export, monday), o)
+			ana.Sync()
+			ben.Sync()
+			path := withNewRows(ben, export, second)
+			_, err := ben.DB.Import(t.Context(), "seen", path, o)
 			q, asks := errors.AsType[*tabletrail.Question](err)
 			if !asks || q.Kind != tabletrail.AskRepeat || (q.Choices[0].Overwrites == 0) != strings.HasPrefix(second, monday) {
 				t.Fatalf("%s, %s: %v", kind, second, err)
 			}
 			o.Answer(q.Choices[0].Answer)
-			ben.load("seen", path, o)
-			ben.sync()
-			wantAnswers(t, ben.db, map[string]string{countSeen: want})
+			load(ben, "seen", path, o)
+			ben.Sync()
+			apitest.WantAnswers(t, ben.DB, map[string]string{countSeen: want})
 		}
 	}
 }
 
 func TestAFileIsImportedAgainOnItsOwnLaptop(t *testing.T) {
-	ana, ben := newPair(t)
-	path := ana.export()
-	ana.save(path, "10", "15")
-	ana.sync()
-	ben.sync()
-	ben.exec("UPDATE t SET n = n + 100 WHERE k = 'a'")
-	ben.sync()
-	ana.sync()
-	ana.save(path)
-	ana.save(path, "20", "21")
-	ana.wantRows("a first 115, b second 21, c third 30")
+	ana, ben := apitest.NewPair(t)
+	path := ana.Export()
+	ana.Save(path, "10", "15")
+	ana.Sync()
+	ben.Sync()
+	ben.Exec("UPDATE t SET n = n + 100 WHERE k = 'a'")
+	ben.Sync()
+	ana.Sync()
+	ana.Save(path)
+	ana.Save(path, "20", "21")
+	ana.WantRows("a first 115, b second 21, c third 30")
 
-	ana.commit("")
-	must(ana.db.Revert(t.Context(), "HEAD", 0))
-	ana.wantRows("a first 115, b second 20, c third 30")
-	ana.save(path)
-	ana.wantRows("a first 115, b second 21, c third 30")
+	ana.Commit("")
+	must(ana.DB.Revert(t.Context(), "HEAD", 0))
+	ana.WantRows("a first 115, b second 20, c third 30")
+	ana.Save(path)
+	ana.WantRows("a first 115, b second 21, c third 30")
 
-	ana.commit("")
-	check(ana.db.Restore(t.Context(), "HEAD~1", "t"))
-	ana.save(path)
-	ana.wantRows("a first 115, b second 21, c third 30")
+	ana.Commit("")
+	check(ana.DB.Restore(t.Context(), "HEAD~1", "t"))
+	ana.Save(path)
+	ana.WantRows("a first 115, b second 21, c third 30")
 }
 
 func TestAFileWhoseRowsWereAllCorrectedElsewhere(t *testing.T) {
-	team := newTeam(t, 2, sightingTables["a serial key"])
-	ana, ben := person{t, team[0]}, person{t, team[1]}
+	team := apitest.NewTeam(t, 2, sightingTables["a serial key"])
+	ana, ben := apitest.Person{T: t, DB: team[0]}, apitest.Person{T: t, DB: team[1]}
 	update := tabletrail.ImportOptions{Mode: tabletrail.Update}
-	path := ana.withNewRows(ana.exportSeen(), "site,species,n|ford,heron,150")
-	ana.load("seen", path, update)
-	ana.exec("UPDATE seen SET n = 15 WHERE n = 150")
-	ana.sync()
-	ben.sync()
-	if _, err := ben.db.Import(t.Context(), "seen", path, update); err == nil || !strings.Contains(err.Error(), "may be a later save") {
+	path := withNewRows(ana, exportSeen(ana), "site,species,n|ford,heron,150")
+	load(ana, "seen", path, update)
+	ana.Exec("UPDATE seen SET n = 15 WHERE n = 150")
+	ana.Sync()
+	ben.Sync()
+	if _, err := ben.DB.Import(t.Context(), "seen", path, update); err == nil || !strings.Contains(err.Error(), "may be a later save") {
 		t.Errorf("the same file gave %v", err)
+	}
+}
+
+// A file adds 5 to 10, and a decision then goes against what the reverts of its import come to.
+func TestAFileWhoseCountADecisionOverruledClashesWhenImportedAgain(t *testing.T) {
+	for _, c := range []struct {
+		reverts, decided, saved int
+	}{
+		{reverts: 1, decided: 115, saved: 15},
+		{reverts: 1, decided: 115, saved: 17},
+		{reverts: 2, decided: 110, saved: 15},
+		{reverts: 2, decided: 110, saved: 17},
+	} {
+		ctx := t.Context()
+		db := apitest.NewDB(t, "CREATE TABLE t (k INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 10), (2, 20)")
+		path := filepath.Join(t.TempDir(), "t.csv")
+		base := must(db.Status(ctx)).Head.String()
+		importSave := func(n int) {
+			check(os.WriteFile(path, fmt.Appendf(nil, "k,n\n1,%d\n2,21\n", n), 0o600))
+			must(db.Import(ctx, "t", path, tabletrail.ImportOptions{Mode: tabletrail.Update, Base: base}))
+		}
+		commit := func(sql string) {
+			must(db.Exec(ctx, sql))
+			must(db.Commit(ctx, "Work"))
+		}
+		must(db.Export(ctx, "t", path, tabletrail.ExportOptions{}))
+		importSave(15)
+		must(db.Commit(ctx, "Import"))
+		check(db.Switch(ctx, "undone", true))
+		for range c.reverts {
+			must(db.Revert(ctx, "HEAD", 0))
+		}
+		commit("UPDATE t SET n = n + 100 WHERE k = 1")
+		check(db.Switch(ctx, "main", false))
+		commit("UPDATE t SET n = NULL WHERE k = 1")
+		must(db.Merge(ctx, "", "undone"))
+		commit(fmt.Sprint("UPDATE trail_conflicts SET value = ", c.decided))
+
+		importSave(c.saved)
+		apitest.WantAnswers(t, db, map[string]string{
+			"SELECT ours || ' or ' || theirs FROM trail_conflicts": fmt.Sprint(c.decided, " or ", c.saved),
+			"SELECT n FROM t WHERE k = 2":                          "21",
+		})
 	}
 }

@@ -2,23 +2,22 @@ package tabletrail_test
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"tabletrail"
+	"tabletrail/internal/lab/apitest"
 )
 
 func TestWatchSendsCommitsAndFilesAndIsOtherwiseSilent(t *testing.T) {
-	_, bucket := newBucket(t)
+	_, bucket := apitest.NewBucket(t)
 	var requests atomic.Int64
 	var refuses atomic.Bool
-	endpoint := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	endpoint := apitest.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		requests.Add(1)
 		if refuses.Load() {
 			w.WriteHeader(http.StatusForbidden)
@@ -26,19 +25,19 @@ func TestWatchSendsCommitsAndFilesAndIsOtherwiseSilent(t *testing.T) {
 		}
 		bucket.ServeHTTP(w, r)
 	}))
-	ana := founder(t, "s3://surveys/rivers", endpoint)
-	ana.commit("CREATE TABLE notes (k TEXT PRIMARY KEY, photo FILE)")
-	ana.syncWith("origin")
-	ben := cloneAs(t, "ben", "s3://surveys/rivers", endpoint)
-	ben.commit("INSERT INTO notes (k) VALUES ('ben')")
-	ben.syncWith("origin")
-	ana.exec("INSERT INTO notes (k) VALUES ('typed first')")
+	ana := apitest.Founder(t, "s3://surveys/rivers", endpoint)
+	ana.Commit("CREATE TABLE notes (k TEXT PRIMARY KEY, photo FILE)")
+	ana.SyncWith("origin")
+	ben := apitest.CloneAs(t, "ben", "s3://surveys/rivers", endpoint)
+	ben.Commit("INSERT INTO notes (k) VALUES ('ben')")
+	ben.SyncWith("origin")
+	ana.Exec("INSERT INTO notes (k) VALUES ('typed first')")
 
 	ctx, cancel := context.WithCancel(t.Context())
 	ended, syncs := make(chan error), make(chan error, 100)
 	requests.Store(0)
 	go func() {
-		ended <- tabletrail.Watch(ctx, ana.db.Dir(), tabletrail.WatchOptions{Sync: func(ctx context.Context, db *tabletrail.DB, o tabletrail.SyncOptions) error {
+		ended <- tabletrail.Watch(ctx, ana.DB.Dir(), tabletrail.WatchOptions{Sync: func(ctx context.Context, db *tabletrail.DB, o tabletrail.SyncOptions) error {
 			_, err := db.Sync(ctx, o)
 			syncs <- err
 			return err
@@ -51,8 +50,8 @@ func TestWatchSendsCommitsAndFilesAndIsOtherwiseSilent(t *testing.T) {
 	}
 
 	refuses.Store(true)
-	ana.commit(fmt.Sprintf("INSERT INTO notes VALUES ('committed', '%s')", ana.attach("pixels")))
-	ana.exec("INSERT INTO notes (k) VALUES ('half typed')")
+	ana.Commit(fmt.Sprintf("INSERT INTO notes VALUES ('committed', '%s')", ana.Attach("pixels")))
+	ana.Exec("INSERT INTO notes (k) VALUES ('half typed')")
 	if <-syncs == nil {
 		t.Fatal("a sync got past the host")
 	}
@@ -66,10 +65,10 @@ func TestWatchSendsCommitsAndFilesAndIsOtherwiseSilent(t *testing.T) {
 	}
 
 	const keys = "SELECT group_concat(k) FROM notes"
-	ben.syncWith("origin")
-	ben.wantAnswer(keys, "ben,committed,typed first")
-	ana.wantAnswer(keys, "ben,committed,half typed,typed first")
-	if status := must(ana.db.Status(t.Context())); status.Clean || status.UnsentFiles > 0 {
+	ben.SyncWith("origin")
+	ben.WantAnswer(keys, "ben,committed,typed first")
+	ana.WantAnswer(keys, "ben,committed,half typed,typed first")
+	if status := must(ana.DB.Status(t.Context())); status.Clean || status.UnsentFiles > 0 {
 		t.Errorf("%+v", status)
 	}
 }
@@ -78,10 +77,5 @@ func TestWatchRefusesWhatItCantWatch(t *testing.T) {
 	if err := tabletrail.Watch(t.Context(), t.TempDir(), tabletrail.WatchOptions{}); !errors.Is(err, tabletrail.ErrNotFound) {
 		t.Error(err)
 	}
-	wantError(t, tabletrail.Watch(t.Context(), newDB(t, people).Dir(), tabletrail.WatchOptions{}), "there is no remote origin")
-}
-
-// attach returns the cell of a new file.
-func (p person) attach(content string) []byte {
-	return must(json.Marshal(must(p.db.Attach(p.Context(), "photo.jpg", strings.NewReader(content)))))
+	apitest.WantError(t, tabletrail.Watch(t.Context(), apitest.NewDB(t, apitest.People).Dir(), tabletrail.WatchOptions{}), "there is no remote origin")
 }

@@ -50,4 +50,4 @@ So it now asks each commit.
 
 ## What format 2 stored
 
-Its splits may have put decided rows back, and may list unknown cells. `dispute/format2.go` reads both, and `released2_reviews_test.go` settles small surveys that 0.2.0 left in the middle of a review.
+Its splits may have put decided rows back, and may list unknown cells. `dispute/format2.go` reads both, and `laptop/released2_reviews_test.go` settles small surveys that 0.2.0 left in the middle of a review.

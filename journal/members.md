@@ -2,7 +2,7 @@
 
 An author was only text. A field worker who set her address to the curator's passed every rule, and a lost laptop could be shut out only by changing everybody's bucket key.
 A host runs no code of ours, and any laptop may be the lander. So an honest program can refuse, but a changed one can only be seen. [Members](../docs/members.md) lists both cases, and
-`members_test.go` and `dishonest_test.go` try them.
+`laptop/roster/members_test.go` and `members/audit/dishonest_test.go` try them.
 
 The budget was 3% on a storm's bytes, and no noticeable delay in a catch-up of 1,000 syncs. [Benchmarks](../docs/benchmarks.md#signatures) has the figures.
 
