@@ -28,6 +28,24 @@ That leaves one gap. A commit that old could add a key with `SET NULL`, enter a 
 
 A sample that Ben deleted by hand, at another site, now waits with the cascade. A rejection brings it back, and he must delete it again.
 
+## Keeping the parent
+
+Holding the samples is half of it. In the review their deletion merges cleanly, so an answer that keeps the weir must bring them back. That went by the foreign keys of the merged tables.
+R105 was reported for a key that one sync adds and drops. It was wider: any key that either side dropped after the base lost its children, and so did a dropped column.
+
+| option | result |
+| --- | --- |
+| Read the foreign keys of every catalog since the base | Not built. A key that comes and goes in one commit is in no catalog |
+| Make both tables clash whole | Not built. A parent can come back through any new child of another table, so nearly every such sync would clash, and each answer throws one side's work away |
+| Ask about each row that the side deleted from the children's table | Not built. It needs conflict rows for cells too, and asks about the samples of every other site |
+| Let field 75 name both ends of the key | Taken. The answer follows the deleting side's records, and finds the children in the keeping side's own layout |
+
+The second commit of a split repeats its work's records, so an answer reads only commits that have the field.
+Older commits don't name the columns, so there every key counts that acts in their own or their parents' catalog. A key that came and went within one commit of 0.4.0 or earlier is still missed.
+
+A dropped table already clashed whole with the children's, and I first took that for enough. Two stories showed otherwise. It knew only the keeping side's foreign keys, so now it reads the same records.
+And with several children or with grandchildren, the family could fall apart by the order of the tables' random IDs, so that one answer kept `sites` and another dropped the samples. Joining two families now renames all their members.
+
 ## Rows that a query made
 
 The model found a second leak once the old records were gone. `most-rows` held the rows that a refill had deleted, and let one of the rows that it inserted land. The merge's rule for refills only speaks of clashes.

@@ -55,6 +55,10 @@ type Open struct {
 	lastChecked *Open
 	// unseen is set while the turns are played with fresh answers that are Unseen.
 	unseen bool
+	// cascades is nil until an answer has needed them.
+	cascades *sideCascades
+	// rescued says that an answer has brought back children since the merge was loaded.
+	rescued bool
 	// answering is the conflict whose answer is being carried out.
 	answering *record.Conflict
 	// merger is nil, or one that has played turns. It spares the next play reading history again. Clones share it.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"slices"
 
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
@@ -15,7 +14,7 @@ import (
 
 // A side that deletes a parent may take its children along, or empty their references. Nobody else need have changed
 // those, so that merges. But it is one deletion, and it gets one answer: a parent that stays or comes back keeps the
-// children that it has on the other side.
+// children that it has on the other side. That holds though the foreign key has gone since.
 
 // A rescue brings back what went with some parents.
 type rescue struct {
@@ -28,8 +27,11 @@ type rescue struct {
 
 // rescueChildren is for a row that an answer has put or left in the working set. It returns the rows that this has placed.
 func (o *Open) rescueChildren(ctx context.Context, l *table.Layout, parent rowops.Row, lacking [3]bool) (placed []*placement, err error) {
-	if o.InTurn || parent.Data == nil || !takesChildrenAlong(o.editor.Catalog(), l) {
+	if o.InTurn || parent.Data == nil {
 		return nil, nil
+	}
+	if may, err := o.mayHaveCascaded(l); !may {
+		return nil, err
 	}
 	r := &rescue{Open: o}
 	if r.opened, err = o.openedReader(ctx); err != nil {
@@ -47,22 +49,17 @@ func (o *Open) rescueChildren(ctx context.Context, l *table.Layout, parent rowop
 	if !r.chooseSides(versions) {
 		return nil, nil
 	}
-	for _, link := range o.editor.Catalog().Links() {
-		if link.Target != l || !rowops.ActsOnDelete(link) {
+	for _, link := range r.links() {
+		if o.currentTable(link.then.Target) != l {
 			continue
 		}
-		children, err := r.childrenOf(ctx, link, rowops.Change{Was: versions[r.keeper], Now: parent})
+		children, err := r.childrenOf(ctx, link, l, rowops.Change{Was: versions[r.keeper], Now: parent})
 		if err != nil {
 			return nil, err
 		}
 		placed = append(placed, children...)
 	}
 	return placed, nil
-}
-
-// takesChildrenAlong reports whether deleting a row of a table may change other rows.
-func takesChildrenAlong(catalog *table.Catalog, l *table.Layout) bool {
-	return slices.ContainsFunc(catalog.Links(), func(link *table.Link) bool { return rowops.ActsOnDelete(link) && link.Target.ID == l.ID })
 }
 
 // chooseSides reports whether a side has deleted a parent, given its versions. If both have, the base keeps it.
@@ -81,28 +78,56 @@ func (r *rescue) chooseSides(parent [3]rowops.Row) bool {
 }
 
 // childrenOf rescues a parent's children through one link. The parent is given as the keeper has it, and as it is now.
-func (r *rescue) childrenOf(ctx context.Context, link *table.Link, parent rowops.Change) (placed []*placement, err error) {
-	then, now, err := rowops.TargetsOf(link, parent)
-	if err != nil || rowops.HasNull(then) || rowops.HasNull(now) {
-		return nil, err
+func (r *rescue) childrenOf(ctx context.Context, link rescueLink, l *table.Layout, parent rowops.Change) (placed []*placement, err error) {
+	childTable := r.currentTable(link.then.Child)
+	if childTable == nil {
+		return nil, nil
 	}
-	children, err := r.sides[r.keeper].childrenOf(ctx, reference{link, then})
+	now := reference{link: link.In(r.editor.Catalog())}
+	if now.link != nil {
+		if _, now.values, err = rowops.TargetsOf(now.link, parent); err != nil || rowops.HasNull(now.values) {
+			return nil, err
+		}
+	}
+	children, err := r.keepersChildren(ctx, link.then, l, parent.Was)
 	for i := 0; i < len(children) && err == nil; i++ {
 		var p *placement
-		if p, err = r.placementOf(ctx, reference{link, now}, children[i]); p != nil && err == nil {
+		if p, err = r.placementOf(ctx, childTable, now, children[i]); p != nil && err == nil {
 			var more []*placement
-			more, err = r.put(ctx, p, children[i])
+			more, err = r.put(ctx, p, now, children[i])
 			placed = append(placed, more...)
 		}
 	}
 	return placed, err
 }
 
+// keepersChildren returns those of the keeper's row of l, in the working set's layout. That may lack the link's columns.
+func (r *rescue) keepersChildren(ctx context.Context, link *table.Link, l *table.Layout, parent rowops.Row) ([]rowops.Row, error) {
+	keeper := r.sides[r.keeper]
+	parents, _ := keeper.table(l)
+	parent, err := rowops.ConvertRow(keeper.toVersion.From(l), parent)
+	if err == nil {
+		parent.Data, err = parents.Get(parent.Key)
+	}
+	if err != nil {
+		return nil, err
+	}
+	_, values, err := rowops.TargetsOf(link, rowops.Change{Now: parent})
+	if values == nil || rowops.HasNull(values) {
+		return nil, err
+	}
+	_, back := keeper.table(r.currentTable(link.Child))
+	children, err := keeper.childrenOf(ctx, reference{link, values})
+	for i := 0; i < len(children) && err == nil; i++ {
+		children[i], err = rowops.ConvertRow(back, children[i])
+	}
+	return children, err
+}
+
 // placementOf returns what gives one of the keeper's children back to its parent, or nil if that is not needed. A child
 // that has a conflict row of its own, or has had one, is left to that. So is one that is new, or has come or gone in
-// this merge.
-func (r *rescue) placementOf(ctx context.Context, parent reference, child rowops.Row) (*placement, error) {
-	l := parent.link.Child
+// this merge. The reference has no link if one of its columns has gone.
+func (r *rescue) placementOf(ctx context.Context, l *table.Layout, parent reference, child rowops.Row) (*placement, error) {
 	now, errNow := r.rowNow(ctx, r.sides[r.keeper], l, child)
 	opened, errOpened := r.rowThen(ctx, r.opened, l, child)
 	lost, errLost := r.rowThen(ctx, r.sides[r.deleter], l, child)
@@ -125,9 +150,12 @@ func (r *rescue) placementOf(ctx context.Context, parent reference, child rowops
 // relinked is placementOf for a child that is still there. Its reference goes back if the deletion has emptied it.
 func (r *rescue) relinked(parent reference, now, lost rowops.Row) (*placement, error) {
 	link := parent.link
+	if link == nil || link.OnDelete == "CASCADE" {
+		return nil, nil
+	}
 	own, errOwn := rowops.Decode(link.Child, now.Key, now.Data)
 	left, errLeft := rowops.Decode(link.Child, lost.Key, lost.Data)
-	if err := errors.Join(errOwn, errLeft); err != nil || left == nil || link.OnDelete == "CASCADE" {
+	if err := errors.Join(errOwn, errLeft); err != nil || left == nil {
 		return nil, err
 	}
 	for _, i := range link.ChildColumns {
@@ -173,12 +201,31 @@ func (r *rescue) lacksAnotherParent(ctx context.Context, l *table.Layout, child 
 	return lacks, err
 }
 
+// underParent returns one of the keeper's children with its references as they must be now. The one to the rescued
+// parent may have no foreign key any more.
+func (r *rescue) underParent(ctx context.Context, l *table.Layout, parent reference, child rowops.Row) (rowops.Row, error) {
+	child, err := r.withParentsNow(ctx, r.sides[r.keeper], l, child, func(reference) bool { return false })
+	link := parent.link
+	if link == nil || err != nil {
+		return child, err
+	}
+	if isRepointed(r.editor.Catalog(), link) {
+		return child, errInTheWay
+	}
+	values, err := rowops.Decode(l, child.Key, child.Data)
+	if err != nil || link.AsParent(rowops.Pick(values, link.ChildColumns)) == link.AsParent(parent.values) {
+		return child, err
+	}
+	return rowops.WithReference(link, child, parent.values)
+}
+
 // put places a child, and its own children. If another row is in its way, it gets a conflict row instead.
-func (r *rescue) put(ctx context.Context, p *placement, child rowops.Row) (placed []*placement, err error) {
+func (r *rescue) put(ctx context.Context, p *placement, parent reference, child rowops.Row) (placed []*placement, err error) {
 	from := r.sides[r.keeper]
 	before := r.editor.Clone()
+	r.rescued = true
 	if p.Was.Data == nil {
-		p.Now, err = r.withParentsNow(ctx, from, p.table, p.Now, func(reference) bool { return false })
+		p.Now, err = r.underParent(ctx, p.table, parent, p.Now)
 	}
 	if err == nil {
 		placed, err = r.place(ctx, []*placement{p}, func(*table.Layout, []value.Value) (*versionReader, error) { return from, nil })

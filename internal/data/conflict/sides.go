@@ -24,6 +24,8 @@ type versionReader struct {
 	rules map[*table.Layout][]schemaops.Rule
 	// referring has the keys of its rows by their parents, for the foreign keys that it lacks.
 	referring map[*table.Link]map[string][][]byte
+	// rescueLinks is nil until the version has kept a parent: see put_children.go.
+	rescueLinks []rescueLink
 }
 
 func newReader(data table.Snapshot) *versionReader {

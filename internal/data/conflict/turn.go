@@ -99,7 +99,7 @@ func (t *turn) noteAnswers(catalog *table.Catalog) {
 		t.series.effects.add(r)
 		for _, f := range r.fits {
 			t.series.closed.add(f)
-			if !f.staysInPlace() || f.mayRescue(catalog) {
+			if !f.staysInPlace() || f.mayRescue(catalog) || t.open.rescued {
 				t.series.batch.opened = &t.open.opened
 			}
 		}

@@ -38,6 +38,7 @@ func (s *step) definitions() definitions.Input {
 		Moves:          s.movesOf,
 		Former:         s.catalogsOf,
 		Copies:         s.copiesOf,
+		Cascades:       s.cascadesOf,
 		Unmatched:      s.unmatched,
 		Changes:        s.changesOf,
 		Rows:           s.treeOf,
@@ -96,6 +97,16 @@ func (s *step) copiesOf(original table.ID, side Side) ([]table.ID, error) {
 		facts = append(facts, c.Fields.Tagged(history.TagReadFrom)...)
 	}
 	return facts.CopiesOf(original), err
+}
+
+// cascadesOf returns the foreign keys by which a side's deletions may have reached other rows.
+func (s *step) cascadesOf(side Side) ([]history.Cascade, error) {
+	commits, err := s.commitsOf(side, history.Cascading())
+	if err != nil {
+		return nil, err
+	}
+	records, err := s.graph.CascadeRecords(commits)
+	return records.With(s.version(side).Facts...).Cascades(), err
 }
 
 // mayHaveCounted reports whether a side may have changed a table's counts otherwise than by merging and deciding.

@@ -23,12 +23,18 @@ func WriteAgain(ctx context.Context, g *history.Graph, first *history.Commit) (*
 	if err != nil {
 		return nil, err
 	}
+	var cascades history.Fields
+	if !first.IsOld() {
+		if cascades, err = g.CascadeRecords(work); err != nil {
+			return nil, err
+		}
+	}
 	second := history.Draft{
 		Parents:     []*history.Commit{first},
 		Author:      first.Author,
 		Time:        first.Time,
 		Message:     "Held for review: " + strings.TrimSuffix(strings.TrimPrefix(first.Message, "Hold back "), " for review"),
-		Fields:      sourcesOf(work).With(holding.Field()),
+		Fields:      sourcesOf(work).With(cascades...).With(holding.Field()),
 		Derived:     true,
 		StampedLike: first,
 	}

@@ -160,9 +160,10 @@ func (b *backlog) drafts(ctx context.Context, d *draft) (drafts [2]history.Draft
 	first.Data = d.data
 	holding.Waits = true
 	second.Message = "Held for review: " + what
-	second.Fields = sourcesOf(work).With(holding.Field())
+	cascades, err := b.graph.CascadeRecords(work)
+	second.Fields = sourcesOf(work).With(cascades...).With(holding.Field())
 	second.Data = d.tip
-	return [2]history.Draft{first, second}, nil
+	return [2]history.Draft{first, second}, err
 }
 
 func (b *backlog) holding(ctx context.Context, d *draft) (h history.Holding, err error) {

@@ -128,6 +128,11 @@ type Link struct {
 	Broken        error
 }
 
+// ActsOnDelete reports whether deleting a parent changes its children.
+func (link *Link) ActsOnDelete() bool {
+	return link.Broken == nil && slices.Contains([]string{"CASCADE", "SET NULL", "SET DEFAULT"}, link.OnDelete)
+}
+
 // Links returns every foreign key, in the order of the tables that declare them.
 func (c *Catalog) Links() []*Link { return c.links() }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
@@ -14,12 +15,15 @@ import (
 // The rows of a table that is taken whole can't be told from the other side's. So it is merged beside its parents and its
 // children only where no reference can mean two things. Otherwise they clash whole with it, as a family that takes one answer.
 
-// clashFamilies makes a family of both ends of each foreign key whose references may mean two things.
-func (m *merger) clashFamilies(ctx context.Context) error {
-	for again := slices.ContainsFunc(m.plans, func(p *Table) bool { return p.Unmatched }); again; {
-		again = false
+// clashFamilies makes a family of both ends of each foreign key whose references may mean two things, or that has
+// cascaded from a table in question.
+func (m *merger) clashFamilies(ctx context.Context) (err error) {
+	for again := slices.ContainsFunc(m.plans, func(p *Table) bool { return p.Unmatched || p.isInQuestion() }); again; {
+		if again, err = m.clashCascades(ctx); err != nil {
+			return err
+		}
 		for child, parent := range m.links {
-			if !child.Unmatched && !parent.Unmatched || child.family != "" && child.family == parent.family {
+			if !child.Unmatched && !parent.Unmatched || child.isKinOf(parent) {
 				continue
 			}
 			safe, err := m.refersSafely(ctx, child, parent)
@@ -35,28 +39,53 @@ func (m *merger) clashFamilies(ctx context.Context) error {
 	return nil
 }
 
-// clashDroppedParents makes a family of a table whose dropping is in question, and each table from which the dropping side
-// has taken children along. To keep the parents is to keep those too.
-func (m *merger) clashDroppedParents(ctx context.Context) error {
+// isInQuestion reports whether one answer decides about all of a table's rows.
+func (p *Table) isInQuestion() bool { return p.Clashes&(record.OfWhole|record.OfExistence) != 0 }
+
+// clashCascades makes a family of a table in question, and each table from which a side has taken children along with
+// its rows. To keep the parents is to keep those too. It reports whether a family has grown.
+func (m *merger) clashCascades(ctx context.Context) (grown bool, err error) {
 	for _, keeper := range [...]Side{Ours, Theirs} {
-		for _, link := range m.Catalogs[keeper].Links() {
-			child, parent := planOf(m.plans, link.Child, keeper), planOf(m.plans, link.Target, keeper)
-			if !rowops.ActsOnDelete(link) || !isDroppedBeside(parent, child, keeper.Other()) {
+		acted, err := m.Cascades(keeper.Other())
+		if err != nil {
+			return false, err
+		}
+		for _, cascade := range append(acted, history.CascadesOf(m.Catalogs[keeper])...) {
+			link := cascade.In(m.Catalogs[keeper])
+			if link == nil {
 				continue
 			}
-			columns := rowops.Pick(table.MatchColumns(child.Sides[keeper.Other()], link.Child), link.ChildColumns)
-			took, err := m.anyChange(ctx, child, keeper.Other(), func(was, now *table.Row) bool {
-				return was != nil && (now == nil || slices.ContainsFunc(columns, func(i int) bool { return i >= 0 && rowops.Wrote(was, now, i) }))
-			})
-			if err != nil {
-				return err
+			child, parent := planOf(m.plans, link.Child, keeper), planOf(m.plans, link.Target, keeper)
+			if child == nil || parent == nil || !parent.isInQuestion() || child == parent || child.isKinOf(parent) {
+				continue
 			}
-			if took {
+			if took, err := m.tookChildren(ctx, child, parent, link, keeper.Other()); err != nil {
+				return false, err
+			} else if took {
 				m.joinFamily(child, parent)
+				grown = true
 			}
 		}
 	}
-	return nil
+	return grown, nil
+}
+
+func (p *Table) isKinOf(other *Table) bool { return p.family != "" && p.family == other.family }
+
+// tookChildren reports whether a side may have deleted parents, and has deleted children or written their references.
+func (m *merger) tookChildren(ctx context.Context, child, parent *Table, link *table.Link, side Side) (bool, error) {
+	if parent.Sides[Base] == nil || child.Sides[side] == nil {
+		return false, nil
+	}
+	if parent.Sides[side] != nil {
+		if disturbs, err := m.disturbs(ctx, parent, side); !disturbs {
+			return false, err
+		}
+	}
+	columns := rowops.Pick(table.MatchColumns(child.Sides[side], link.Child), link.ChildColumns)
+	return m.anyChange(ctx, child, side, func(was, now *table.Row) bool {
+		return was != nil && (now == nil || slices.ContainsFunc(columns, func(i int) bool { return i >= 0 && rowops.Wrote(was, now, i) }))
+	})
 }
 
 // clashDroppedOriginals makes a family of a table whose dropping is in question, and each table that the dropping side has
@@ -80,11 +109,6 @@ func (m *merger) clashDroppedOriginals() error {
 		}
 	}
 	return nil
-}
-
-// isDroppedBeside reports whether a side has dropped a table that stays meanwhile, and has kept another.
-func isDroppedBeside(dropped, kept *Table, side Side) bool {
-	return dropped != nil && kept != nil && dropped.Sides[Base] != nil && dropped.Sides[side] == nil && kept.Sides[side] != nil
 }
 
 // links yields the child and the parent of each side's foreign keys, if both sides have the parent.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
@@ -43,6 +44,8 @@ type Input struct {
 	Former func(Side) ([]*table.Catalog, error)
 	// Copies returns the tables that a side's queries have filled from one since the base.
 	Copies func(table.ID, Side) ([]table.ID, error)
+	// Cascades returns the foreign keys by which a side's deletions may have reached other rows.
+	Cascades func(Side) ([]history.Cascade, error)
 	// MayHaveCounted reports whether a side may have changed a table's counts by work of its own.
 	MayHaveCounted func(*Table, Side) (bool, error)
 }

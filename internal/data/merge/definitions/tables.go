@@ -60,7 +60,7 @@ func (m *merger) plan(ctx context.Context) ([]table.View, error) {
 			m.plans = append(m.plans, p)
 		}
 	}
-	if err := cmp.Or(m.clashDroppedLinks(ctx), m.clashDroppedParents(ctx), m.clashDroppedOriginals(), m.clashFamilies(ctx)); err != nil {
+	if err := cmp.Or(m.clashDroppedLinks(ctx), m.clashDroppedOriginals(), m.clashFamilies(ctx)); err != nil {
 		return nil, err
 	}
 	changesOurs := func(p *Table) bool { return p.Clashes != 0 || p.Materialize || p.Only == Theirs }

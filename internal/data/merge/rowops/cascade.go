@@ -64,8 +64,3 @@ func ParentKey(link *table.Link, values []value.Value) (key []byte) {
 	}
 	return key
 }
-
-// ActsOnDelete reports whether deleting a parent changes its children.
-func ActsOnDelete(link *table.Link) bool {
-	return link.Broken == nil && slices.Contains([]string{"CASCADE", "SET NULL", "SET DEFAULT"}, link.OnDelete)
-}
