@@ -40,6 +40,8 @@ ODK Central and Kobo know a repeat's row only by its place. I first asked when t
 | A corrected row of a repeat moves up. `ours` had Cy twice and lost Di. | The rows that began or ended in one submission's repeats are one group in the merge. This also replaced the import's question about deleted rows. | I first meant to group them in the import. That misses the commoner order, where the correction is synced after the night's download. Following a row by its cells would be a guess. |
 | A rejected sync left its record, so its submissions never came again. | A record loses the rows that a curator turned down. | I had taken a rejection for a decision on each submission. Dropping the whole record when only held rows were rejected would bring back rows that had landed and been deleted. |
 | A member that every object of the JSON left out kept its cells. | The record lists the members that the source's JSON has had, and a missing one is empty. | Emptying every missing heading would erase the columns that only the server's CSV has. |
+| That rule emptied a whole column when its question left the form. | If several rows would lose such a member, the import asks. | A note, which nobody reads at night. |
+| Two laptops began one source with different downloads. Their merge gave the table a third ID, so the source began again, and deleted rows came back. | A record counts the times that its source has begun. All records of the last round add up. Beginning again among rows is asked about. | I took it that one record hid the other. In fact both were lost. |
 
 The losing options were reasoned through, and not built. A record now also has the old version of each changed row. So records add up cell by cell, as the merge does, in whichever order two laptops' commits come.
 

@@ -30,6 +30,7 @@ type sourceImport struct {
 	who  repo.Authorship
 	// pasts are by part, and the form's own is under "".
 	pasts map[string]*sourcePast
+	round int
 	// given are the user's options, without those that are remembered. matched has the headings in them that some part has.
 	given   ImportOptions
 	matched map[string]bool
@@ -103,11 +104,17 @@ func (j *sourceImport) recall(ctx context.Context, name string) (_ string, err e
 	var l *table.Layout
 	if past := j.pasts[""]; past != nil {
 		l = withID(j.work.Data.Catalog, past.table)
+		if j.round = past.last.Round; l == nil {
+			j.round++
+		}
 	}
 	switch {
 	case l == nil: // it begins again
-		j.pasts = nil
 		name = cmp.Or(name, j.Source)
+		if err := j.askBeginAgain(name); err != nil {
+			return "", err
+		}
+		j.pasts = nil
 	case name != "" && table.Fold(name) != table.Fold(l.Name):
 		return "", fmt.Errorf("the source %s feeds the table %s, and not %s: give this one another name", j.Source, l.Name, name)
 	case j.Base != "":
@@ -119,6 +126,22 @@ func (j *sourceImport) recall(ctx context.Context, name string) (_ string, err e
 	j.Mode = cmp.Or(j.Mode, Update)
 	j.MissingFiles = skipMissingFiles
 	return name, nil
+}
+
+// askBeginAgain returns a Question if a source's table has gone, and it would begin again in one that has rows.
+func (j *sourceImport) askBeginAgain(name string) error {
+	if j.pasts[""] == nil || j.Base != "" || j.SameAs == SameAsNone || j.work.Data.Catalog.Table(name) == nil {
+		return nil
+	}
+	t, err := j.work.Data.Table(name)
+	if err != nil || t.Rows.Root().IsZero() {
+		return err
+	}
+	return &Question{
+		Kind:    AskRepeat,
+		Why:     fmt.Sprintf("%s is not the table that the earlier downloads of %s went into, so rows that were deleted would come back", name, j.Source),
+		Choices: []Choice{{Text: "Begin again, with all that the download has", Answer: Answer{SameAs: SameAsNone}}},
+	}
 }
 
 func (j *sourceImport) prepare(ctx context.Context, name string, p *part, data *io.SectionReader) error {
@@ -220,7 +243,8 @@ func (j *sourceImport) finish(ctx context.Context, conflicts int64) (*Imported, 
 func (im *importer) fitFeed(ctx context.Context) (err error) {
 	f := im.feed
 	headings := slices.Clone(im.sheet.Names)
-	f.next = download{Source: im.Source, Part: f.name, IsNewTable: im.sheet.fresh, Headings: map[string]table.ID{}, Members: f.members}
+	f.next = download{Source: im.Source, Part: f.name, IsNewTable: im.sheet.fresh, Round: f.source.round,
+		Headings: map[string]table.ID{}, Members: f.members}
 	if f.past != nil {
 		maps.Copy(f.next.Headings, f.past.last.Headings)
 	}

@@ -30,9 +30,11 @@ type download struct {
 	// Import is the ID of its history.Import.
 	Import string `json:"import"`
 	Source string `json:"source"`
-	// Part names a repeat, and is empty for the form itself. IsNewTable says that it made the table, so earlier fields no longer count.
+	// Part names a repeat, and is empty for the form itself. IsNewTable says that it made the table.
 	Part       string `json:"part,omitempty"`
 	IsNewTable bool   `json:"new_table,omitempty"`
+	// Round counts the times that the source has begun again, since its table was dropped. Only the last round counts.
+	Round int `json:"round,omitempty"`
 	// Options are set for the form itself.
 	Options sourceOptions `json:"options,omitzero"`
 	// Headings has the column of every heading that the part has ever had.
@@ -165,33 +167,36 @@ func recallSource(ctx context.Context, w *repo.Work, name string) (map[string]*s
 	return pasts, nil
 }
 
-// pastOf keeps the downloads into the part's present table, since that was made.
-func pastOf(catalog *table.Catalog, all []*download) (past *sourcePast) {
+// pastOf keeps the downloads of the last round that went into the part's present table. Two laptops may have begun that
+// round side by side. Their merge made one table of both, under the ID of either or of neither.
+func pastOf(catalog *table.Catalog, all []*download) *sourcePast {
+	round := slices.MaxFunc(all, func(a, b *download) int { return a.Round - b.Round }).Round
+	all = slices.DeleteFunc(all, func(d *download) bool { return d.Round < round })
+	last := all[len(all)-1]
+	var l *table.Layout
+	if slices.ContainsFunc(all, func(d *download) bool { return d.field.Table != last.field.Table }) {
+		l = catalog.Table(last.Schema.Name)
+	}
 	for _, d := range all {
-		id := d.field.Table
-		if past != nil && withID(catalog, past.table) != nil && withID(catalog, id) == nil {
-			continue
-		}
-		if past == nil || past.table != id || d.IsNewTable {
-			past = &sourcePast{table: id}
-		}
-		past.downloads = append(past.downloads, d)
-		past.last = d
+		l = cmp.Or(withID(catalog, d.field.Table), l)
 	}
-	l := withID(catalog, past.table)
+	if l == nil {
+		return &sourcePast{table: last.field.Table, last: last}
+	}
+	all = slices.DeleteFunc(all, func(d *download) bool { return cmp.Or(withID(catalog, d.field.Table), l) != l })
 	for _, other := range all {
-		for i := 0; l != nil && other.IsNewTable && other.field.Table != l.ID && i < len(past.downloads); i++ {
-			past.downloads[i].takeColumnIDs(other, l)
+		for i := 0; other.IsNewTable && i < len(all); i++ {
+			all[i].takeColumnIDs(other, l)
 		}
 	}
-	return past
+	return &sourcePast{table: l.ID, downloads: all, last: all[len(all)-1]}
 }
 
 // takeColumnIDs is for a table that two laptops made side by side. Their merge gave each column the ID of either.
 func (d *download) takeColumnIDs(other *download, l *table.Layout) {
 	for heading, id := range other.Headings {
 		at := slices.IndexFunc(d.Schema.Columns, func(c table.Column) bool { return c.ID == d.Headings[heading] })
-		if at >= 0 && slices.ContainsFunc(l.Columns, func(c table.Column) bool { return c.ID == id }) {
+		if at >= 0 && d.field.Table != other.field.Table && slices.ContainsFunc(l.Columns, func(c table.Column) bool { return c.ID == id }) {
 			d.Schema.Columns[at].ID = id
 			d.Headings[heading] = id
 		}

@@ -212,3 +212,22 @@ func TestAGuessedTypeIsWidened(t *testing.T) {
 	d.download("KEY,crops,later a,101, b,other,3", fromServer)
 	d.expect("SELECT crops, later FROM people", "'102',NULL 'other',3")
 }
+
+func TestAMemberThatSeveralObjectsLoseIsAskedAbout(t *testing.T) {
+	d := newDB(t, "SELECT 1")
+	d.load("", d.write("a.json", `[{"_id":1,"age":9},{"_id":2,"age":7}]`), fromServer)
+	later := d.write("b.json", `[{"_id":1},{"_id":2}]`)
+	d.ask("", later, fromServer, AskRepeat, "--ignore age")
+	d.load("", later, ImportOptions{Source: "people", SameAs: SameAsNone})
+	d.expect("SELECT count(*), count(age) FROM people", "2,0")
+}
+
+func TestASourceAsksBeforeItBeginsAgainAmongRows(t *testing.T) {
+	d := newDB(t, "SELECT 1")
+	d.download("KEY,age a,34 test,8", fromServer)
+	d.colleague("DROP TABLE people")
+	d.colleague("CREATE TABLE kept (KEY TEXT PRIMARY KEY, age INTEGER); INSERT INTO kept VALUES ('a', 34)")
+	d.ask("kept", d.write("again.csv", "KEY,age\na,34\ntest,8\n"), fromServer, AskRepeat, "would come back")
+	d.load("kept", "again.csv", ImportOptions{Source: "people", SameAs: SameAsNone})
+	d.expect("SELECT KEY FROM kept", "'a' 'test'")
+}
