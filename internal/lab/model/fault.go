@@ -76,9 +76,30 @@ func (m *Model) isMoot(seen Events, f Fact, by Events, got Version) bool {
 		return gone || m.wasRemoved(seen, f.Row)
 	case gone: // a decision that keeps a column says nothing about which rows there are
 		return by&m.ofKind(Edit) == 0 && m.wasDropped(seen, f.Column)
+	case m.wentWithItsColumn(f, by, got): // nor does one that keeps a row say which columns there are
+		return true
 	default: // a row that was joined with another may have the key or the parent which that one gave up
 		return m.Has(got, f) && passes(f.Column) && m.isJoined(f.Row)
 	}
+}
+
+// wentWithItsColumn reports whether some decisions differ on a value only because one has dropped its column, and the
+// others, which kept its row, were not asked about that column.
+func (m *Model) wentWithItsColumn(f Fact, by Events, got Version) (dropped bool) {
+	if by&^m.ofKind(Decision) != 0 || m.Has(got, f) {
+		return false
+	}
+	isAboutIt := func(a Answer) bool { return a.Column == f.Column || a.Only == f.Column }
+	for _, e := range m.events {
+		switch {
+		case e.bit&by == 0:
+		case m.wasDropped(e.past|e.bit, f.Column) && !m.plainAll(e.rules)[f]:
+			dropped = dropped || slices.ContainsFunc(e.answers, func(a Answer) bool { return a.Only == f.Column })
+		case slices.ContainsFunc(e.answers, isAboutIt):
+			return false
+		}
+	}
+	return dropped
 }
 
 // hasPlace reports whether a version has the row and the column of a NULL.

@@ -199,7 +199,7 @@ func TestACascadeWaitsWithItsCause(t *testing.T) {
 		root := m.edit(seeing(0), version(), base)
 		office := root | m.edit(seeing(root), base, edited)
 		ann := m.edit(seeing(root), base, version(marsh))
-		m.Trace(model.Traces{Cascaded: []model.Fact{{Row: "C1", Column: model.Parent, Value: "S1"}}})
+		m.Trace(model.Traces{Cascaded: []model.Child{{Fact: model.Fact{Row: "C1", Column: model.Parent, Value: "S1"}}}})
 		hold := m.Hold(ann, model.Branch{Seen: office | ann, Tables: *shared}, model.Branch{Seen: root | ann, Tables: version(marsh)})
 		at := model.Viewpoint{Seen: office | ann, Waiting: []model.Waiting{hold}}
 		if faults := m.Halved(at, model.Branch{Seen: office, Tables: edited}, *shared); right != (len(faults) == 0) {

@@ -10,11 +10,15 @@ type Traces struct {
 	// Cleared has the parents of children whose references were set to NULL by hand.
 	Cleared []Fact
 	// Cascaded has the parents of children that a foreign key's action deleted, or left without one.
-	Cascaded []Fact
-	// Unlinked says that the commit has dropped that foreign key again. A kept parent doesn't bring them back, which is a known fault.
-	Unlinked bool
+	Cascaded []Child
 	// Withdrawn has the values that a revert took out of work that waits. Their cells held something else all the while.
 	Withdrawn []Fact
+}
+
+// A Child is the fact that a row has a parent, with the row's table.
+type Child struct {
+	Fact
+	Table string
 }
 
 // Trace adds to the newest event what its statements have done.
@@ -61,7 +65,7 @@ func (m *Model) Halved(at Viewpoint, before Branch, after Version) (faults []Fau
 		others := m.records(news &^ e.bit)
 		for _, child := range e.Cascaded {
 			causeWaits := m.isAmong(held, exists(m.row(child.Value))) && m.hasRow(after, child.Value)
-			for _, f := range []Fact{child, exists(child.Row)} { // the commit may first have given the child that parent
+			for _, f := range []Fact{child.Fact, exists(child.Row)} { // the commit may first have given the child that parent
 				_, isShared := others[m.plain(f)]
 				if causeWaits && !isShared && m.Has(before.Tables, f) && !m.Has(after, f) {
 					faults = append(faults, Fault{Harm: Halved, Fact: f, by: e.bit})
@@ -73,14 +77,15 @@ func (m *Model) Halved(at Viewpoint, before Branch, after Version) (faults []Fau
 }
 
 // bereaved returns the children that a cascade alone has taken from a parent which some answers have kept, though the
-// side that they took has both. says is what they have decided.
+// side that they took has both. says is what they have decided. It is for the one rule to say whether their table may be gone.
 func (m *Model) bereaved(at Viewpoint, got Version, answers []Answer, says map[Fact]bool) (faults []Fault) {
 	records := m.records(at.Seen)
 	for _, e := range m.events {
-		for _, child := range e.Cascaded {
+		for _, cascaded := range e.Cascaded {
+			child := cascaded.Fact
 			latest := records[m.plain(child)].latest
 			_, isDecided := says[m.plain(child)]
-			isKept := !e.Unlinked && says[m.plain(exists(child.Value))] && m.wasTakenWith(answers, child)
+			isKept := m.hasRow(got, cascaded.Table) && says[m.plain(exists(child.Value))] && m.wasTakenWith(answers, child)
 			if isKept && !isDecided && latest == (words{no: e.bit}) && !m.hasParent(got, child.Row) && !m.isAskedAbout(answers, child) {
 				faults = append(faults, Fault{Harm: Halved, Fact: child, by: e.bit})
 			}

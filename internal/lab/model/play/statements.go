@@ -71,8 +71,7 @@ func (w *world) trace(verb string, before, after tables) {
 		case verb == "clear":
 			w.traces.Cleared = append(w.traces.Cleared, f)
 		case hasAction && parentIsGone && slices.Contains([]string{"delete", "replace", "reenter", "purge"}, verb):
-			w.traces.Cascaded = append(w.traces.Cascaded, f)
-			w.traces.Unlinked = w.traces.Unlinked || verb == "purge"
+			w.traces.Cascaded = append(w.traces.Cascaded, model.Child{Fact: f, Table: tableOf(f.Row)})
 		}
 	}
 }

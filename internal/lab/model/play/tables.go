@@ -28,6 +28,16 @@ const (
 // letters start the names of each table's rows.
 var letters = map[string]string{sites: "S", samples: "C", jars: "J", notes: "N", labels: "L"}
 
+// tableOf returns the table whose letter starts a row's name.
+func tableOf(row string) string {
+	for table, letter := range letters {
+		if strings.HasPrefix(row, letter) {
+			return table
+		}
+	}
+	return ""
+}
+
 // ofSample is the column in which a jar has its sample's id.
 const ofSample = "sample"
 
