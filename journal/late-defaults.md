@@ -24,3 +24,10 @@ code that told a backfill from an edit went. The price is that a default which w
 
 The objection about corrected keys was right, in a way that I had not foreseen. A value that is drawn from a key goes with the key, and so two rows got one UUID when a key passed between them. A row that is merged by identity now takes
 the other side's value, or one drawn from all of its cells. A row that a stale laptop moves, and that nobody else touched, still gets the UUID of its new key.
+
+## Drawn from the ID
+
+Once rows had IDs, the model found two more ways to one UUID in two rows, both through answers: a tangle's untouched row, and a column that came back. Each drew from a key that another row had had.
+I could have given each of those places the other side's value, as the merge by identity does. But any other caller of a converter would have had the same fault. So chance is now drawn from the row's ID. A row without a mark has its key for that, and gets what earlier releases gave it.
+
+An ID can gain a birth, when two inserts become one row, and its draw then changes. Such a row is merged by identity, and keeps the value that it was given.

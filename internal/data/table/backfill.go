@@ -9,7 +9,7 @@ import (
 )
 
 // What ADD COLUMN puts in the rows that are there is nobody's edit. A merge must be able to work it out later, so it is
-// the column's Fill, or its Backfill, or else it follows from the row's key.
+// the column's Fill, or its Backfill, or else it follows from the row's ID.
 
 // DerivedUUID returns a UUID that is the same on every machine for the same bytes.
 func DerivedUUID(from []byte) value.Value {
@@ -26,9 +26,15 @@ func IsDerivedUUID(v value.Value) bool {
 	return err == nil && !id.IsNull() && id.AppendText(nil)[len("00000000-0000-")] == '8'
 }
 
-// BackfillUUID returns what ADD COLUMN gives the row with a key if the default is uuid().
-func (c *Column) BackfillUUID(key []byte) value.Value {
-	return DerivedUUID(append([]byte(c.ID), key...))
+// BackfillUUID returns what ADD COLUMN gives a row if the default is uuid(). Of its cells, only the mark counts.
+func (c *Column) BackfillUUID(key, cells []byte) value.Value {
+	return DerivedUUID(append([]byte(c.ID), seedOf(key, cells)...))
+}
+
+// seedOf returns a row's ID as bytes. For a row without a mark that is its key, from which earlier releases drew.
+func seedOf(key, cells []byte) []byte {
+	id := IDOf(key, cells)
+	return id.Birth.AppendMark([]byte(id.First))
 }
 
 // HasLateDefault reports whether the column's default is not constant.
@@ -40,14 +46,14 @@ func (c *Column) DefaultsToUUID() bool {
 }
 
 // LateDefault returns the value of a default that is not constant, for a row that was written without knowing of the
-// column. Chance is drawn from the row's key, and the clock stands where it did for ADD COLUMN.
-func (env *Env) LateDefault(c *Column, key []byte) value.Value {
+// column. Chance is drawn from the row's ID, and the clock stands where it did for ADD COLUMN.
+func (env *Env) LateDefault(c *Column, key, cells []byte) value.Value {
 	if c.DefaultsToUUID() {
-		v, _ := c.Type.Coerce(c.BackfillUUID(key)) // what doesn't fit the type is NULL
+		v, _ := c.Type.Coerce(c.BackfillUUID(key, cells)) // what doesn't fit the type is NULL
 		return v
 	}
 	if env.DrawDefault != nil {
-		if v, err := env.DrawDefault(c, key); err == nil {
+		if v, err := env.DrawDefault(c, seedOf(key, cells)); err == nil {
 			return v
 		}
 	}

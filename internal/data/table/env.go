@@ -21,9 +21,9 @@ type CheckFunc func(row []value.Value) (broken []int, err error)
 // A ViewChecker names the views of a catalog that can't be read. It is passed in too, and is safe for concurrent use.
 type ViewChecker func(*Catalog) (broken []string, err error)
 
-// A DefaultDrawer works out a column's default for the row with a key, the same on every machine at any time. It fails
+// A DefaultDrawer works out a column's default from a row's seed, the same on every machine at any time. It fails
 // if that can't be done, as when the default reads the clock. It is passed in too, and is safe for concurrent use.
-type DefaultDrawer func(c *Column, key []byte) (value.Value, error)
+type DefaultDrawer func(c *Column, seed []byte) (value.Value, error)
 
 // A ViewRenamer returns the SQL of a view over a catalog's tables, once those and their columns have other names. to has
 // an entry for each table. A view that can't be read stays as it is.

@@ -50,7 +50,7 @@ func (c *change) addColumn(at int, d definition) error {
 	if err != nil {
 		return err
 	}
-	return c.fill(at, d.schema, func([]byte) value.Value { return now })
+	return c.fill(at, d.schema, func(_, _ []byte) value.Value { return now })
 }
 
 // checkRowSizes refuses a table in which a new column has made a row too large.
@@ -104,8 +104,8 @@ func BackfillRemade(data table.Snapshot, names []string) (_ table.Snapshot, err 
 	return data, nil
 }
 
-// fill gives a table a schema with one more column, whose value it asks for by each row's key.
-func (c *change) fill(at int, s *table.Schema, valueFor func(key []byte) value.Value) error {
+// fill gives a table a schema with one more column, whose value it asks for row by row.
+func (c *change) fill(at int, s *table.Schema, valueFor func(key, cells []byte) value.Value) error {
 	if err := c.reshape(at, s); err != nil {
 		return err
 	}
@@ -118,7 +118,7 @@ func (c *change) fill(at int, s *table.Schema, valueFor func(key []byte) value.V
 		cursor := t.Rows.Cursor()
 		row := t.NewRow()
 		for cursor.Next() {
-			v, err := t.Columns[last].Type.Coerce(valueFor(cursor.Key()))
+			v, err := t.Columns[last].Type.Coerce(valueFor(cursor.Key(), cursor.Value()))
 			if err != nil {
 				err = fmt.Errorf("%s.%s: %w", t.Name, t.Columns[last].Name, err)
 			}

@@ -14,11 +14,11 @@ import (
 const longestDrawnBlob = 1024
 
 // Draw is the table.DefaultDrawer. In place of uuid, random and randomblob it puts values that follow from the column
-// and the key.
-func Draw(c *table.Column, key []byte) (value.Value, error) {
+// and the row's ID.
+func Draw(c *table.Column, id []byte) (value.Value, error) {
 	var edits []sqltext.Edit
 	var drawn []value.Value
-	seed := append([]byte(c.ID), key...)
+	seed := append([]byte(c.ID), id...)
 	tokens := sqltext.Tokens(c.Default)
 	for i, t := range tokens {
 		switch {

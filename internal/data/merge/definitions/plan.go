@@ -60,9 +60,9 @@ func (p *Table) Converter(side Side) *table.Converter {
 	return c
 }
 
-// lateDefault is the value that a row gets in a merged column which its version lacks. It is drawn from the key as the side
+// lateDefault is the value that a row gets in a merged column which its version lacks. Its key is taken as the side
 // that added the column encodes it, so that it equals what that side has.
-func (p *Table) lateDefault(c *table.Column, key []byte) value.Value {
+func (p *Table) lateDefault(c *table.Column, key, mark []byte) value.Value {
 	column := p.Columns[p.Layout.Position(c.Name)]
 	if column.isFilledTwice() {
 		return rowops.Unknown()
@@ -76,7 +76,7 @@ func (p *Table) lateDefault(c *table.Column, key []byte) value.Value {
 			key = own
 		}
 	}
-	return p.env.LateDefault(c, key)
+	return p.env.LateDefault(c, key, mark)
 }
 
 // sources returns where each merged column is in a side's layout, or -1.

@@ -15,7 +15,7 @@ import (
 type Converters struct {
 	Catalog *table.Catalog
 	// Late is given to each converter, and may be nil.
-	Late     func(*table.Column, []byte) value.Value
+	Late     func(c *table.Column, key, mark []byte) value.Value
 	byLayout map[*table.Layout]*table.Converter
 }
 
