@@ -39,6 +39,28 @@ One check, in `promise.go`, then compares the tables with what was shown. It is 
 | A later branch's older answer brought back a row whose deletion had just been taken | 1 |
 | A preview mended two constraints and broke two, and only their number was compared. So it is in 0.4.0 | 1 |
 
-## What is left
+## What a typed count includes
 
-`ours` for a broken constraint shows the row of its own turn, and a later branch's clean change goes on top. Closing that place would have `resolve --ours` turn down work that nobody had seen.
+R115 was a false `base`. Each turn worked out from the earlier turns whether a typed count had its change in it. But a row shows ours as it stands after all turns, so a later answer made that untrue.
+
+| design | why not, or why |
+| --- | --- |
+| Refuse a value over a count that a later branch has added to | That is what a bulk `ours + theirs - base` does every day. Not built |
+| Let a turn see the later answers too | They may be dropped as the turns go on, while a value that was worked out from them stays. Not built |
+| **Each value records whose changes it includes, and the listing asks the count's last answer** | Chosen |
+
+`TestRandomFormulasCountEachChangeOnce` gives each of five branches a bit of one count, and answers in any order. The old code failed 4 of its default seeds, and 400 pass now.
+Two more faults came to light. A count that was typed twice got a later addition twice. And an addition that a rule still held passed for included, since its branch had no conflict row in that cell.
+
+## Ours for a broken constraint
+
+Elsewhere `ours` leaves the tables as they stand, but here it puts cells back. A row showed 9 and gave 7, since a later branch's clash vanished. It now closes those cells like any other answer.
+I had feared that `resolve --ours` would then turn down work that nobody had seen. So a call without a filter closes nothing, and one with a filter leaves open the rows that its own answers cause in this way.
+
+## One row for one curator, and two for another
+
+The row that Tom made of two has both births, so its ID is also that of each row that Ines kept. The merge took her first row for his, and asked about the second apart. Answers could then leave one site twice, and `theirs` was refused if it had a sample.
+Worse, once her version had won, an edit that was made on Tom's mill landed on the ford, with no conflict row.
+
+Giving the second row a fresh ID would end the shared birth, but its author's later samples would no longer follow it. That was not built. Instead, a side that parts or joins rows has ended them, and all of them are one group.
+My first version knew a parting by the second row. It failed once that row was deleted, so a lost birth is now enough.

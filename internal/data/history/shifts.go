@@ -9,7 +9,7 @@ import (
 )
 
 // A commit lists digests of the keys that it shifts, in a field for each table. Those are the keys whose rows it deletes,
-// replaces or moves away, the keys to which it moves rows, and the first keys of the rows that it moves. So a merge sees
+// replaces, parts or moves away, the keys to which it moves rows, and the first keys of the rows that it moves. So a merge sees
 // that a large side has left the other's rows where they were, without reading its edits.
 
 // Shifting passes the commits that may shift any key.
@@ -35,7 +35,7 @@ func readDigests(list []byte) (digests []uint32) {
 
 // AppendShifted appends the digests of the keys that an edit shifts.
 func AppendShifted(digests []uint32, c tree.Change) []uint32 {
-	if table.SameID(c.Old, c.New) {
+	if table.SameID(c.Old, c.New) && !table.WasParted(c.Old, c.New) {
 		return digests
 	}
 	if c.Old != nil || len(table.FormerKey(c.New)) > 0 {

@@ -71,6 +71,15 @@ func (id RowID) Is(other RowID) bool {
 	return slices.ContainsFunc(id.Births(), func(b Birth) bool { return slices.Contains(theirs, b) })
 }
 
+// IsPartOf reports whether a row is another, less one of that one's births for which it has room.
+func (id RowID) IsPartOf(whole RowID) bool {
+	if whole.others == "" || !id.Is(whole) {
+		return false
+	}
+	kept := id.Births()
+	return len(kept) < mostBirths && slices.ContainsFunc(whole.Births(), func(b Birth) bool { return !slices.Contains(kept, b) })
+}
+
 // Join returns the ID of the one row that two have become. It keeps the receiver's first key.
 func (id RowID) Join(other RowID) RowID {
 	births := other.Births()

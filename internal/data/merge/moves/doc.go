@@ -8,7 +8,7 @@
 //  1. It tracks each key that a row left or came to (shifts.go), if both sides had to do with it, and the children that
 //     depend on such a key (track.go, links.go).
 //  2. It finds the three versions of each row under those keys by their IDs, and reads each reference as a parent (row.go).
-//     Two new rows under one key may be one (inserts.go).
+//     Two new rows under one key may be one (inserts.go), and may be parted again (regrouped.go).
 //  3. It joins into groups the rows between which a key or a referenced value passed, and those that a query may have
 //     made from each other (copies.go). A group in which anything clashes is a tangle (judge.go).
 //  4. It writes a clean group out. A tangle stays wholly ours, and is one conflict (write.go).

@@ -17,6 +17,10 @@ type shifts struct {
 	ended map[string]bool
 	// strays has, by their first keys, the keys of the new rows that have moved.
 	strays map[string][][]byte
+	// regrouped ties the keys of rows that were parted or joined (see regrouped.go).
+	regrouped map[string][][]byte
+	// wholes has, by their first keys, the rows that gained or lost a birth.
+	wholes map[string][]whole
 	// copies are the keys of the new rows that may stand for ended ones (see copies.go), once they are needed.
 	copies [][]byte
 	// byQuery says that a query made one of the new rows, and endedByQuery one of the ended.
@@ -33,6 +37,8 @@ func (t *tracker) shiftsOf(side Side) (*shifts, error) {
 	s := noShifts
 	if t.Traced[side] && (side == Ours || t.Shifted) {
 		s = &shifts{went: map[string][]byte{}, came: map[string][]byte{}, ended: map[string]bool{}, strays: map[string][][]byte{}}
+		s.regrouped = map[string][][]byte{}
+		s.wholes = map[string][]whole{}
 		if err := s.read(t, side); err != nil {
 			return nil, err
 		}
@@ -47,9 +53,10 @@ func (s *shifts) read(t *tracker, side Side) error {
 			return err
 		}
 		s.note(c)
+		s.noteWhole(c)
 	}
-	if len(s.ended) == 0 {
-		return nil
+	if err := s.tieParts(t.changesOf(side)); err != nil || len(s.ended) == 0 {
+		return err
 	}
 	for c, err := range t.changesOf(side) {
 		if err != nil {
@@ -91,9 +98,9 @@ func (t *tracker) shiftsAt(ctx context.Context, side Side, key []byte) (*shifts,
 	return t.shiftsOf(side)
 }
 
-// touches reports whether a row moved from or to a key, or took another's place there.
+// touches reports whether a row moved from or to a key, took another's place there, or was parted or joined.
 func (s *shifts) touches(key []byte) bool {
-	return s.went[string(key)] != nil || s.came[string(key)] != nil || s.ended[string(key)]
+	return s.went[string(key)] != nil || s.came[string(key)] != nil || s.ended[string(key)] || s.regroups(key)
 }
 
 func (s *shifts) hasEnded(key []byte) bool {
@@ -101,11 +108,12 @@ func (s *shifts) hasEnded(key []byte) bool {
 	return isEnded
 }
 
-func (s *shifts) isEmpty() bool { return len(s.went)+len(s.ended) == 0 }
+func (s *shifts) isEmpty() bool { return len(s.went)+len(s.ended)+len(s.regrouped) == 0 }
 
-// keys returns, in order, the keys that a row moved from or to, and those whose rows have ended.
+// keys returns, in order, the keys that a row moved from or to, and those whose rows have ended or were regrouped.
 func (s *shifts) keys() []string {
 	keys := slices.AppendSeq(slices.AppendSeq(slices.Collect(maps.Keys(s.went)), maps.Keys(s.came)), maps.Keys(s.ended))
+	keys = slices.AppendSeq(keys, maps.Keys(s.regrouped))
 	slices.Sort(keys)
 	return slices.Compact(keys)
 }
