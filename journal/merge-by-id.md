@@ -39,6 +39,9 @@ So the merge no longer rests on the lists where it can see for itself: once a tr
 To follow that through every merge that decides would be more exact, but overlapping reviews would pass the doubt on for ever. So it stops after one step.
 A row that has a birth is never in doubt, which keeps the groups small.
 
+One commit that deleted a row and typed another in under its key still passed for an edit, as each earlier release had documented. Each of the four was made to commit that, and the `UPDATE` with the same result.
+Up to 0.3.0 the two commits have the same snapshot and edits, and no fields, so nothing can be done. 0.4.0 adds field 71, which names the table and no key. Every key that such a commit edited there is now in doubt.
+
 ## Rows that a query made
 
 The plan was to tie all that a side lost to all that it added, once a query had made any row. On a shared branch that would put every colleague's new rows into one tangle, and the answer `theirs` would delete them.
@@ -53,6 +56,23 @@ More came from reading the tests that had been changed, and from trying to break
 - A child that is typed in again, just as it was, under a parent that took the old one's key passes for the old child. An edit of it now clashes.
 - That was one level too few. A visit keyed by its site passed for the old site's, and took a colleague's counts along. A row whose key names a replaced ancestor is now another row.
 - A rebuild that renames a column gave a tangle whose other sides had NULL there, so their answer emptied it. Such a table clashes whole.
+- A row that was edited before a plain refill equalled no committed row, so two additions made a tangle. The working set now keeps a table's rows when it is copied or emptied, as it did when it was dropped.
+- Equal copies that both sides made are one row. A tangle that took that in left its original out, so `base` lost it.
+
+## A column whose values have moved
+
+One side copies a column to another and drops it. An answer that put a row as the other side had it then left that row with neither value.
+
+| option | verdict |
+| --- | --- |
+| Refuse that answer | Not built. It may be `ours`, which must always end a merge. |
+| Make the table clash whole | Built first. But this is how the guide changes a unit, and one corrected key would cost a laptop all its work in the table. It also missed a deleted row that comes back. |
+| Keep the column, with a conflict of its own | Taken. The other rows land, and the values go only if the curator lets the column go. |
+
+## A table that was copied and dropped
+
+Keeping the original for a colleague's edit left its rows in both tables. They now take one answer. The question was which tables are its copies.
+To suspect every new table needs no record, but `resolve --theirs` would then drop tables that have nothing to do with it. So a commit names the tables that each query read. A copy by way of a file leaves no such record, and nor does one that 0.1.0 made.
 
 ## Counts
 

@@ -39,6 +39,7 @@ func (s *step) definitions() definitions.Input {
 		Former:         s.catalogsOf,
 		Copies:         s.copiesOf,
 		Cascades:       s.cascadesOf,
+		KeepsColumns:   s.keepsColumns,
 		Unmatched:      s.unmatched,
 		Changes:        s.changesOf,
 		Rows:           s.treeOf,

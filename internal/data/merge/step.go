@@ -42,6 +42,8 @@ type step struct {
 	trueCounts counts.TrueCounts
 	// unmatched are the tables whose rows turned out not to be found on both sides: the base's, or ours if it lacks one.
 	unmatched []table.ID
+	// keepsColumns are the base's tables in which a column that one side dropped must stay, since an answer may need it.
+	keepsColumns []table.ID
 	// keepers has, for each of the base's tables that was given a side's new key, the other side.
 	keepers map[table.ID]Side
 	// orphans has, by table and key, the rows that the first try left without a parent.
@@ -87,7 +89,10 @@ func (s *step) mergeTables(ctx context.Context) error {
 	if err := s.checkUntraced(ctx); err != nil {
 		return err
 	}
-	return s.noteOrphans()
+	if err := s.noteOrphans(); err != nil {
+		return err
+	}
+	return s.noteDroppedColumns(ctx)
 }
 
 // compare finds their changes, and the three catalogs.
@@ -202,7 +207,7 @@ func (s *step) mergeUntilDone(ctx context.Context) error {
 	}
 }
 
-// errAgain means that the step has noted orphans, and must start again.
+// errAgain means that the step has noted orphans or columns to keep, and must start again.
 var errAgain = errors.New("the tables must be merged again")
 
 // planOf returns the plan of a merged table.

@@ -114,7 +114,9 @@ func (m *merger) planColumn(ctx context.Context, p *Table, c *Column) (kept bool
 	if base == nil {
 		return true, nil
 	}
-	kept, err = m.needsColumn(ctx, p, c, side)
+	if kept = slices.Contains(m.KeepsColumns, p.Sides[Base].ID); !kept {
+		kept, err = m.needsColumn(ctx, p, c, side)
+	}
 	if kept {
 		c.Clashes = record.OfExistence
 		p.Materialize = true

@@ -33,6 +33,8 @@ type Input struct {
 	Rekeyed []table.ID
 	// Unmatched are the base's tables whose rows can't be found on both sides.
 	Unmatched []table.ID
+	// KeepsColumns are those in which a column that one side dropped must stay, since an answer about a row may need it.
+	KeepsColumns []table.ID
 
 	// Changes returns what a side did to a table's rows. For ours that can be much, so the common paths don't ask.
 	Changes func(context.Context, *Table, Side) (Changes, error)

@@ -82,7 +82,7 @@ func (m *merger) planIfChanged(ctx context.Context, p *Table, onlyRows bool) (ke
 		return false, err
 	}
 	untouched := onlyRows && changes.Rows == nil && keyChanger(p.Sides) == Base
-	if !untouched || p.Sides[Ours] == nil || len(m.Unmatched) > 0 {
+	if !untouched || p.Sides[Ours] == nil || len(m.Unmatched)+len(m.KeepsColumns) > 0 {
 		return m.planTable(ctx, p)
 	}
 	p.takeWhole(Ours)

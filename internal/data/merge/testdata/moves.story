@@ -587,7 +587,7 @@ main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, n INT); INSERT INTO t V
 ours: ALTER TABLE t ADD COLUMN herons INT; UPDATE t SET herons = n; ALTER TABLE t DROP COLUMN n
 ours: UPDATE t SET id = id + 11; UPDATE t SET id = id - 10
 theirs: UPDATE t SET name = 'old weir' WHERE id = 1
-conflicts: schema,t,-,-
+conflicts: schema,t,-,n / tangle,t,[1],-
 do: UPDATE trail_conflicts SET take = '{theirs}'
 want: SELECT id, name, n FROM t => 1,old weir,10 / 2,marsh,20
 
@@ -595,7 +595,7 @@ want: SELECT id, name, n FROM t => 1,old weir,10 / 2,marsh,20
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, n INT, herons INT); INSERT INTO t VALUES (1, 'weir', 10, NULL)
 ours: UPDATE t SET herons = n, id = 3; ALTER TABLE t DROP COLUMN n
 theirs: UPDATE t SET name = 'old weir' WHERE id = 1
-conflicts: schema,t,-,-
+conflicts: schema,t,-,n / delete,t,[1],-
 do: UPDATE trail_conflicts SET take = '{theirs}'
 want: SELECT * FROM t => 1,old weir,10,-
 
@@ -603,7 +603,7 @@ want: SELECT * FROM t => 1,old weir,10,-
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 10), (2, 20); CREATE TABLE s (code TEXT PRIMARY KEY, site INT REFERENCES t)
 ours: ALTER TABLE t ADD COLUMN herons INT; UPDATE t SET herons = n; ALTER TABLE t DROP COLUMN n; UPDATE t SET id = id + 11; UPDATE t SET id = id - 10
 theirs: INSERT INTO s VALUES ('S1', 2)
-conflicts: schema,s,-,- / schema,t,-,-
+conflicts: schema,t,-,n / tangle,t,[2],-
 do: UPDATE trail_conflicts SET take = '{theirs}'
 want: SELECT id, n, code FROM t LEFT JOIN s ON site = id => 1,10,- / 2,20,S1
 
@@ -613,3 +613,19 @@ ours: ALTER TABLE t ADD COLUMN herons INT; UPDATE t SET herons = n; ALTER TABLE 
 theirs: UPDATE t SET name = 'old weir' WHERE id = 1
 conflicts:
 want: SELECT id, name, herons FROM t => 1,old weir,10 / 3,marsh,20
+
+== a row is deleted and a column is replaced, against an edit of that row
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, n INT); INSERT INTO t VALUES (1, 'weir', 10), (2, 'marsh', 20)
+ours: DELETE FROM t WHERE id = 1; ALTER TABLE t ADD COLUMN herons INT; UPDATE t SET herons = n; ALTER TABLE t DROP COLUMN n
+theirs: UPDATE t SET name = 'old weir' WHERE id = 1
+conflicts: schema,t,-,n / delete,t,[1],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+want: SELECT id, name, n, herons FROM t => 1,old weir,10,- / 2,marsh,20,20
+
+== a row is deleted and a column is replaced, against a new child of that row
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 10), (2, 20); CREATE TABLE s (code TEXT PRIMARY KEY, site INT REFERENCES t)
+ours: DELETE FROM t WHERE id = 1; ALTER TABLE t ADD COLUMN herons INT; UPDATE t SET herons = n; ALTER TABLE t DROP COLUMN n
+theirs: INSERT INTO s VALUES ('S1', 1)
+conflicts: foreign_key,s,["S1"],site / schema,t,-,n
+do: UPDATE trail_conflicts SET take = '{theirs}'
+want: SELECT id, n, herons FROM t => 1,10,- / 2,20,20

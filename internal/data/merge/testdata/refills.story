@@ -101,7 +101,7 @@ main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO
 ours: CREATE TABLE new (id INTEGER PRIMARY KEY, name TEXT, note TEXT)
 ours: INSERT INTO new SELECT 3 - id, name, note FROM t; DROP TABLE t; ALTER TABLE new RENAME TO t
 theirs: UPDATE t SET note = 'deep' WHERE id = 1; ALTER TABLE t DROP name
-conflicts: schema,t,-,-
+conflicts: schema,t,-,name / tangle,t,[1],-
 do: UPDATE trail_conflicts SET take = '{ours}'
 done:
 want: SELECT * FROM t => 1,ford,- / 2,weir,-
@@ -133,7 +133,7 @@ want: SELECT * FROM t => 2,ford
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL)
 ours: CREATE TABLE keep AS SELECT * FROM t; DELETE FROM t; INSERT INTO t SELECT 3 - id, name, note FROM keep; DROP TABLE keep
 theirs: UPDATE t SET note = 'deep' WHERE id = 1; ALTER TABLE t DROP name
-conflicts: schema,t,-,-
+conflicts: schema,t,-,name / tangle,t,[1],-
 
 == an edit before a refill from a backup, against an edit of another cell
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'wier', NULL), (2, 'ford', NULL)
