@@ -26,6 +26,7 @@ func fleetCommand() *cobra.Command {
 		{fleet.EveryLid, "The storm, in which each laptop is closed once it is saved", true},
 		{fleet.NodeLost, "The storm on five bucket nodes, whose leader falls silent for good in the middle", false},
 		{fleet.RoughStorm, "The storm with a cap on swaps, stalls, EDGE links and kills", true},
+		{fleet.BadLinks, "12 laptops, each 300 syncs behind, on links of 100 kbit/s that drop every 30 s, beside cleanup", true},
 		{fleet.LongAbsence, "20 laptops, each with 120 days of work, start within 12 seconds", true},
 		{fleet.OneCell, "Two laptops each change one cell of a huge table, and sync in turn", false},
 		{fleet.Morning, "One laptop with a backlog syncs alone, 1,000 syncs behind", false},

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -53,7 +54,10 @@ func raceFlags(cmd *cobra.Command, sc *fleet.Scenario) {
 	f.Float64Var(&sc.Rates.Writes, "writes-per-second", sc.Rates.Writes, "the host's cap on writes; 0 is none")
 	f.Float64Var(&sc.Rates.Swaps, "swaps-per-second", sc.Rates.Swaps, "the host's cap on swaps; 0 is none")
 	f.DurationVar(&sc.KillEvery, "kill-every", sc.KillEvery, "kill the laptop that made the last swap this often")
-	f.DurationVar(&sc.Grace, "gc", 0, "run gc --remote in a loop, with this grace")
+	f.DurationVar(&sc.Link.Drops.Every, "drop-every", sc.Link.Drops.Every, "each laptop's link drops after working for this long; 0 is never")
+	f.DurationVar(&sc.Link.Drops.For, "drop-for", 2*time.Second, "how long it is then down")
+	f.StringVar((*string)(&sc.Link.Drops.Kind), "drop", "", "what a drop is: reset, silence or kill (default: the laptops have each in turn)")
+	f.DurationVar(&sc.Grace, "gc", sc.Grace, "run gc --remote in a loop, with this grace")
 }
 
 // scenarioFlags returns the function that gives the scenario, once the flags are parsed.
@@ -68,7 +72,10 @@ func scenarioFlags(cmd *cobra.Command, run string) func() (fleet.Scenario, error
 		workFlags(cmd, &sc)
 		raceFlags(cmd, &sc)
 	}
-	name := f.String("link", usualLink, "each laptop's link: field, 3g, edge or loopback")
+	if run == fleet.BadLinks {
+		usualLink = "poor"
+	}
+	name := f.String("link", usualLink, "each laptop's link: field, 3g, edge, poor or loopback")
 	rtt := f.Duration("rtt", 0, "the round trip, in place of the link's")
 	down := f.Float64("down-mbit", 0, "Mbit/s to a laptop, in place of the link's")
 	up := f.Float64("up-mbit", 0, "Mbit/s from a laptop, in place of the link's")
@@ -79,7 +86,7 @@ func scenarioFlags(cmd *cobra.Command, run string) func() (fleet.Scenario, error
 	return func() (fleet.Scenario, error) {
 		link, known := fleet.Links()[*name]
 		if !known {
-			return sc, fmt.Errorf("the link %q is not field, 3g, edge or loopback", *name)
+			return sc, fmt.Errorf("the link %q is not field, 3g, edge, poor or loopback", *name)
 		}
 		link.RTT = cmp.Or(*rtt, link.RTT)
 		link.DownBits = cmp.Or(*down*1e6, link.DownBits)
@@ -88,10 +95,11 @@ func scenarioFlags(cmd *cobra.Command, run string) func() (fleet.Scenario, error
 		link.Stalls = *stalls
 		link.Late = *late
 		link.ListDelay = *listDelay
+		link.Drops = sc.Link.Drops
 		sc.Link = link
 		sc.Survey.Counter = sc.Survey.Counter || sc.Shape.HotCounts
 		sc.Survey.Photos = sc.Survey.Photos || sc.Photos.Every > 0
-		sc.GC = f.Changed("gc")
+		sc.GC = sc.GC || f.Changed("gc")
 		return sc, nil
 	}
 }

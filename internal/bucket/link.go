@@ -34,12 +34,13 @@ const (
 // long an attempt may stay silent, given everything else in flight.
 type link struct {
 	mu         sync.Mutex
-	read       latency // small requests on an open connection
-	write      latency // the same for those that wait for the host's disks
-	list       latency // listings, which may be far slower than all else
-	cold       latency // small requests that had to connect first
-	uploadRate float64 // bytes a second that the last upload achieved
-	reached    bool    // the host has answered something
+	read       latency       // small requests on an open connection
+	write      latency       // the same for those that wait for the host's disks
+	list       latency       // listings, which may be far slower than all else
+	cold       latency       // small requests that had to connect first
+	uploadRate float64       // bytes a second that the last upload achieved
+	quickest   time.Duration // the least time to an answer, not counting that to connect
+	reached    bool          // the host has answered something
 
 	flying, hedges int
 	uploads        map[*attemptState]bool // unanswered attempts that have a body
@@ -57,6 +58,7 @@ type attemptState struct {
 	paused, done       bool
 	opening            bool
 	began, heard       time.Time // heard: its last sign of life
+	connected          time.Time // when it got its connection
 	movedThen          int64     // link.moved at that time
 	ahead              int64     // the most that others have had to send before it
 }
@@ -91,6 +93,7 @@ func (l *link) begin(s attemptState, detour int) *Trace {
 	l.flying++
 	s.began = time.Now()
 	s.heard = s.began
+	s.connected = s.began
 	s.movedThen = l.moved
 	t := &Trace{link: l, detour: detour, state: s}
 	if s.upload > 0 {
@@ -141,6 +144,12 @@ func (l *link) opening(t *Trace, begun bool) {
 	t.state.opening = begun && l.cold.mean == 0
 }
 
+func (l *link) connected(t *Trace) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	t.state.connected = time.Now()
+}
+
 func (l *link) sent(t *Trace) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -173,6 +182,9 @@ func (l *link) answer(s *attemptState) {
 	s.answered = true
 	l.reached = true
 	delete(l.uploads, s)
+	if open := max(time.Since(s.connected), time.Microsecond); l.quickest == 0 || open < l.quickest {
+		l.quickest = open
+	}
 	took := time.Since(s.began)
 	if s.upload > bytesPerTrip/4 {
 		l.uploadRate = float64(s.upload) / max(took, time.Millisecond).Seconds()

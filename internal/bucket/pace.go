@@ -96,8 +96,8 @@ func (p *pace) await(ctx context.Context) error {
 
 // ThrottledAt returns when the host last asked a bucket from Retry for fewer requests, or the zero time.
 func ThrottledAt(b Bucket) time.Time {
-	r, ok := b.(*retrier)
-	if !ok {
+	r := retrierOf(b)
+	if r == nil {
 		return time.Time{}
 	}
 	r.pace.mu.Lock()

@@ -57,6 +57,27 @@ type retrier struct {
 	swapStalls atomic.Int32 // stalled swaps since answers were last quick
 }
 
+// retrierOf returns the bucket from Retry that b is, or that its method Unwrap leads to, or nil.
+func retrierOf(b Bucket) *retrier {
+	if wrapper, ok := b.(interface{ Unwrap() Bucket }); ok {
+		return retrierOf(wrapper.Unwrap())
+	}
+	r, _ := b.(*retrier)
+	return r
+}
+
+// Latency returns the least time in which a bucket from Retry has had an answer on an open connection. It is 0 for a
+// disk, and before the first answer.
+func Latency(b Bucket) time.Duration {
+	r := retrierOf(b)
+	if r == nil {
+		return 0
+	}
+	r.link.mu.Lock()
+	defer r.link.mu.Unlock()
+	return r.link.quickest
+}
+
 // tries is the history of one call since it last made progress.
 type tries struct {
 	since            time.Time
@@ -203,7 +224,7 @@ func (r *retrier) Get(ctx context.Context, name string, opt GetOptions) (Object,
 	var kept atomic.Pointer[Object]
 	kept.Store(&Object{})
 	furthest := 0
-	return repeat(ctx, r, call[Object]{what: "fetch " + name, do: func(ctx context.Context) (Object, error) {
+	got, err := repeat(ctx, r, call[Object]{what: "fetch " + name, do: func(ctx context.Context) (Object, error) {
 		return r.resume(ctx, name, opt, *kept.Load())
 	}}, func(part Object) bool {
 		if part.Version != "" {
@@ -213,6 +234,10 @@ func (r *retrier) Get(ctx context.Context, name string, opt GetOptions) (Object,
 		furthest = max(furthest, len(part.Data))
 		return further
 	})
+	if !settled(err) {
+		got = *kept.Load()
+	}
+	return got, err
 }
 
 // resume fetches what is missing from have, and returns the two joined. If the

@@ -52,6 +52,13 @@ func (t *Trace) Opening(begun bool) {
 	}
 }
 
+// Connected reports that the attempt has its connection.
+func (t *Trace) Connected() {
+	if t != nil {
+		t.link.connected(t)
+	}
+}
+
 // Sent reports that the connection took more of the request's body.
 func (t *Trace) Sent() {
 	if t != nil {

@@ -101,6 +101,9 @@ func (c *console) redraw() {
 		if width <= 0 {
 			width = 80
 		}
+		if len(text) >= width {
+			text, _, _ = strings.Cut(text, estimate)
+		}
 		line := []rune(text)
 		line = line[:min(len(line), width-1)]
 		fmt.Fprintf(c.out, "\r%-*s", min(c.drawn, width-1), string(line))
@@ -138,11 +141,27 @@ func bar(t *progress.Task, elapsed time.Duration) string {
 	switch {
 	case total > 0:
 		share := min(max(float64(done)/float64(total), 0), 1)
-		return fmt.Sprintf("%s [%-*s] %3d%% of %s, %s", label, cells, strings.Repeat("#", int(share*cells)), int(share*100), amount(total, t.Unit), elapsed)
+		return fmt.Sprintf("%s [%-*s] %3d%% of %s, %s%s", label, cells, strings.Repeat("#", int(share*cells)), int(share*100), amount(total, t.Unit), elapsed, timeLeft(t.Left()))
 	case done > 0:
 		return fmt.Sprintf("%s: %s, %s", label, amount(done, t.Unit), elapsed)
 	}
 	return fmt.Sprintf("%s, %s", label, elapsed)
+}
+
+// estimate starts the part of a bar that a narrow terminal goes without.
+const estimate = ", about "
+
+// timeLeft words an estimate, no more exactly than it deserves.
+func timeLeft(left time.Duration) string {
+	switch {
+	case left < time.Second:
+		return ""
+	case left < 90*time.Second:
+		return fmt.Sprintf(estimate+"%.0f s left", left.Seconds())
+	case left < 90*time.Minute:
+		return fmt.Sprintf(estimate+"%.0f min left", left.Minutes())
+	}
+	return fmt.Sprintf(estimate+"%.0f h left", left.Hours())
 }
 
 func amount(n int64, unit progress.Unit) string {

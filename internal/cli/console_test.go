@@ -134,3 +134,15 @@ func TestWorkDoesNotWaitForAStoppedTerminal(t *testing.T) {
 		t.Error("the write was never stuck")
 	}
 }
+
+func TestABarEstimatesTheTimeLeftByThisCommandsOwnPace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		task := progress.Start(t.Context(), "uploading", progress.Bytes, 4e6)
+		task.Skip(1e6)
+		time.Sleep(time.Minute)
+		task.Add(1e6)
+		if got := bar(task, time.Minute); !strings.HasSuffix(got, "50% of 4.0 MB, 1m0s, about 2 min left") {
+			t.Errorf("the bar is %q", got)
+		}
+	})
+}

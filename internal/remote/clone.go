@@ -60,7 +60,7 @@ func (client *Client) fetchSnapshot(ctx context.Context, s format.Snapshot) erro
 	if had.Commit != s.Commit || had.Packs > len(packs) {
 		had = snapshotProgress{Commit: s.Commit}
 	}
-	next, stop := client.DownloadAll(ctx, packs[had.Packs:])
+	next, stop := client.DownloadAll(Resumable(ctx), packs[had.Packs:])
 	defer stop()
 	for had.Packs < len(packs) {
 		linked, err := next()
@@ -74,6 +74,7 @@ func (client *Client) fetchSnapshot(ctx context.Context, s format.Snapshot) erro
 		if err != nil {
 			return err
 		}
+		client.pieces.kept.drop(sourceOf(packs[had.Packs-1]).key())
 	}
 	g.Anchor(s.Commit)
 	return nil

@@ -10,6 +10,7 @@ import (
 	"tabletrail/internal/base/progress"
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/remote/format"
+	"tabletrail/internal/remote/transfer"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -18,19 +19,21 @@ var errChecksum = errors.New("does not match its checksum")
 // A source is bytes on the host whose digest is known.
 type source struct {
 	name string
-	extent
+	transfer.Extent
 	sum format.Digest
 	// joined is set for a joined file.
 	joined bool
+	// isPart is set for a Part. That has no digest, and is outside the budget, since no sync waits beside it.
+	isPart bool
 }
 
 func sourceOf(f format.File) source {
-	return source{name: f.String(), extent: extent{f.Offset, f.Size}, sum: f.Sum}
+	return source{name: f.String(), Extent: transfer.Extent{Offset: f.Offset, Size: f.Size}, sum: f.Sum}
 }
 
 // key names the pieces that are kept of a source. Another file with the same bytes has another key, since a download
 // must also show that the host has this one.
-func (s source) key() format.Digest { return format.Checksum(fmt.Append(nil, s.name, s.offset, s.sum)) }
+func (s source) key() format.Digest { return format.Checksum(fmt.Append(nil, s.name, s.Offset, s.sum)) }
 
 // A downloaded pack is what PutLeaves left of it.
 type downloaded struct {
@@ -62,15 +65,14 @@ func (client *Client) downloadAll(ctx context.Context, packs []source, arrived f
 	running.Go(func() {
 		for _, i := range startingOrder(packs) {
 			s := packs[i]
-			if err := client.window.admit(ctx, s.size); err != nil {
+			if err := client.window.admit(ctx, s.Size); err != nil {
 				results[i] <- downloaded{err: err}
 				continue
 			}
-			wait := client.startDownload(ctx, s)
+			wait := client.startDownload(ctx, s, task)
 			running.Go(func() {
 				r := client.unpackDownload(s, wait)
 				arrived(s, r)
-				task.Add(s.size)
 				results[i] <- r
 			})
 		}
@@ -78,7 +80,7 @@ func (client *Client) downloadAll(ctx context.Context, packs []source, arrived f
 	taken := 0
 	next = func() ([][]byte, error) {
 		r := <-results[taken]
-		client.window.change(func() { client.window.bytes -= packs[taken].size })
+		client.window.change(func() { client.window.bytes -= packs[taken].Size })
 		taken++
 		if r.err != nil {
 			return nil, r.err
@@ -104,11 +106,11 @@ func startingOrder(packs []source) []int {
 		order[i] = i
 	}
 	small := len(packs)
-	for small > 0 && packs[small-1].size <= leastPiece && len(packs)-small < MostRequests {
+	for small > 0 && packs[small-1].Size <= leastPiece && len(packs)-small < MostRequests {
 		small--
 	}
 	passed := small
-	for passed > 0 && totalSize(packs[passed-1:small]) <= headStart && packs[passed-1].size > leastPiece {
+	for passed > 0 && totalSize(packs[passed-1:small]) <= headStart && packs[passed-1].Size > leastPiece {
 		passed--
 	}
 	return slices.Concat(order[:passed], order[small:], order[passed:small])
@@ -116,7 +118,7 @@ func startingOrder(packs []source) []int {
 
 func totalSize(sources []source) (size int64) {
 	for _, s := range sources {
-		size += s.size
+		size += s.Size
 	}
 	return size
 }
@@ -135,26 +137,26 @@ func (client *Client) unpackDownload(s source, wait func() ([]byte, error)) down
 
 // Download reads a file, and checks it against its digest.
 func (client *Client) Download(ctx context.Context, f format.File) ([]byte, error) {
-	return client.startDownload(ctx, sourceOf(f))()
+	return client.startDownload(ctx, sourceOf(f), new(progress.Task))()
 }
 
 // DownloadJoined is Download for a joined file.
 func (client *Client) DownloadJoined(ctx context.Context, j format.Joined) ([]byte, error) {
-	return client.startDownload(ctx, joinedSource(j))()
+	return client.startDownload(ctx, joinedSource(j), new(progress.Task))()
 }
 
 // startDownload returns once the link has room for all of s, so that downloads end about in the order in which they
 // start. The caller must then call wait.
-func (client *Client) startDownload(ctx context.Context, s source) (wait func() ([]byte, error)) {
-	arrive := client.pieces.start(ctx, s)
+func (client *Client) startDownload(ctx context.Context, s source, task *progress.Task) (wait func() ([]byte, error)) {
+	arrive := client.pieces.start(ctx, s, task)
 	return func() ([]byte, error) {
 		data, err := s.check(arrive())
 		if !errors.Is(err, errChecksum) && !errors.Is(err, bucket.ErrNotFound) {
 			return data, err
 		}
-		// A power cut may have spoilt a piece that was kept, and one answer of a link or a proxy proves no damage.
-		if client.pieces.drop(s.key()) || !s.joined {
-			return s.check(client.pieces.start(ctx, s)())
+		// One answer of a link or a proxy proves no damage, and neither does a piece that was kept of one.
+		if client.pieces.kept.drop(s.key()) || !s.joined {
+			return s.check(client.pieces.start(ctx, s, new(progress.Task))())
 		}
 		return data, err
 	}
@@ -168,7 +170,7 @@ func (s source) check(data []byte, err error) ([]byte, error) {
 		return nil, err
 	}
 	if !s.matches(data) {
-		return nil, format.Damagef("%w: %s on the host %w, in the %d bytes from %d", chunk.ErrCorrupt, s.name, errChecksum, s.size, s.offset)
+		return nil, format.Damagef("%w: %s on the host %w, in the %d bytes from %d", chunk.ErrCorrupt, s.name, errChecksum, s.Size, s.Offset)
 	}
 	return data, nil
 }

@@ -46,6 +46,12 @@ func (e *earlyPacks) has(sum format.Digest) bool {
 	return waits || !e.stored[sum.String()].IsZero()
 }
 
+func (e *earlyPacks) of(sum format.Digest) linkedChunks {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return linkedChunks{inMemory: e.waiting[sum.String()], stowed: e.stored[sum.String()]}
+}
+
 func (e *earlyPacks) count() int {
 	e.mu.Lock()
 	defer e.mu.Unlock()

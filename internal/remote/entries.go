@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"tabletrail/internal/base/async"
+	"tabletrail/internal/base/progress"
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote/format"
@@ -200,9 +201,15 @@ func (client *Client) downloadEntry(ctx context.Context, e format.Entry) (u unpa
 	if err != nil {
 		return u, blameEntry(err)
 	}
+	task := new(progress.Task)
+	if IsLarge(e) {
+		ctx = Resumable(ctx)
+		task = progress.Start(ctx, "downloading", progress.Bytes, (&format.Record{Packs: u.packs}).PackBytes())
+		defer task.End()
+	}
 	u.packed = map[chunk.Hash]bool{}
 	for _, f := range u.packs {
-		pack, err := client.Download(ctx, f)
+		pack, err := client.downloadInTurn(ctx, f, task)
 		if err != nil {
 			return u, blameEntry(err)
 		}
@@ -214,6 +221,19 @@ func (client *Client) downloadEntry(ctx context.Context, e format.Entry) (u unpa
 		u.linked = append(u.linked, linked)
 	}
 	return u, nil
+}
+
+// downloadInTurn waits for any other download of a pack, and so finds what that has kept. A sync that is repeated
+// queues the same packs again.
+func (client *Client) downloadInTurn(ctx context.Context, f format.File, task *progress.Task) ([]byte, error) {
+	if isResumable(ctx) {
+		unlock, err := client.lockFile(ctx, f.FileName)
+		if err != nil {
+			return nil, err
+		}
+		defer unlock()
+	}
+	return client.startDownload(ctx, sourceOf(f), task)()
 }
 
 // putLinked stores the rest of an entry's chunks, adds them to what it has packed, and returns the name of the last.

@@ -27,6 +27,7 @@ const (
 func (client *Client) Fetch(ctx context.Context) error { return client.fetch(ctx, false) }
 
 func (client *Client) fetch(ctx context.Context, cloning bool) error {
+	client.isCloning = cloning
 	v, err := client.ReadManifest(ctx)
 	if err == nil && v.Generation > 0 {
 		err = client.learnRole(ctx, cloning)
@@ -43,6 +44,9 @@ func (client *Client) fetch(ctx context.Context, cloning bool) error {
 
 // Finish ends a call: it keeps what was fetched, and words the error, if any, for a request with no verdict.
 func (client *Client) Finish(q *Request, err error) error {
+	if err == nil {
+		client.pieces.kept.allUsed()
+	}
 	var saving error
 	if IsLoss(err) {
 		saving = client.NoteLoss()
@@ -96,6 +100,7 @@ func (client *Client) catchUpTo(ctx context.Context, v *View, to target) (Fetche
 	case <-ctx.Done():
 		return Fetched{}, context.Cause(ctx)
 	}
+	ctx = Resumable(ctx)
 	m := client.Mirror
 	isFar := v.Generation > m.Fetched.Generation+farBehind
 	if isFar {
@@ -124,7 +129,7 @@ func (client *Client) catchUp(ctx context.Context, v *View, to target) error {
 			steps = client.beforeJobs(v, steps)
 		}
 		if err == nil {
-			err = client.takeSteps(ctx, steps, began)
+			err = client.takeLacking(ctx, steps, began)
 		}
 		switch {
 		case errors.Is(err, errUnusable):
@@ -136,7 +141,6 @@ func (client *Client) catchUp(ctx context.Context, v *View, to target) error {
 			return err
 		case len(steps) == len(planned) || to.isMet(m):
 			m.early.clear()
-			client.pieces.allUsed()
 			return nil
 		default:
 			if goesOn, err := client.awaitJobs(ctx, v, &to, planned[len(planned)-1].reaches(), began); !goesOn {

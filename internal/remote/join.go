@@ -68,10 +68,7 @@ func (client *Client) cutRuns(after format.Mark, records []*format.Record) (runs
 
 // evenRuns cuts the records that follow a place into runs of about equal size.
 func evenRuns(after format.Mark, records []*format.Record) (runs []Run) {
-	var left int64
-	for _, rec := range records {
-		left += rec.PackBytes()
-	}
+	left := Run{Records: records}.packBytes()
 	for len(records) > 0 {
 		share := left / (1 + left/runBytes)
 		n, size := 0, int64(0)
@@ -86,6 +83,13 @@ func evenRuns(after format.Mark, records []*format.Record) (runs []Run) {
 	return runs
 }
 
+func (r Run) packBytes() (size int64) {
+	for _, rec := range r.Records {
+		size += rec.PackBytes()
+	}
+	return size
+}
+
 // Effort adds up that of the run's records.
 func (r Run) Effort() (effort uint64) {
 	for _, rec := range r.Records {
@@ -95,8 +99,9 @@ func (r Run) Effort() (effort uint64) {
 }
 
 // JoinRuns uploads a joined file for each run, in order, for as long as joined returns true. It passes over a run whose
-// packs can't be read.
+// packs can't be read, or whose file is too large for the link.
 func (client *Client) JoinRuns(ctx context.Context, identity format.ID, runs []Run, joined func(Run, format.Joined) bool) error {
+	runs = slices.DeleteFunc(slices.Clone(runs), func(r Run) bool { return !client.Link.MayCarryWhole(r.packBytes()) })
 	if len(runs) == 0 {
 		return nil
 	}

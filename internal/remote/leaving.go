@@ -43,6 +43,9 @@ type writeCounter struct {
 	count *atomic.Int64
 }
 
+// Unwrap returns the bucket whose writes are counted.
+func (b writeCounter) Unwrap() bucket.Bucket { return b.Bucket }
+
 func (b writeCounter) Put(ctx context.Context, name string, data []byte) error {
 	b.count.Add(1)
 	return b.ended(b.Bucket.Put(ctx, name, data))

@@ -57,11 +57,11 @@ func (client *Client) ReadIndex(ctx context.Context, s format.Span) (format.Inde
 		return x, nil
 	}
 	// Whoever comes second waits, and then finds it in the cache.
-	lock, _ := client.indexLocks.LoadOrStore(s.FileName, semaphore.NewWeighted(1))
-	if err := lock.(*semaphore.Weighted).Acquire(ctx, 1); err != nil {
+	unlock, err := client.lockFile(ctx, s.FileName)
+	if err != nil {
 		return format.Index{}, err
 	}
-	defer lock.(*semaphore.Weighted).Release(1)
+	defer unlock()
 	if x, ok := client.cachedIndex(s); ok {
 		return x, nil
 	}
@@ -76,9 +76,16 @@ func (client *Client) ReadIndex(ctx context.Context, s format.Span) (format.Inde
 	x, err := format.DecodeIndex(data, s)
 	if err == nil {
 		client.indexes.Store(s.FileName, x)
-		client.indexLocks.Delete(s.FileName)
+		client.fileLocks.Delete(s.FileName)
 	}
 	return x, err
+}
+
+// lockFile has the readers of one file take turns.
+func (client *Client) lockFile(ctx context.Context, name format.FileName) (unlock func(), err error) {
+	stored, _ := client.fileLocks.LoadOrStore(name, semaphore.NewWeighted(1))
+	lock := stored.(*semaphore.Weighted)
+	return func() { lock.Release(1) }, lock.Acquire(ctx, 1)
 }
 
 func (client *Client) cachedIndex(s format.Span) (format.Index, bool) {
@@ -158,5 +165,5 @@ func (client *Client) CopyFile(ctx context.Context, from *Client, f format.File,
 		return f, err
 	}
 	f = client.newFile(epoch, data)
-	return f, client.putDurably(ctx, f, data)
+	return f, client.putNew(ctx, f, data)
 }

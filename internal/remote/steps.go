@@ -11,6 +11,7 @@ import (
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote/format"
+	"tabletrail/internal/remote/transfer"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
 )
@@ -113,13 +114,13 @@ func (client *Client) packsOf(steps []step) [][]source {
 }
 
 func joinedSource(j format.Joined) source {
-	return source{name: j.String(), extent: extent{0, j.Size}, sum: j.Sum, joined: true}
+	return source{name: j.String(), Extent: transfer.Extent{Size: j.Size}, sum: j.Sum, joined: true}
 }
 
 // noteArrival keeps a pack that may have come before its turn, or notes a joined file that is of no use.
 func (f *fetcher) noteArrival(s source, r downloaded) {
 	client := f.client
-	f.pace.arrived.Add(s.size)
+	f.pace.arrived.Add(s.Size)
 	if r.err == nil {
 		client.Mirror.early.add(s.sum, r.linked)
 	} else if s.joined && isFilesFault(r.err) {
@@ -146,7 +147,7 @@ func (f *fetcher) read(s source) (linked [][]byte, err error) {
 		linked, err = linkedChunks{stowed: f.early[s.sum.String()]}.load(f.client.Repo.Store)
 	default:
 		linked, err = f.await(s)
-		f.pace.entered += s.size
+		f.pace.entered += s.Size
 	}
 	if err == nil {
 		err = f.client.PutAll(linked)
@@ -156,7 +157,7 @@ func (f *fetcher) read(s source) (linked [][]byte, err error) {
 	}
 	f.unindexed += len(linked)
 	f.client.Mirror.early.drop(s.sum)
-	f.client.pieces.used(s.key())
+	f.client.pieces.kept.used(s.key())
 	return linked, nil
 }
 

@@ -1,34 +1,28 @@
 package remote
 
 import (
-	"cmp"
 	"context"
 	"iter"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
-	"tabletrail/internal/base/progress"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote/format"
-	"tabletrail/internal/remote/pack"
+	"tabletrail/internal/remote/transfer"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
 )
 
-const (
-	// MaxInline is the largest pack that goes in a record instead of a file.
-	MaxInline = 4 << 10
-	// packers is how many packs are encoded and sent at once.
-	packers = 4
-)
+// MaxInline is the largest pack that goes in a record instead of a file.
+const MaxInline = 4 << 10
 
 // A Parcel is commits packed for the host.
 type Parcel struct {
 	// Files are on the host, and durable.
 	Files []format.File
-	// Rest is the last pack, unless it has been sent too.
+	// Rest is the last pack, if that is small enough for a record and has not been sent.
 	Rest []byte
+
+	book *notebook
 }
 
 // Nameable reports whether a swap of m may begin to name the parcel's files.
@@ -44,93 +38,95 @@ func (client *Client) MakeDurable() error {
 
 // newFile gives data a name that has never been used.
 func (client *Client) newFile(epoch uint64, data []byte) format.File {
-	return format.File{FileName: format.FileName{Epoch: epoch, ID: client.NewID()}, Size: int64(len(data)), Sum: format.Checksum(data)}
+	return fileOf(format.FileName{Epoch: epoch, ID: client.NewID()}, data)
 }
 
-// Pack packs chunks, and uploads all packs but the last.
-func (client *Client) Pack(ctx context.Context, chunks iter.Seq2[chunk.Hash, error], epoch uint64) (p Parcel, err error) {
-	var sent []*format.File
-	var contents []pack.Chunk
-	size := 0
-	var task *progress.Task
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(packers)
+func fileOf(name format.FileName, data []byte) format.File {
+	return format.File{FileName: name, Size: int64(len(data)), Sum: format.Checksum(data)}
+}
+
+// Pack packs chunks, and uploads the packs under new names. It keeps back the last, if that can go in a record.
+func (client *Client) Pack(ctx context.Context, chunks iter.Seq2[chunk.Hash, error], epoch uint64) (Parcel, error) {
+	p, err := client.newPacker(chunks)
+	if err != nil {
+		return Parcel{}, err
+	}
+	p.book = &notebook{begunUpload: begunUpload{Epoch: epoch}}
+	return p.run(ctx)
+}
+
+// PackOrGoOn is Pack that goes on where an earlier command was cut short, and that a later one can go on from. The
+// files may then be of an earlier epoch. The caller calls the parcel's Forget once the log has decided it.
+func (client *Client) PackOrGoOn(ctx context.Context, chunks iter.Seq2[chunk.Hash, error], epoch uint64) (Parcel, error) {
+	p, err := client.newPacker(chunks)
+	if err != nil {
+		return Parcel{}, err
+	}
+	return p.runOrGoOn(ctx, epoch)
+}
+
+func (client *Client) newPacker(chunks iter.Seq2[chunk.Hash, error]) (*packer, error) {
+	p := &packer{client: client, starts: map[chunk.Hash]bool{}}
 	for name, err := range chunks {
-		var data []byte
-		if err == nil {
-			data, err = client.Repo.Store.Get(name)
+		if err != nil {
+			return nil, err
 		}
-		if err != nil || ctx.Err() != nil {
-			return p, cmp.Or(group.Wait(), err, context.Cause(ctx))
-		}
-		if size >= pack.Target {
-			if task == nil {
-				task = progress.Start(ctx, "uploading", progress.Bytes, 0)
-				defer task.End()
-			}
-			full := contents
-			f := &format.File{FileName: format.FileName{Epoch: epoch, ID: client.NewID()}}
-			contents = nil
-			size = 0
-			sent = append(sent, f)
-			group.Go(func() error {
-				data, err := pack.Encode(full)
-				f.Size = int64(len(data))
-				f.Sum = format.Checksum(data)
-				if err != nil {
-					return err
-				}
-				defer task.Add(f.Size)
-				return client.Bucket.Put(ctx, f.String(), data)
-			})
-		}
-		contents = append(contents, pack.Chunk{Hash: name, Data: data})
-		size += pack.Cost(data)
+		p.names = append(p.names, name)
 	}
-	if len(contents) > 0 {
-		p.Rest, err = pack.Encode(contents)
-	}
-	err = cmp.Or(group.Wait(), err)
-	for _, f := range sent {
-		p.Files = append(p.Files, *f)
-	}
-	return p, err
+	return p, nil
 }
 
-// Send uploads the parcel's last pack, if it is larger than keep bytes.
-func (client *Client) Send(ctx context.Context, p Parcel, epoch uint64, keep int) (Parcel, error) {
-	if len(p.Rest) <= keep {
+func (p *packer) runOrGoOn(ctx context.Context, epoch uint64) (_ Parcel, err error) {
+	if len(p.names) == 0 {
+		return Parcel{}, nil
+	}
+	if p.book, err = p.client.openNotebook(p.names[0], epoch); err != nil {
+		return Parcel{}, err
+	}
+	return p.run(ctx)
+}
+
+// Send uploads the pack that was kept back, if any. Its epoch is that of the parcel's other files, if it has some.
+func (client *Client) Send(ctx context.Context, p Parcel, epoch uint64) (Parcel, error) {
+	if len(p.Rest) == 0 {
 		return p, nil
 	}
+	if len(p.Files) > 0 {
+		epoch = p.Files[0].Epoch
+	}
 	f := client.newFile(epoch, p.Rest)
-	return Parcel{Files: append(slices.Clip(p.Files), f)}, client.putDurably(ctx, f, p.Rest)
+	return Parcel{Files: append(slices.Clip(p.Files), f), book: p.book}, client.putNew(ctx, f, p.Rest)
 }
 
-// putDurably returns only once the host has a file for good. No swap may name it before then.
-func (client *Client) putDurably(ctx context.Context, f format.File, data []byte) error {
-	return client.Bucket.Put(ctx, f.String(), data)
+// putDurably returns only once the host has all of a file for good. No swap may name it before then.
+func (client *Client) putDurably(ctx context.Context, begun transfer.File, data []byte, sent func(int64)) error {
+	return client.Link.Put(ctx, begun, data, sent)
+}
+
+func (client *Client) putNew(ctx context.Context, f format.File, data []byte) error {
+	return client.putDurably(ctx, transfer.Absent(f.String()), data, func(int64) {})
 }
 
 // Ship makes commits ready for a record to name: what is not small enough to go inline is uploaded. Their parents
 // must be among them, or reachable on the host.
 func (client *Client) Ship(ctx context.Context, commits []*history.Commit, epoch uint64) (Parcel, error) {
-	p, err := client.Pack(ctx, SignedContentsOf(client.Repo.Graph, commits, false), epoch)
-	if err != nil {
-		return p, err
-	}
-	return client.Send(ctx, p, epoch, MaxInline)
+	return client.Pack(ctx, SignedContentsOf(client.Repo.Graph, commits, false), epoch)
 }
 
 // SendEntry uploads what is left of a parcel, and returns the entry for it and its packs.
 func (client *Client) SendEntry(ctx context.Context, request format.ID, p Parcel, epoch uint64) (format.Entry, []format.File, error) {
-	p, err := client.Send(ctx, p, epoch, 0)
+	p, err := client.Send(ctx, p, epoch)
 	if err != nil {
 		return format.Entry{}, nil, err
 	}
-	if len(p.Files) == 1 {
-		return format.Entry{Request: request, File: p.Files[0]}, p.Files, nil
+	entry := format.Entry{Request: request, File: p.Files[0], IsList: len(p.Files) > 1}
+	if entry.IsList {
+		list := format.EncodeList(p.Files)
+		entry.File = client.newFile(entry.File.Epoch, list)
+		err = client.putNew(ctx, entry.File, list)
 	}
-	list := format.EncodeList(p.Files)
-	f := client.newFile(epoch, list)
-	return format.Entry{Request: request, File: f, IsList: true}, p.Files, client.putDurably(ctx, f, list)
+	if err == nil {
+		err = p.book.write(func(b *begunUpload) { b.Entries = append(b.Entries, request) })
+	}
+	return entry, p.Files, err
 }

@@ -92,7 +92,7 @@ func (client *Client) readManifest(ctx context.Context, mayAskAgain bool) (*View
 	took := v.ReadAt.Sub(began)
 	client.mu.Lock()
 	if known == nil {
-		client.quickest = took / 2 // the first request also opens a connection
+		client.quickest = max(took/2, bucket.Latency(client.Bucket)) // the first request also opens a connection
 	} else {
 		client.quickest = min(client.quickest, took)
 	}

@@ -31,6 +31,8 @@ type taskState struct {
 	Unit  progress.Unit `json:"unit"`
 	Done  int64         `json:"done"`
 	Total int64         `json:"total"`
+	// Left is in seconds, and 0 if it can't be told.
+	Left int64 `json:"left"`
 }
 
 type activityState struct {
@@ -45,7 +47,7 @@ func (s *Server) underWay(context.Context, nothing) (activityState, error) {
 	defer s.activity.mu.Unlock()
 	for _, t := range s.activity.tasks {
 		if done, total, ended := t.State(); !ended {
-			state.Tasks = append(state.Tasks, taskState{t.Label, t.Unit, done, total})
+			state.Tasks = append(state.Tasks, taskState{t.Label, t.Unit, done, total, int64(t.Left().Seconds())})
 		}
 	}
 	return state, nil

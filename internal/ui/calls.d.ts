@@ -77,7 +77,7 @@ interface Survey { name: string; folder: string }
 interface Invited { title: string; name: string; url: string }
 /** What a FILE cell holds. */
 interface Attached { name: string; size: number; sha256: string }
-interface Task { label: string; unit: string; done: number; total: number }
+interface Task { label: string; unit: string; done: number; total: number; left: number }
 interface SyncResult {
   outcome: "landed" | "nothing-to-save" | "queued" | "in-review" | "rows-saved"; home: boolean; carried: number; rows: RowCounts;
   held: number; waits_whole: boolean; rest_landed: boolean; behind: string; files_sent?: number; files_left?: string;

@@ -148,6 +148,7 @@ func (b *Client) watchConnection(trace *bucket.Trace, connected *atomic.Bool) *h
 		},
 		GotConn: func(info httptrace.GotConnInfo) {
 			trace.Opening(false)
+			trace.Connected()
 			connected.Store(true)
 			b.stats.Requests.Add(1)
 			if !info.Reused {

@@ -1,8 +1,11 @@
 package link
 
 import (
+	"cmp"
+	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -88,6 +91,7 @@ func (l *Link) admit(raw net.Conn) *conn {
 	from.conns++
 	setup := time.Duration(l.shape().SetupTrips) * l.shape().RTT
 	c := &conn{Conn: raw, link: l, client: from, ready: time.Now().Add(setup)}
+	c.muted.Store(l.muted)
 	l.conns[c] = struct{}{}
 	return c
 }
@@ -98,21 +102,29 @@ type conn struct {
 	net.Conn
 	link   *Link
 	client *client
-	ready  time.Time // when the connection's setup ends
+	ready  time.Time   // when the connection's setup ends
+	muted  atomic.Bool // all that is sent over it is lost
 }
 
 func (c *conn) Read(p []byte) (int, error) {
 	c.link.sleep(time.Until(c.ready))
 	n, err := c.Conn.Read(p[:c.client.up.packet(len(p))])
-	if n > 0 {
+	if n > 0 && !c.muted.Load() {
 		c.link.bytesUp.Add(int64(n))
 		c.link.sleep(c.client.up.queue(n))
+	}
+	if c.muted.Load() && err == nil {
+		_, err = io.Copy(io.Discard, c.Conn)
+		return 0, cmp.Or(err, io.EOF)
 	}
 	return n, err
 }
 
 func (c *conn) Write(p []byte) (written int, err error) {
 	for written < len(p) && err == nil {
+		if c.muted.Load() {
+			return len(p), nil
+		}
 		n := c.client.down.packet(len(p) - written)
 		c.link.sleep(c.client.down.queue(n))
 		c.link.bytesDown.Add(int64(n))

@@ -44,6 +44,9 @@ type Settings struct {
 	// applied up to three seconds afterwards.
 	Late float64
 
+	// Drops are played by Drop.
+	Drops Drops
+
 	// Seed fixes the sequence of faults.
 	Seed uint64
 }
@@ -58,7 +61,7 @@ func (s Settings) Validate() error {
 	case !(s.Faults >= 0 && s.Stalls >= 0 && s.Late >= 0 && s.Faults+s.Stalls+s.Late <= 1):
 		return errors.New("the shares of faults, stalls and late writes must lie between 0 and 1, and so must their sum")
 	}
-	return nil
+	return s.Drops.Validate()
 }
 
 // Stats count what has crossed a link. Bytes include headers.
@@ -96,6 +99,7 @@ type Link struct {
 	mu      sync.Mutex
 	dice    *rand.Rand
 	cut     bool
+	muted   bool
 	onSwap  func()
 	conns   map[*conn]struct{}
 	clients map[string]*client // by IP address, while it has a connection

@@ -80,7 +80,7 @@ func (o *office) ship(ctx context.Context, l *landing) error {
 	epoch := o.client.Current().Epoch
 	backlog, err := o.client.Pack(ctx, remote.ContentsOf(o.repo.Graph, l.backlog), epoch)
 	if err == nil {
-		backlog, err = o.client.Send(ctx, backlog, epoch, 0)
+		backlog, err = o.client.Send(ctx, backlog, epoch)
 	}
 	if err != nil {
 		return err

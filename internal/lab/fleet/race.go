@@ -127,6 +127,7 @@ func (r *race) enrol(ctx context.Context) error {
 		if m.wire, err = r.wires.of(b.Name); err != nil {
 			return err
 		}
+		settings.Drops = r.dropsOf(i)
 		m.wire.Reset(settings, limits)
 		m.laptop.Endpoint = m.wire.URL()
 		m.wire.OnSwap(func() { r.lastSwapper.Store(m) })
@@ -164,7 +165,9 @@ func (r *race) newMember(b *survey.Backlog, n int, start time.Duration) (*member
 func (r *race) follow(ctx, racing context.Context, m *member, opened time.Time) {
 	async.Pause(racing, time.Until(opened.Add(m.start)))
 	allowed, cancel := context.WithTimeout(racing, r.Deadline)
+	steady := m.wire.Drop(m.kill)
 	m.play(allowed, r.epoch)
+	steady()
 	cancel()
 	m.sample.addCosts(m.laptop, m.wire)
 

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -63,6 +64,7 @@ const (
 	NodeLost     = "node-lost"
 	RoughStorm   = "rough-storm"
 	LongAbsence  = "long-absence"
+	BadLinks     = "bad-links"
 	OneCell      = "one-cell"
 	Morning      = "morning"
 	FirstDay     = "first-day"
@@ -78,7 +80,12 @@ func Standard(run string) Scenario {
 	if slices.Contains([]string{Storm, BadDay, BigStorm, RoughStorm, EveryLid, NodeLost, Morning}, run) {
 		sc.Shape.Earlier = 1000
 	}
-	switch run {
+	return sc.varied()
+}
+
+// varied returns the scenario with what sets its run apart.
+func (sc Scenario) varied() Scenario {
+	switch sc.Run {
 	case BadDay:
 		sc.Markers = 100_000
 		sc.NamesProved = true
@@ -113,6 +120,14 @@ func Standard(run string) Scenario {
 		sc.Link.Stalls = 0.01
 		sc.EdgeEvery = 10
 		sc.KillEvery = 15 * time.Second
+	case BadLinks:
+		sc.Shape.Laptops = 12
+		sc.Shape.Earlier = 300
+		sc.Link = Links()["poor"]
+		sc.Link.Faults = 0.02
+		sc.Link.Drops = link.Drops{Every: 30 * time.Second, For: 2 * time.Second}
+		sc.GC = true
+		sc.Grace = time.Minute
 	case OneCell:
 		sc.Survey.Single = true
 		sc.Shape.Laptops = 2
@@ -137,8 +152,17 @@ func Links() map[string]link.Settings {
 		"field":    {RTT: 150 * time.Millisecond, DownBits: 10e6, UpBits: 2e6, HostDelay: hostDelay, SetupTrips: tcpAndTLS},
 		"3g":       {RTT: 300 * time.Millisecond, DownBits: 1.6e6, UpBits: 768e3, HostDelay: hostDelay, SetupTrips: tcpAndTLS},
 		"edge":     {RTT: 840 * time.Millisecond, DownBits: 240e3, UpBits: 200e3, HostDelay: hostDelay, SetupTrips: tcpAndTLS},
+		"poor":     {RTT: 840 * time.Millisecond, DownBits: 100e3, UpBits: 100e3, HostDelay: hostDelay, SetupTrips: tcpAndTLS},
 		"loopback": {},
 	}
+}
+
+// dropsOf returns those of the nth laptop. If the scenario names no kind, the laptops have each in turn.
+func (sc Scenario) dropsOf(n int) link.Drops {
+	kinds := []link.DropKind{link.Reset, link.Silence, link.Kill}
+	drops := sc.Link.Drops
+	drops.Kind = cmp.Or(drops.Kind, kinds[n%len(kinds)])
+	return drops
 }
 
 // newSurvey checks the scenario and returns its survey.

@@ -3,7 +3,6 @@ package sim
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"fmt"
 	"maps"
 	"os"
@@ -81,18 +80,19 @@ func newAuditor(w *World, h *host) *auditor {
 }
 
 func (a *auditor) read(e extent) ([]byte, error) {
-	got, err := a.host.rest.Get(context.Background(), e.name, bucket.GetOptions{Offset: e.offset, Length: e.size})
+	data, err := a.host.readRange(e.name, bucket.GetOptions{Offset: e.offset, Length: e.size})
 	if err != nil {
-		return nil, fmt.Errorf("the manifest names %s, which the host lacks", e.name)
+		return nil, fmt.Errorf("the manifest names %s, which the host lacks: %w", e.name, err)
 	}
-	if sum := chunk.Sum(got.Data); !bytes.HasPrefix(sum[:], e.sum[:]) {
+	if sum := chunk.Sum(data); !bytes.HasPrefix(sum[:], e.sum[:]) {
 		return nil, fmt.Errorf("the manifest names %s, which holds something else", e.name)
 	}
-	return got.Data, nil
+	return data, nil
 }
 
 // changed checks that a file which was stored or deleted is still as the manifest needs it.
 func (a *auditor) changed(name string) error {
+	name = fileOfSlice(name)
 	for _, e := range a.named[name] {
 		if _, err := a.read(e); err != nil {
 			return err

@@ -62,6 +62,8 @@ type Variant struct {
 	Curated bool
 	// Photos makes it a seed about the files of FILE cells. Half of those have a stick.
 	Photos bool
+	// Dropping makes it a seed about links that drop, beside any of those.
+	Dropping bool
 	// Proved has names proved, beside any of those.
 	Proved bool
 	// Only, if set, names the parts that such a seed may have.
@@ -88,6 +90,12 @@ func Chaos(t *testing.T, seed uint64, variant Variant, log io.Writer) Result {
 		if Fault(fault) >= Paused {
 			config.Faults[fault] /= 4
 		}
+	}
+	if variant.Dropping {
+		config.LargestSlice = 1500
+	}
+	if variant.Dropping && variant.Photos {
+		config.LargestSlice = 100 << 10
 	}
 	parts := drawParts(seed, variant)
 	config.Rules = parts.rules
@@ -119,6 +127,9 @@ func Chaos(t *testing.T, seed uint64, variant Variant, log io.Writer) Result {
 		}
 		if variant.Photos {
 			c.addPhotos()
+		}
+		if variant.Dropping {
+			c.addDrops()
 		}
 		c.start(r)
 		calm := time.AfterFunc(longestChaos, w.Calm)
@@ -172,6 +183,9 @@ func (c *chaos) start(r *rand.Rand) {
 		l.Link = pick(r, Field, Field, Field, Field, Edge, Office)
 		l.skew = pick(r, 0, 0, -400*24*time.Hour, time.Hour)
 		l.crashes = crashes
+		if c.LargestSlice > 0 {
+			l.Drops = c.drawDrops(l)
+		}
 		l.unhedged = r.IntN(2) == 0
 		c.employ(l, c.steps)
 	}

@@ -26,6 +26,7 @@ var (
 	only       = flag.String("only", "", "play each seed just once, as one about curating, with at most these parts")
 	onlyPhotos = flag.Bool("photos", false, "play each seed just once, with photos")
 	onlyProved = flag.Bool("proved", false, "play each seed just once, with names proved")
+	onlyDrops  = flag.Bool("drops", false, "play each seed just once, on links that drop")
 	logAll     = flag.Bool("log", false, "print everything that happens")
 )
 
@@ -81,6 +82,9 @@ const curatedEvery = 3
 // photosEvery is how many seeds there are to each that is also played with photos.
 const photosEvery = 5
 
+// droppingEvery is how many seeds there are to each that is also played on links that drop.
+const droppingEvery = 6
+
 // provedEvery is how many seeds there are to each that is also played with names proved.
 const provedEvery = 7
 
@@ -105,6 +109,10 @@ func playAll(t *testing.T, seed uint64) Result {
 	if *onlyPhotos {
 		return play(t, seed, withPhotos)
 	}
+	withDrops := Variant{Dropping: true, Photos: seed/droppingEvery%3 == 0}
+	if *onlyDrops {
+		return play(t, seed, withDrops)
+	}
 	result := playBoth(t, seed)
 	again := func(how string, variant Variant, counted ...string) {
 		if result.Err != nil {
@@ -127,6 +135,9 @@ func playAll(t *testing.T, seed uint64) Result {
 	}
 	if seed%photosEvery == 0 {
 		again("with photos", withPhotos, "photos")
+	}
+	if seed%droppingEvery == 1 {
+		again("on links that drop", withDrops, "drops")
 	}
 	if seed%provedEvery == 0 {
 		again("with names proved", withNamesProved(seed), "names")

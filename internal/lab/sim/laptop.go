@@ -10,6 +10,7 @@ import (
 	"tabletrail/internal/base/disk/crashfs"
 	"tabletrail/internal/base/must"
 	"tabletrail/internal/data/history"
+	hostlink "tabletrail/internal/host/link"
 	"tabletrail/internal/lab/judge/ledger"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
@@ -20,6 +21,8 @@ import (
 type Laptop struct {
 	Name string
 	Link Link
+	// Drops, if set, end when faults do. A kill comes that long after each command starts.
+	Drops hostlink.Drops
 	// Timeout, if set, limits each command.
 	Timeout time.Duration
 	// ClosesWhenSaved has it switched off the moment that a sync says so.
@@ -44,6 +47,8 @@ type Laptop struct {
 	commands, crashAt              int
 	keys                           int64
 	upFree, downFree, offlineUntil time.Time
+	// slicesToLive, if set, counts down to the slice whose upload kills its process.
+	slicesToLive int
 	// carried adds up the time that the link has been at work, both ways.
 	carried time.Duration
 	// visits are those that it has reported as stored.

@@ -31,7 +31,9 @@ const (
 	answerHeaders  = 350
 	listedHeaders  = 200
 
-	piece = 16 << 10
+	usualPiece = 16 << 10
+	// packet takes its place on a link where that would take over a second.
+	packet = 1500
 )
 
 // A Fault is something that can befall a request.
@@ -110,7 +112,7 @@ func (c *connection) Swap(ctx context.Context, name string, expect bucket.Versio
 	return a.object.Version, a.err
 }
 
-func (c *connection) exchange(ctx context.Context, q request) answer {
+func (c *connection) attempt(ctx context.Context, q request) answer {
 	d := c.roll(q)
 	// Requests that are made together leave a moment apart, in an order that follows from the seed.
 	if !async.Pause(ctx, d.with("leave").moment()) || !c.awake(ctx, d) {
@@ -123,6 +125,9 @@ func (c *connection) exchange(ctx context.Context, q request) answer {
 	a, ok := c.send(ctx, q, fault, d)
 	if ok {
 		ok = c.receive(ctx, &a, fault)
+	}
+	if !ok && ctx.Err() != nil && a.err == nil && q.verb == "get" {
+		return answer{object: a.object, err: errBroken}
 	}
 	if !c.awake(ctx, d) || !ok {
 		return answer{err: errBroken}
@@ -159,6 +164,10 @@ func (c *connection) befall(q request, d dice) (fault Fault) {
 	case w.calm:
 	case now.Before(c.laptop.offlineUntil):
 		return Offline
+	case c.laptop.slicesToLive > 0 && q.verb == "put" && fileOfSlice(q.name) != q.name:
+		if c.laptop.slicesToLive--; c.laptop.slicesToLive == 0 {
+			fault = Killed
+		}
 	case c.laptop.Sabotage != nil:
 		if f, ok := c.laptop.Sabotage(q.verb, q.name); ok {
 			fault = f
@@ -192,6 +201,7 @@ func (c *connection) connect(ctx context.Context) bool {
 		return true
 	}
 	bucket.TraceOf(ctx).Dialing()
+	defer bucket.TraceOf(ctx).Connected()
 	return async.Pause(ctx, 2*c.laptop.Link.RoundTrip)
 }
 
@@ -251,9 +261,10 @@ func (c *connection) send(ctx context.Context, q request, fault Fault, d dice) (
 	return a, true
 }
 
-// receive brings an answer back, and reports whether any of it came.
+// receive brings an answer back, and reports whether it came to its end. If not, it leaves the bytes that came.
 func (c *connection) receive(ctx context.Context, a *answer, fault Fault) bool {
 	if !async.Pause(ctx, c.laptop.Link.RoundTrip/2) || fault == Lost || fault == Cut && len(a.object.Data) == 0 {
+		a.object = bucket.Object{}
 		return false
 	}
 	if fault == Cut {
@@ -263,11 +274,21 @@ func (c *connection) receive(ctx context.Context, a *answer, fault Fault) bool {
 	for _, f := range a.listing.Files {
 		size += listedHeaders + len(f.Name)
 	}
-	return c.carry(ctx, &c.laptop.downFree, c.laptop.Link.Down, "bytes down", size, bucket.TraceOf(ctx).Received)
+	came := -answerHeaders
+	ended := c.carry(ctx, &c.laptop.downFree, c.laptop.Link.Down, "bytes down", size, func(n int) {
+		came += n
+		bucket.TraceOf(ctx).Received(n)
+	})
+	a.object.Data = a.object.Data[:max(0, min(came, len(a.object.Data)))]
+	return ended
 }
 
 // carry moves bytes one way over the link, which is busy until the time in free.
 func (c *connection) carry(ctx context.Context, free *time.Time, rate float64, kind string, size int, moved func(int)) bool {
+	piece := usualPiece
+	if rate <= Poor.Up {
+		piece = packet
+	}
 	for ; size > 0; size -= piece {
 		n, wait := min(size, piece), time.Duration(0)
 		c.world.locked(func() {

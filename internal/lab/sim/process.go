@@ -37,6 +37,7 @@ type process struct {
 	host   *host
 	verb   string
 	number int
+	began  time.Time
 	dice   dice
 	fs     *crashfs.FS
 	cancel func()
@@ -94,7 +95,7 @@ func (l *Laptop) startProcess(verb string, cancel func()) (*process, time.Durati
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	l.commands++
-	p := &process{world: w, laptop: l, host: w.home, verb: verb, cancel: cancel, number: l.commands, fs: l.disk.Process()}
+	p := &process{world: w, laptop: l, host: w.home, verb: verb, cancel: cancel, number: l.commands, began: time.Now(), fs: l.disk.Process()}
 	p.dice = dice(w.Seed).with(l.Name).plus(uint64(p.number))
 	p.random = rand.NewChaCha8(chunk.Sum(fmt.Append(nil, p.dice)))
 	l.running = append(l.running, p)
@@ -247,9 +248,10 @@ func (p *process) Read(b []byte) (int, error) {
 func (p *process) connect(ctx context.Context) (*remote.Client, error) {
 	b := bucket.Retry(&connection{process: p, sent: map[dice]uint64{}, idle: map[bool]int{}}, bucket.RetryOptions{Seed: uint64(p.dice) | 1, Local: p.laptop.unhedged})
 	return remote.New(p.repo, p.host.name, b, remote.Options{
-		Random:    p,
-		JoinAfter: p.world.JoinAfter,
-		Trace:     func(format string, args ...any) { p.compute(ctx, format, args) },
+		Random:       p,
+		JoinAfter:    p.world.JoinAfter,
+		LargestSlice: p.world.LargestSlice,
+		Trace:        func(format string, args ...any) { p.compute(ctx, format, args) },
 	})
 }
 
@@ -263,6 +265,8 @@ func (p *process) compute(ctx context.Context, format string, args []any) {
 		switch {
 		case strings.HasPrefix(format, "doing without "):
 			w.result.Counts["joined files done without"]++
+		case strings.HasPrefix(format, "going on with "):
+			w.result.Counts["drops: uploads that went on"]++
 		case strings.HasPrefix(format, "decided "):
 			requests := args[0].(int)
 			cost = w.MergeCost * time.Duration(requests)

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"bytes"
-	"context"
 	"crypto/sha256"
 	"fmt"
 	"strings"
@@ -75,8 +74,8 @@ func (a *auditor) checkShipment(s shipment) error {
 	}
 	var rest []byte
 	for n := 0; n == 0 || len(rest) == n*pieceSize; n++ {
-		piece, _ := a.host.rest.Get(context.Background(), fmt.Sprint(piecesFolder, s.name(), "/", n), bucket.GetOptions{}) // then a file is cut short
-		rest = append(rest, piece.Data...)
+		piece, _ := a.host.readRange(fmt.Sprint(piecesFolder, s.name(), "/", n), bucket.GetOptions{}) // then a file is cut short
+		rest = append(rest, piece...)
 	}
 	r := wire.NewReader(list[headerSize:])
 	var keys []byte

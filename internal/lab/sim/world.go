@@ -56,6 +56,8 @@ type Config struct {
 	MergeCost, BuildCost time.Duration
 	// JoinAfter, if set, has laptops join after so few packs that a short run has many joined files.
 	JoinAfter int
+	// LargestSlice, if set, has even small uploads go in slices.
+	LargestSlice int64
 	// Log, if set, gets a line for everything that happens.
 	Log io.Writer
 }

@@ -66,7 +66,7 @@ var rules = []rule{
 			q.expect = now.Version
 		}
 		return files.Swap(ctx, q.name, q.expect, q.data)`),
-	without("durable-first", remotePackage, "Client.putDurably", "go client.Bucket.Put(ctx, f.String(), data); return nil"),
+	without("durable-first", remotePackage, "Client.putDurably", "go client.Link.Put(context.WithoutCancel(ctx), begun, data, sent); return nil"),
 	without("fast-forward", remotePackage, "isFastForward", "return true, nil"),
 	without("fixed-tags", remotePackage, "neverMoves", "return false"),
 	without("unknown", remotePackage, "Request.swapMayLand", "return false"),
@@ -109,7 +109,10 @@ var rules = []rule{
 		return format.File{FileName: name, Size: int64(len(data)), Sum: format.Checksum(data)}`),
 	without("new-name", landPackage, "submission.uploadAgain", `
 		parcel, err := s.pack(ctx, epoch)
-		if err != nil || len(parcel.Files) > 0 {
+		if err == nil && len(parcel.Files) == 1 {
+			parcel.Rest, err = s.client.Download(ctx, parcel.Files[0])
+		}
+		if err != nil {
 			return err
 		}
 		s.base = format.Mark{} // which lets its ticket pass the floor, as one with a new name would
@@ -125,6 +128,11 @@ var rules = []rule{
 	without("below-floor", upkeepPackage, "isFenced", "return true"),
 	without("keep-named", upkeepPackage, "isNamed", "return false"),
 	without("read-again", remotePackage, "mayHaveMoved", "return false"),
+
+	// Uploads that go on.
+	without("resume-by-listing", remotePackage, "packer.goOn", "return nil"),
+	without("resume-floor", remotePackage, "begunUpload.mayGoOn", "return true"),
+	without("resume-same-chunks", remotePackage, "begunPack.covers", "return len(names)"),
 
 	// Joined files.
 	without("joined-optional", remotePackage, "doWithout", "return fault"),

@@ -57,6 +57,7 @@ func (d *driver) findVerdict(ctx context.Context) error {
 		return err
 	}
 	d.hasVerdict = true
+	d.own.parcel.Forget()
 	if job := d.own.request.Job; job.First > 0 && d.given != nil {
 		d.given(job)
 	}

@@ -47,14 +47,14 @@ func newSubmission(client *remote.Client, refs history.Refs, base format.Mark, b
 	return &submission{client: client, request: request, branch: branch, tip: tip, commits: commits, base: base}, nil
 }
 
-// pack packs the commits, and then what is asked: the branch and the tip. It uploads all packs but the last.
+// pack packs the commits, and then what is asked: the branch and the tip. It uploads all but a small last pack.
 func (s *submission) pack(ctx context.Context, epoch uint64) (remote.Parcel, error) {
 	asks, err := s.work().Asks().Save(s.client.Repo.Store)
 	if err != nil {
 		return remote.Parcel{}, err
 	}
 	toMain := s.branch == repo.MainBranch && s.client.AtHome()
-	return s.client.Pack(ctx, remote.SignedContentsOf(s.client.Repo.Graph, s.commits, toMain, asks), epoch)
+	return s.client.PackOrGoOn(ctx, remote.SignedContentsOf(s.client.Repo.Graph, s.commits, toMain, asks), epoch)
 }
 
 // upload packs and sends the commits, unless they are few enough to go in a record.
@@ -73,13 +73,16 @@ func (s *submission) makeEntry(ctx context.Context, epoch uint64) error {
 	if s.hasEntry() {
 		return nil
 	}
+	isNew := !s.parcel.MayBeQueued()
 	entry, packs, err := s.client.SendEntry(ctx, s.request.ID, s.parcel, epoch)
 	if err != nil {
 		return err
 	}
 	s.entry = entry
 	s.packs = packs
-	s.client.AdoptEntry(entry, s.work())
+	if isNew { // packs that have waited in the queue are read like any others, since they may be what holds it up
+		s.client.AdoptEntry(entry, s.work())
+	}
 	return nil
 }
 

@@ -12,6 +12,7 @@ import (
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
+	"tabletrail/internal/remote/transfer"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -43,9 +44,9 @@ func asDamage(name string, err error) error {
 }
 
 // copyRange writes a shipment's bytes between two offsets, in order.
-func copyRange(ctx context.Context, b bucket.Bucket, s format.Shipment, w io.Writer, from, to int64) error {
+func copyRange(ctx context.Context, client *remote.Client, s format.Shipment, w io.Writer, from, to int64) error {
 	ctx, cancel := context.WithCancel(ctx)
-	var ahead []*async.Task[[]byte]
+	var ahead []*async.Task[remote.Part]
 	defer func() {
 		cancel()
 		for _, task := range ahead {
@@ -55,15 +56,16 @@ func copyRange(ctx context.Context, b bucket.Bucket, s format.Shipment, w io.Wri
 	for from < to || len(ahead) > 0 {
 		for from < to && len(ahead) < readAhead {
 			name := s.List.PieceName(from / format.PieceSize)
-			part := bucket.GetOptions{Offset: from % format.PieceSize}
-			part.Length = min(format.PieceSize-part.Offset, to-from)
-			from += part.Length
-			ahead = append(ahead, async.Start(func() ([]byte, error) { return readPart(ctx, b, name, part) }))
+			part := transfer.Extent{Offset: from % format.PieceSize}
+			part.Size = min(format.PieceSize-part.Offset, to-from)
+			from += part.Size
+			ahead = append(ahead, async.Start(func() (remote.Part, error) { return readPart(ctx, client, name, part) }))
 		}
-		data, err := ahead[0].Wait()
+		got, err := ahead[0].Wait()
 		ahead = ahead[1:]
 		if err == nil {
-			_, err = w.Write(data)
+			_, err = w.Write(got.Data)
+			got.Forget()
 		}
 		if err != nil {
 			return err
@@ -72,15 +74,13 @@ func copyRange(ctx context.Context, b bucket.Bucket, s format.Shipment, w io.Wri
 	return nil
 }
 
-func readPart(ctx context.Context, b bucket.Bucket, name string, part bucket.GetOptions) ([]byte, error) {
-	got, err := b.Get(ctx, name, part)
-	if err == nil && int64(len(got.Data)) != part.Length {
-		return nil, format.Damagef("%w: %s is cut short", chunk.ErrCorrupt, name)
+func readPart(ctx context.Context, client *remote.Client, name string, part transfer.Extent) (remote.Part, error) {
+	got, err := client.DownloadPart(ctx, name, part)
+	if err == nil && int64(len(got.Data)) != part.Size {
+		got.Forget()
+		return got, format.Damagef("%w: %s is cut short", chunk.ErrCorrupt, name)
 	}
-	if err != nil {
-		return nil, asDamage(name, err)
-	}
-	return got.Data, nil
+	return got, asDamage(name, err)
 }
 
 // A placed file is one of a shipment's, at its offset.
@@ -102,7 +102,7 @@ func placeAll(files []value.File) []placed {
 // receive downloads one of a shipment's files into the laptop's store.
 func receive(ctx context.Context, client *remote.Client, s format.Shipment, f placed, into filestore.Place) error {
 	err := client.Repo.Files.Receive(ctx, into, f.File, func(w io.Writer, from int64) error {
-		return copyRange(ctx, client.Bucket, s, w, f.offset+from, f.offset+f.Size)
+		return copyRange(remote.Resumable(ctx), client, s, w, f.offset+from, f.offset+f.Size)
 	})
 	if errors.Is(err, filestore.ErrDamaged) {
 		err = format.Damagef("%w: its bytes in %s don't match its hash", chunk.ErrCorrupt, s.List.PiecesPrefix())

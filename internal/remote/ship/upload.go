@@ -5,7 +5,8 @@ import (
 	"context"
 	"errors"
 	"io"
-	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"tabletrail/internal/base/async"
 	"tabletrail/internal/base/progress"
@@ -14,6 +15,7 @@ import (
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
+	"tabletrail/internal/remote/transfer"
 	"tabletrail/internal/repo"
 )
 
@@ -54,7 +56,7 @@ func (u *upload) run(ctx context.Context, begun bool) error {
 			}
 		}
 		if begun && round == 0 {
-			u.task.Add(found.bytes(u.Shipment))
+			u.task.Skip(found.bytes(u.Shipment))
 		}
 		switch {
 		case found.isWhole(u.Shipment):
@@ -98,8 +100,8 @@ func (u *upload) abandon(ctx context.Context) {
 
 // holdings are what a host has of a shipment.
 type holdings struct {
-	list  bool
-	sizes map[string]int64
+	list   bool
+	pieces map[string]transfer.File
 }
 
 func listShipment(ctx context.Context, b bucket.Bucket, s format.Shipment) (h holdings, err error) {
@@ -111,49 +113,61 @@ func listShipment(ctx context.Context, b bucket.Bucket, s format.Shipment) (h ho
 	if err == nil && !errors.Is(listErr, bucket.ErrNotFound) {
 		err = listErr
 	}
-	h = holdings{list: listErr == nil && list.Size == s.List.Size, sizes: map[string]int64{}}
-	for _, f := range listing.Files {
-		h.sizes[f.Name] = f.Size
+	h = holdings{list: listErr == nil && list.Size == s.List.Size, pieces: map[string]transfer.File{}}
+	for _, f := range transfer.Gather(listing.Files) {
+		h.pieces[f.Name] = f
 	}
 	return h, err
 }
 
+func (h holdings) piece(s format.Shipment, piece int64) transfer.File {
+	name := s.List.PieceName(piece)
+	if f, ok := h.pieces[name]; ok {
+		return f
+	}
+	return transfer.Absent(name)
+}
+
 func (h holdings) has(s format.Shipment, piece int64) bool {
-	return h.sizes[s.List.PieceName(piece)] == s.SizeOfPiece(piece)
+	return h.piece(s, piece).Is(s.SizeOfPiece(piece))
 }
 
 func (h holdings) bytes(s format.Shipment) (n int64) {
 	for piece := range s.Pieces() {
-		if h.has(s, piece) {
-			n += s.SizeOfPiece(piece)
-		}
+		n += h.piece(s, piece).Size
 	}
 	return n
 }
 
-func (h holdings) isWhole(s format.Shipment) bool { return h.list && h.bytes(s) == s.Bytes }
+func (h holdings) isWhole(s format.Shipment) bool {
+	for piece := range s.Pieces() {
+		if !h.has(s, piece) {
+			return false
+		}
+	}
+	return h.list
+}
 
-// putPieces uploads those that the host lacks.
-func (u *upload) putPieces(ctx context.Context, found holdings) error {
+// piecesAtOnce bounds the pieces in memory. The link decides how many of them are on their way.
+const piecesAtOnce = 24
+
+// putPieces uploads what the host lacks of them.
+func (u *upload) putPieces(ctx context.Context, found holdings) (err error) {
 	bytes := &concatenation{ctx: ctx, store: u.client.Repo.Files, files: u.files}
 	defer bytes.close()
-	f := newFlight(ctx)
-	var err error
-	for piece := int64(0); piece < u.Pieces() && err == nil; piece++ {
+	group, sending := errgroup.WithContext(ctx)
+	group.SetLimit(piecesAtOnce)
+	for piece := int64(0); piece < u.Pieces() && err == nil && sending.Err() == nil; piece++ {
 		if found.has(u.Shipment, piece) {
 			_, err = io.CopyN(io.Discard, bytes, u.SizeOfPiece(piece))
 			continue
 		}
 		data := make([]byte, u.SizeOfPiece(piece))
-		if _, err = io.ReadFull(bytes, data); err != nil {
-			break
+		if _, err = io.ReadFull(bytes, data); err == nil {
+			group.Go(func() error { return u.client.Link.Put(sending, found.piece(u.Shipment, piece), data, u.task.Add) })
 		}
-		err = f.start(func(ctx context.Context) error {
-			defer u.task.Add(int64(len(data)))
-			return u.client.Bucket.Put(ctx, u.List.PieceName(piece), data)
-		})
 	}
-	return cmp.Or(f.wait(), err)
+	return cmp.Or(group.Wait(), err, context.Cause(ctx))
 }
 
 // A concatenation reads files end to end.
@@ -188,69 +202,4 @@ func (c *concatenation) close() {
 		_ = c.open.Close() // it was only read
 		c.open = nil
 	}
-}
-
-// A flight runs uploads side by side: enough to fill the link, and so few that a cut loses a second or two, or two
-// pieces on a slow link.
-type flight struct {
-	ctx    context.Context
-	cancel context.CancelCauseFunc
-	ended  chan time.Duration
-	// Up to width are in the air. Their starts are spread out, so that they don't all end at once and idle the link.
-	flying, width int
-	took          time.Duration
-	last          time.Time
-}
-
-const (
-	leastWidth = 2
-	mostWidth  = 24
-	// A flight widens while a piece takes less than quickPiece, and narrows if it takes twice that.
-	quickPiece = time.Second
-)
-
-func newFlight(ctx context.Context) *flight {
-	f := &flight{ended: make(chan time.Duration, mostWidth), width: leastWidth}
-	f.ctx, f.cancel = context.WithCancelCause(ctx)
-	return f
-}
-
-func (f *flight) start(put func(context.Context) error) error {
-	for f.flying >= f.width || len(f.ended) > 0 {
-		f.land()
-	}
-	if f.flying > 0 {
-		_ = async.Sleep(f.ctx, time.Until(f.last.Add(f.took/time.Duration(4*f.width)))) // its error is the next line's
-	}
-	if f.ctx.Err() != nil {
-		return context.Cause(f.ctx)
-	}
-	began := time.Now()
-	f.last = began
-	f.flying++
-	go func() {
-		if err := put(f.ctx); err != nil {
-			f.cancel(err)
-		}
-		f.ended <- time.Since(began)
-	}()
-	return nil
-}
-
-func (f *flight) land() {
-	f.took = <-f.ended
-	f.flying--
-	if f.took < quickPiece {
-		f.width = min(f.width+1, mostWidth)
-	} else if f.took > 2*quickPiece {
-		f.width = max(f.width-1, leastWidth)
-	}
-}
-
-func (f *flight) wait() error {
-	for f.flying > 0 {
-		f.land()
-	}
-	defer f.cancel(nil)
-	return context.Cause(f.ctx)
 }

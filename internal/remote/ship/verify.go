@@ -14,7 +14,6 @@ import (
 
 	"tabletrail/internal/base/async"
 	"tabletrail/internal/base/progress"
-	"tabletrail/internal/bucket"
 	"tabletrail/internal/data/filestore"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/remote"
@@ -132,8 +131,7 @@ func (a *audit) checkAll(ctx context.Context, all []format.Shipment, total Tally
 }
 
 func (a *audit) check(ctx context.Context, s format.Shipment, sizesOnly bool) error {
-	b := a.client.Bucket
-	files, err := readList(ctx, b, s)
+	files, err := readList(ctx, a.client.Bucket, s)
 	if described, _ := format.NewShipment(s.List.FileName, files); err == nil && (described.Bytes != s.Bytes || !slices.Equal(described.Keys, s.Keys)) {
 		err = format.Damagef("%w: %s is not as the log says", chunk.ErrCorrupt, s.List.ListName())
 	}
@@ -149,11 +147,11 @@ func (a *audit) check(ctx context.Context, s format.Shipment, sizesOnly bool) er
 	case sizesOnly:
 		return a.checkSizes(ctx, s, files)
 	}
-	if err := matchAll(ctx, b, s, placeAll(files)); !isDamage(err) {
+	if err := matchAll(ctx, a.client, s, placeAll(files)); !isDamage(err) {
 		return err
 	}
 	for _, f := range placeAll(files) {
-		if err := matchAll(ctx, b, s, []placed{f}); isDamage(err) {
+		if err := matchAll(ctx, a.client, s, []placed{f}); isDamage(err) {
 			a.note(s, format.KeyOf(f.File), fmt.Errorf("%s, in %s: %w", f.File, s.List.PiecesPrefix(), err))
 		} else if err != nil {
 			return err
@@ -165,11 +163,11 @@ func (a *audit) check(ctx context.Context, s format.Shipment, sizesOnly bool) er
 func isDamage(err error) bool { return format.IsDamage(err) || errors.Is(err, filestore.ErrDamaged) }
 
 // matchAll checks files that lie end to end, and reads each piece once however small they are.
-func matchAll(ctx context.Context, b bucket.Bucket, s format.Shipment, files []placed) error {
+func matchAll(ctx context.Context, client *remote.Client, s format.Shipment, files []placed) error {
 	last := files[len(files)-1]
 	r, w := io.Pipe()
 	reading := async.Start(func() (struct{}, error) {
-		return struct{}{}, w.CloseWithError(copyRange(ctx, b, s, w, files[0].offset, last.offset+last.Size))
+		return struct{}{}, w.CloseWithError(copyRange(ctx, client, s, w, files[0].offset, last.offset+last.Size))
 	})
 	defer reading.Join()
 	defer r.Close()

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"tabletrail/internal/base/async"
-	"tabletrail/internal/bucket"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
+	"tabletrail/internal/remote/transfer"
 )
 
 // Age can't tell an abandoned upload from a paused one, so no clock decides what is deleted. Cleanup swaps in a
@@ -70,7 +70,7 @@ type cleaner struct {
 	Cleaned
 	o CleanOptions
 	// listed are the host's packs and index files at the time listedAt, by its own clock.
-	listed   map[format.FileName]bucket.File
+	listed   map[format.FileName]transfer.File
 	listedAt time.Time
 	// read are the files that were named before the listing. If they no longer are, no writer is waiting to name them.
 	read map[format.FileName]bool
@@ -143,10 +143,10 @@ func (c *cleaner) survey(ctx context.Context, v *remote.View) (*rewrite, error) 
 	if err != nil {
 		return nil, err
 	}
-	c.listed = map[format.FileName]bucket.File{}
+	c.listed = map[format.FileName]transfer.File{}
 	c.listedAt = listing.Now
 	c.read = log.names
-	for _, f := range listing.Files {
+	for _, f := range transfer.Gather(listing.Files) {
 		if name, ok := format.ParseFileName(f.Name); ok {
 			c.listed[name] = f
 		}
@@ -320,7 +320,7 @@ func (c *cleaner) doomed(names map[format.FileName]bool, floor uint64) (doomed [
 		case isNamed(names, name):
 		case isFenced(name, floor):
 			c.Removed.add(f.Size)
-			doomed = append(doomed, f.Name)
+			doomed = append(doomed, f.Names...)
 		default:
 			c.Spared.add(f.Size)
 		}

@@ -45,7 +45,7 @@ func (r *recovery) searchLatecomers(ctx context.Context, stranger *remote.Client
 	if err != nil || log.firstOwnEpoch() == 0 {
 		return err
 	}
-	listing, err := stranger.Bucket.List(ctx, format.FilesFolder)
+	listing, err := stranger.Link.List(ctx, format.FilesFolder)
 	late := log.latecomersAmong(listing.Files)
 	if len(late) == 0 || err != nil {
 		return err

@@ -298,7 +298,7 @@ func (r *recovery) reborn(ctx context.Context, stranger *remote.Client, v *remot
 func highestEpoch(ctx context.Context, client *remote.Client, least uint64) (uint64, error) {
 	parsers := []func(string) (format.FileName, bool){format.ParseFileName, format.ParseListName}
 	for i, folder := range []string{format.FilesFolder, format.ShipmentsFolder} {
-		listing, err := client.Bucket.List(ctx, folder)
+		listing, err := client.Link.List(ctx, folder)
 		if err != nil {
 			return 0, err
 		}

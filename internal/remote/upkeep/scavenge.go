@@ -58,8 +58,8 @@ func (a *audit) sortByKind(ctx context.Context, files []bucket.File) (indexes, p
 	group.SetLimit(remote.MostRequests)
 	for i, f := range files {
 		group.Go(func() error {
-			got, err := a.client.Bucket.Get(ctx, f.Name, bucket.GetOptions{Length: int64(len(format.IndexMagic))})
-			starts[i] = got.Data
+			start, err := a.client.Link.Get(ctx, f.Name, int64(len(format.IndexMagic)))
+			starts[i] = start
 			return unlessDamage(err)
 		})
 	}
@@ -225,11 +225,11 @@ func (a *audit) scavengeFiles(ctx context.Context, packs []bucket.File) error {
 		if named[f.Name] || !ok {
 			continue
 		}
-		got, err := a.client.Bucket.Get(ctx, f.Name, bucket.GetOptions{})
+		data, err := a.client.Link.Get(ctx, f.Name, f.Size)
 		if err == nil {
 			a.linked = nil
-			file := format.File{FileName: name, Size: int64(len(got.Data)), Sum: format.Checksum(got.Data)}
-			err = a.addWreck(&format.Record{Packs: []format.File{file}, Stranded: []format.Move{looseMark}}, got.Data)
+			file := format.File{FileName: name, Size: int64(len(data)), Sum: format.Checksum(data)}
+			err = a.addWreck(&format.Record{Packs: []format.File{file}, Stranded: []format.Move{looseMark}}, data)
 		}
 		if err := unlessDamage(err); err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/remote/ship"
+	"tabletrail/internal/remote/transfer"
 	"tabletrail/internal/repo"
 )
 
@@ -30,12 +31,12 @@ func (c *cleaner) listShipments(ctx context.Context, log *wholeLog) error {
 		return err
 	}
 	entries := format.ShipmentsOf(log.records())
-	for _, f := range listing.Files {
+	for _, f := range transfer.Gather(listing.Files) {
 		name, ok := format.ParseListName(f.Name)
 		if !ok || c.read[name] {
 			continue
 		}
-		pieces, err := c.client.Bucket.List(ctx, name.PiecesPrefix())
+		pieces, err := c.client.Link.List(ctx, name.PiecesPrefix())
 		if err != nil {
 			return err
 		}
@@ -68,9 +69,9 @@ func (c *cleaner) removePieces(ctx context.Context, doomed []string) error {
 			return err
 		}
 		var pieces []string
-		for _, f := range listing.Files {
+		for _, f := range transfer.Gather(listing.Files) {
 			if name.HasPiece(f.Name) {
-				pieces = append(pieces, f.Name)
+				pieces = append(pieces, f.Names...)
 			}
 		}
 		if err := c.remove(ctx, pieces); err != nil {

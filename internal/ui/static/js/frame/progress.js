@@ -10,10 +10,13 @@ import { now } from "../state.js";
  */
 const amount = (n, unit) => (unit === "bytes" ? `${(n / 1e6).toFixed(n < 1e6 ? 2 : 1)} MB` : `${number(n)} ${unit}`);
 
+/** @param {number} seconds */
+const timeLeft = (seconds) => (seconds < 90 ? `, about ${seconds} s left` : `, about ${number(Math.round(seconds / 60))} min left`);
+
 /** @param {Task} task */
-function showTask({ label, unit, done, total }) {
+function showTask({ label, unit, done, total, left }) {
   const bar = h("progress", total > 0 ? { max: total, value: done } : {});
-  return h("div", {}, h("span", {}, sentence(label[0].toUpperCase() + label.slice(1))), bar, done > 0 && h("small", {}, amount(done, unit), total > 0 && ` of ${amount(total, unit)}`));
+  return h("div", {}, h("span", {}, sentence(label[0].toUpperCase() + label.slice(1))), bar, done > 0 && h("small", {}, amount(done, unit), total > 0 && ` of ${amount(total, unit)}`, left > 0 && timeLeft(left)));
 }
 
 /** After so many seconds in which a sync gets no further, that is said. */
@@ -39,7 +42,7 @@ export function progressBar(stalled) {
     const to = activity && now.sync ? JSON.stringify([now.step, activity.tasks.map((task) => task.done)]) : "";
     if (to !== moved.to) moved = { to, at: performance.now() };
     if (stalledFor() || wasStalled) stalled();
-    const working = { label: now.sync ? "Syncing" : "Working", unit: "", done: 0, total: 0 };
+    const working = { label: now.sync ? "Syncing" : "Working", unit: "", done: 0, total: 0, left: 0 };
     fill(element, activity && (activity.tasks.length > 0 ? activity.tasks.slice(-2) : waited > 2 ? [working] : []).map(showTask));
     setTimeout(look, 200);
   }

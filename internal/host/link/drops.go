@@ -1,0 +1,77 @@
+package link
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"tabletrail/internal/base/async"
+)
+
+// A DropKind is what a drop does.
+type DropKind string
+
+// The kinds.
+const (
+	// Reset closes every connection, and any that is opened while the drop lasts.
+	Reset DropKind = "reset"
+	// Silence leaves those connections open, and nothing ever crosses them again.
+	Silence DropKind = "silence"
+	// Kill ends the program instead, which is for whoever runs that to do.
+	Kill DropKind = "kill"
+)
+
+// Drops say how a link fails as a whole. The zero value never does.
+type Drops struct {
+	Kind DropKind
+	// It works for Every, and is then down for For.
+	Every, For time.Duration
+}
+
+// Validate reports a setting that is out of range.
+func (d Drops) Validate() error {
+	switch {
+	case d.Every < 0 || d.For < 0:
+		return errors.New("the times of drops can't be negative")
+	case d.Kind != "" && d.Kind != Reset && d.Kind != Silence && d.Kind != Kill:
+		return fmt.Errorf("a drop is a %s, a %s or a %s, and not %q", Reset, Silence, Kill, d.Kind)
+	}
+	return nil
+}
+
+// WorksFor returns how much longer a link of this age works, or 0 if it is down.
+func (d Drops) WorksFor(age time.Duration) time.Duration { return max(0, d.Every-age%(d.Every+d.For)) }
+
+// Drop plays the link's drops from now until stop is called. It calls kill for each of that kind.
+func (l *Link) Drop(kill func()) (stop func()) {
+	d := l.shape().Drops
+	ctx, stop := context.WithCancel(l.ctx)
+	set := map[DropKind]func(bool){Reset: l.Cut, Silence: l.mute, Kill: func(down bool) {
+		if down {
+			kill()
+		}
+	}}[d.Kind]
+	go func() {
+		for set != nil && d.Every > 0 && async.Pause(ctx, d.Every) {
+			set(true)
+			if d.Kind != Kill {
+				async.Pause(ctx, d.For)
+			}
+			set(false)
+		}
+	}()
+	return stop
+}
+
+// mute silences every connection for good, and while it is set any new one.
+func (l *Link) mute(muted bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.muted = muted
+	if muted {
+		for c := range l.conns {
+			c.muted.Store(true)
+		}
+	}
+}

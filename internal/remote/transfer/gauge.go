@@ -1,0 +1,174 @@
+package transfer
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"tabletrail/internal/base/async"
+)
+
+const (
+	// atStake is how much of the link's time may be on its way at once. A drop loses about half of that.
+	atStake = 3 * time.Second
+	// leastPart is the smallest that anything is cut to. The headers of a request are a twentieth of it.
+	leastPart = 16 << 10
+	// partsAtOnce is how many parts share the link, so that it stays busy while one waits for its answer.
+	partsAtOnce = 3
+	// requestBytes stands for a request's headers.
+	requestBytes = 700
+	// mostParts bounds the requests on their way, which is as many connections as are kept open.
+	mostParts = 128
+	// unbounded is the window of a disk.
+	unbounded = math.MaxInt64 / 4
+)
+
+// firstUpload guesses at the window from the latency. Nearly any link carries leastPart in a round trip, since TCP
+// starts with about that much.
+func firstUpload(latency time.Duration) int64 { return leastPart * int64(atStake) / int64(latency) }
+
+// firstDownload is bolder, unless the latency is that of the slowest links. A download that is given up keeps what has come.
+func firstDownload(latency time.Duration) int64 {
+	if latency > 600*time.Millisecond {
+		return firstUpload(latency)
+	}
+	return 8 * firstUpload(latency)
+}
+
+// A gauge measures one direction of the link, and admits as many bytes as that carries in atStake.
+type gauge struct {
+	conditions Conditions
+	first      func(latency time.Duration) int64
+	largest    int64
+	// prefersWhole is set for uploads, since a file in slices costs each of its readers a listing.
+	prefersWhole bool
+	// turn is held by the one transfer that is being admitted, so that they end about in the order in which they began.
+	turn *semaphore.Weighted
+	// nextAt is when the next part may start. It belongs to whoever has the turn.
+	nextAt time.Time
+	freed  chan struct{}
+
+	mu sync.Mutex
+	// measured is the window, or 0 while nothing has crossed. parts and bytes are on their way.
+	measured, parts, bytes int64
+}
+
+func newGauge(c Conditions, first func(time.Duration) int64) *gauge {
+	return &gauge{conditions: c, first: first, turn: semaphore.NewWeighted(1), freed: make(chan struct{}, 1)}
+}
+
+// window returns how many bytes may be on their way. The lock must be held.
+func (g *gauge) window() int64 {
+	switch latency := g.conditions.Latency(); {
+	case latency == 0:
+		return unbounded
+	case g.measured == 0:
+		return max(g.first(latency), leastPart)
+	}
+	return g.measured
+}
+
+func (g *gauge) estimate() int64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.window()
+}
+
+// distrust starts small in place of the first guess, since an earlier command was cut short on this link.
+func (g *gauge) distrust() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.measured == 0 {
+		g.measured = 2 * leastPart
+	}
+}
+
+// A flight is a part that has been admitted.
+type flight struct {
+	size  int64
+	began time.Time
+	// shared is what the link must carry before the part is through, given that connections take turns.
+	shared int64
+}
+
+// admit waits for room, and returns the flight for as many of the wanted bytes as should go in one request. The caller
+// has the turn.
+func (g *gauge) admit(ctx context.Context, wanted int64) (flight, error) {
+	if err := async.Sleep(ctx, time.Until(g.nextAt)); err != nil {
+		return flight{}, err
+	}
+	for {
+		if f := g.take(wanted); f.size > 0 {
+			return f, nil
+		}
+		select {
+		case <-g.freed:
+		case <-ctx.Done():
+			return flight{}, context.Cause(ctx)
+		}
+	}
+}
+
+// take is admit without the wait. The flight is empty if there is no room.
+func (g *gauge) take(wanted int64) flight {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	window := g.window()
+	if g.bytes >= window || g.parts >= mostParts {
+		return flight{}
+	}
+	size := wanted
+	if wanted > window || wanted > window/2 && !g.prefersWhole {
+		size = min(wanted, max(window/partsAtOnce, leastPart))
+	}
+	if g.largest > 0 {
+		size = min(size, g.largest)
+	}
+	if size >= window/partsAtOnce { // parts that start together end together, and the link then idles for a round trip
+		g.nextAt = time.Now().Add(g.conditions.Latency() / 2)
+	}
+	g.parts++
+	g.bytes += size + requestBytes
+	return flight{size: size, began: time.Now(), shared: g.sharedWith(size)}
+}
+
+// sharedWith needs the lock.
+func (g *gauge) sharedWith(size int64) int64 { return min(g.bytes, g.parts*(size+requestBytes)) }
+
+// An ending is what a flight showed of the link.
+type ending int
+
+const (
+	unmeasured ending = iota
+	crossed
+	overdue
+)
+
+// land gives back a flight's room. A quick one can only widen the window, since the link may have had more to give.
+func (g *gauge) land(f flight, how ending) {
+	took := max(time.Since(f.began), time.Millisecond)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	windowFor := func(shared int64) int64 { return int64(float64(shared) * atStake.Seconds() / took.Seconds()) }
+	switch {
+	case how == overdue:
+		g.measured = leastPart
+	case how == unmeasured || g.wasThrottled(f):
+	case took < atStake:
+		g.measured = max(g.window(), windowFor(f.shared))
+	default:
+		shared := max(f.shared, g.sharedWith(f.size)) // those that started later have slowed it too
+		g.measured = max(min(g.window(), windowFor(shared)), leastPart)
+	}
+	g.parts--
+	g.bytes -= f.size + requestBytes
+	async.Signal(g.freed)
+}
+
+// wasThrottled reports whether the host may have held a flight back. Smaller parts would then only make more requests.
+func (g *gauge) wasThrottled(f flight) bool {
+	return g.conditions.ThrottledAt().After(f.began.Add(-atStake))
+}
