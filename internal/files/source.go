@@ -104,7 +104,8 @@ func (j *sourceImport) recall(ctx context.Context, name string) (_ string, err e
 	var l *table.Layout
 	if past := j.pasts[""]; past != nil {
 		l = withID(j.work.Data.Catalog, past.table)
-		if j.round = past.last.Round; l == nil {
+		j.round = past.last.Round
+		if l == nil {
 			j.round++
 		}
 	}
