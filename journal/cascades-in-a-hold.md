@@ -46,6 +46,8 @@ Older commits don't name the columns, so there every key counts that acts in the
 A dropped table already clashed whole with the children's, and I first took that for enough. Two stories showed otherwise. It knew only the keeping side's foreign keys, so now it reads the same records.
 And with several children or with grandchildren, the family could fall apart by the order of the tables' random IDs, so that one answer kept `sites` and another dropped the samples. Joining two families now renames all their members.
 
+The model then found a jar that stayed deleted when a tangle brought its sample back. I blamed the answer, but the merge was at fault: the jar was in the tangle only if ours was the side that had replaced the site. Now it is there in both directions.
+
 ## Rows that a query made
 
 The model found a second leak once the old records were gone. `most-rows` held the rows that a refill had deleted, and let one of the rows that it inserted land. The merge's rule for refills only speaks of clashes.

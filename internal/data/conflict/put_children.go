@@ -46,14 +46,13 @@ func (o *Open) rescueChildren(ctx context.Context, l *table.Layout, parent rowop
 			return nil, err
 		}
 	}
-	if !r.chooseSides(versions) {
-		return nil, nil
-	}
-	for _, link := range r.links() {
-		if o.currentTable(link.then.Target) != l {
+	r.keeper = keeperOf(versions)
+	for _, side := range [...]Side{Ours, Theirs} {
+		if versions[Base].Data == nil || versions[side].Data != nil {
 			continue
 		}
-		children, err := r.childrenOf(ctx, link, l, rowops.Change{Was: versions[r.keeper], Now: parent})
+		r.deleter = side
+		children, err := r.allChildrenOf(ctx, l, rowops.Change{Was: versions[r.keeper], Now: parent})
 		if err != nil {
 			return nil, err
 		}
@@ -62,19 +61,29 @@ func (o *Open) rescueChildren(ctx context.Context, l *table.Layout, parent rowop
 	return placed, nil
 }
 
-// chooseSides reports whether a side has deleted a parent, given its versions. If both have, the base keeps it.
-func (r *rescue) chooseSides(parent [3]rowops.Row) bool {
-	switch has := func(side Side) bool { return parent[side].Data != nil }; {
-	case !has(Base) || has(Ours) && has(Theirs):
-		return false
-	case has(Ours):
-		r.keeper, r.deleter = Ours, Theirs
-	case has(Theirs):
-		r.keeper, r.deleter = Theirs, Ours
-	default:
-		r.keeper, r.deleter = Base, Ours
+// allChildrenOf is childrenOf for each link to a table.
+func (r *rescue) allChildrenOf(ctx context.Context, l *table.Layout, parent rowops.Change) (placed []*placement, err error) {
+	for _, link := range r.links() {
+		if r.currentTable(link.then.Target) != l {
+			continue
+		}
+		children, err := r.childrenOf(ctx, link, l, parent)
+		if err != nil {
+			return nil, err
+		}
+		placed = append(placed, children...)
 	}
-	return true
+	return placed, nil
+}
+
+// keeperOf returns the side that has a parent, given its versions. If both have deleted it, that is the base.
+func keeperOf(parent [3]rowops.Row) Side {
+	for _, side := range [...]Side{Ours, Theirs} {
+		if parent[side].Data != nil {
+			return side
+		}
+	}
+	return Base
 }
 
 // childrenOf rescues a parent's children through one link. The parent is given as the keeper has it, and as it is now.

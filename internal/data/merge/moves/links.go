@@ -30,6 +30,8 @@ type link struct {
 	hasUnknown bool
 	// scanned is one more than the number of the parent's tracked keys when their children were last gone through.
 	scanned int
+	// hasReadOurs says that our changes to the children have been gone through.
+	hasReadOurs bool
 	// searched has the values whose children have been looked up.
 	searched map[string]bool
 }
@@ -262,17 +264,35 @@ func (l *link) trackTheirChildren(ctx context.Context) error {
 
 // trackOurFormerChildren goes through our changes to the child table, if theirs passed a value from one parent to another.
 // A child that has that value on their side then has another parent, though no cell shows it.
-func (l *link) trackOurFormerChildren(ctx context.Context) error {
-	if calm, err := l.isCalm(ctx, Theirs); calm || err != nil || l.searched != nil {
+func (l *link) trackOurFormerChildren(ctx context.Context) (err error) {
+	if l.hasReadOurs {
+		return nil
+	}
+	if l.hasReadOurs, err = l.wasHandedOnByThem(ctx); !l.hasReadOurs {
 		return err
+	}
+	return l.trackChanged(ctx, l.child.changesOf(Ours), func([]byte) []Side { return []Side{Theirs} })
+}
+
+// wasHandedOnByThem reports whether theirs did so. A parent whose key names a replaced row is another one too, which
+// shows in none of their changes, but only once it is tracked.
+func (l *link) wasHandedOnByThem(ctx context.Context) (bool, error) {
+	if calm, err := l.isCalm(ctx, Theirs); calm || err != nil {
+		return false, err
+	}
+	hasHeir := slices.ContainsFunc(l.parent.tracked, func(at *slot) bool {
+		return at.holders[Base] != nil && at.holders[Theirs] != nil && at.holders[Base] != at.holders[Theirs]
+	})
+	if hasHeir || l.searched != nil {
+		return hasHeir, nil
 	}
 	passed, err := l.passedBy(ctx, Theirs)
 	for _, v := range passed {
-		if len(v.keys) > 1 && err == nil {
-			return l.trackChanged(ctx, l.child.changesOf(Ours), func([]byte) []Side { return []Side{Theirs} })
+		if len(v.keys) > 1 {
+			return true, nil
 		}
 	}
-	return err
+	return false, err
 }
 
 // trackChanged tracks each changed child that has or had a reference which one of some sides disturbs.

@@ -132,3 +132,14 @@ conflicts: delete,sites,[1],-
 do: UPDATE trail_conflicts SET value = json_object('id', 3, 'name', 'weir')
 done:
 want: SELECT * FROM samples => 1,3
+
+== a parent that both sides ended gets back the children that either took along
+main: CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO sites VALUES (1, 'weir');
+  CREATE TABLE samples (id INTEGER PRIMARY KEY, site INT); INSERT INTO samples VALUES (7, 1)
+ours: REPLACE INTO sites VALUES (1, 'ford')
+theirs: ALTER TABLE samples ADD CONSTRAINT at FOREIGN KEY (site) REFERENCES sites ON DELETE CASCADE;
+  REPLACE INTO sites VALUES (1, 'mill'); ALTER TABLE samples DROP CONSTRAINT at
+conflicts: tangle,sites,[1],-
+do: UPDATE trail_conflicts SET take = 'base'
+done:
+want: SELECT name, samples.id FROM samples JOIN sites ON sites.id = site => weir,7
