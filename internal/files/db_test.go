@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tabletrail/internal/base/must"
+	"tabletrail/internal/files/setting"
 	"tabletrail/internal/query"
 	"tabletrail/internal/query/check"
 	"tabletrail/internal/repo"
@@ -108,7 +109,7 @@ func (d *db) export(table, name string) {
 }
 
 // asFlag words a setting as the command line does.
-func asFlag(s Setting) string { return strings.TrimSpace("--" + s.Name + " " + s.Value) }
+func asFlag(s setting.Setting) string { return strings.TrimSpace("--" + s.Name + " " + s.Value) }
 
 func (d *db) load(table, name string, o ImportOptions) *Imported {
 	d.Helper()

@@ -77,13 +77,6 @@ type ImportOptions struct {
 	Spell setting.Speller
 }
 
-type (
-	// A Setting is an option that an error or a note names, with the value that it proposes.
-	Setting = setting.Setting
-	// A SettingError is a refusal that names settings: those that would settle it, or one that is wrong.
-	SettingError = setting.Error
-)
-
 // Check refuses options that make no sense, whatever the file.
 func (o *ImportOptions) Check() error { return o.Spell.Reword(o.check()) }
 

@@ -3,7 +3,6 @@ package history
 import (
 	"slices"
 
-	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/graphindex"
 )
 
@@ -72,28 +71,4 @@ func (s *Shortcuts) Above(c *Commit, n int) *Commit {
 		place, _, _ = lowest.placeIn(s.index)
 	}
 	return lowest
-}
-
-// Catalogs returns a commit for each catalog in a history, newest first: the head, or one that a change was made to or by.
-func (g *Graph) Catalogs(head *Commit) ([]*Commit, error) {
-	commits := []*Commit{head}
-	for c, err := range g.LogOf(Reshaping(), head) {
-		var parent *Commit
-		if err == nil {
-			parent, err = g.parent(c)
-		}
-		if err != nil {
-			return nil, err
-		}
-		if parent != nil && parent.Catalog != c.Catalog {
-			commits = append(commits, c, parent)
-		}
-	}
-	slices.SortFunc(commits, NewestFirst)
-	seen := map[chunk.Hash]bool{}
-	return slices.DeleteFunc(commits, func(c *Commit) bool {
-		again := seen[c.Catalog]
-		seen[c.Catalog] = true
-		return again
-	}), nil
 }

@@ -34,7 +34,6 @@ var (
 	Removed      = Setting{Name: "removed"}
 	Replace      = Setting{Name: "replace"}
 	Respelled    = Setting{Name: "respelled"}
-	SameAs       = Setting{Name: "same-as"}
 	Separator    = Setting{Name: "separator"}
 	Sheet        = Setting{Name: "sheet"}
 	Skip         = Setting{Name: "skip"}
