@@ -1,0 +1,19 @@
+# What the root package holds
+
+The root package had 79 files and 10,200 lines beside its tests. Revoking, reclaiming, the push gate and the whole of a sync were private methods of `DB`, so a newcomer could not tell the API from its workings.
+
+It now has 30 files and 5,000 lines, much of which is public types and their comments. The mechanisms are packages under `internal/laptop`.
+
+## The options
+
+Only the last was built.
+
+- **Join the files.** That gives the same count, and leaves every mechanism free to call every other.
+- **Move the types too, and leave aliases.** That repeats nothing. But `go doc` shows neither the fields nor the methods of an alias, and it is the API's reference.
+- **Keep the public types, and convert.** Each package returns what is natural to it, such as a `*history.Commit`. The price is about 500 more lines, and a new option or result needs a field in two places.
+
+## What it showed
+
+The mechanisms had a cycle. A sync ends by revoking the keys that arrived late, that shares the members, and sharing them is a sync. So `roster` only finds and commits such keys, and `syncing` has `ShareMembers`.
+
+The tests could move only once their fixtures were a package, `lab/apitest`. They still drive the public API. `history_index_test.go` stays in the root, since it makes a `State` of work that was never saved.
