@@ -28,7 +28,7 @@ func (l *Laptop) OnRemote(ctx context.Context, name string, use func(*remote.Cli
 	return err
 }
 
-// OnRemoteOrHome is onRemote, where no name means the survey's home. That is origin, unless the home has moved.
+// OnRemoteOrHome is OnRemote, where no name means the survey's home. That is origin, unless the home has moved.
 func (l *Laptop) OnRemoteOrHome(ctx context.Context, name string, use func(*remote.Client) error) error {
 	notes, err := l.Repo.Metadata()
 	if err != nil {

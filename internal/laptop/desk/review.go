@@ -102,7 +102,7 @@ func openDesk(ctx context.Context, l *laptop.Laptop, o Options, asSeen bool, tak
 	return d, chosen, err
 }
 
-// requireReviewer is requireCurator for a review of some branches. A fork's own curators may review it.
+// requireReviewer is gate.RequireCurator for a review of some branches. A fork's own curators may review it.
 func requireReviewer(ctx context.Context, l *laptop.Laptop, d *desk, named []string) error {
 	who, errWho := l.Sign(d.Work)
 	inForce, errRules := d.RulesAt(ctx, d.shared)

@@ -69,7 +69,7 @@ func RequireCurator(ctx context.Context, l *laptop.Laptop, w *repo.Work, shared 
 	return RequireCuratorUnder(l, inForce, "review", who.Author)
 }
 
-// RequireCuratorToMerge is requireCurator if any of these commits is the head of a remote's review branch.
+// RequireCuratorToMerge is RequireCurator if any of these commits is the head of a remote's review branch.
 func RequireCuratorToMerge(ctx context.Context, l *laptop.Laptop, w *repo.Work, branches history.Refs, sources ...repo.Source) error {
 	isMerged := func(name string) bool {
 		return slices.ContainsFunc(sources, func(src repo.Source) bool {
