@@ -160,11 +160,6 @@ func (o *Open) Undone(ctx context.Context) (table.Snapshot, error) {
 	return o.Ours.snapshot(ctx, o.graph)
 }
 
-// BaseOf returns the tables against which the source with this position was merged.
-func (o *Open) BaseOf(ctx context.Context, source int) (table.Snapshot, error) {
-	return o.Sources[source].Base.snapshot(ctx, o.graph)
-}
-
 // AsOpened returns the merged tables before anything was settled.
 func (o *Open) AsOpened() table.Snapshot { return o.opened }
 
