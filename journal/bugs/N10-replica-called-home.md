@@ -9,7 +9,13 @@
 
 A replica with the same name and times on another server can't be told from a second endpoint of the home. Nothing that a laptop can read differs.
 
-## Still open
+## A replica that says so
+
+"Nothing that a laptop can read differs" was true only of our mock. S3 replication marks each copy with `X-Amz-Replication-Status: REPLICA`. A laptop at a new address now reads the home's marker, which costs one request, and takes a marked one for a copy.
+
+Two MinIO 2025-01-20 servers with site replication bore that out. The second took work as the home before the change, and is refused after it. Another name of the first server still works. `marked-replica-is-called-home` plays that on the mock.
+
+## Still open: a replica that is not marked
 
 The tester of the fixes of moves and recovery, a model, found this. `replica-under-same-name-is-called-home` fails, and shows the case above.
 

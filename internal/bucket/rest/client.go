@@ -127,7 +127,7 @@ func (b *Client) Get(ctx context.Context, name string, opt bucket.GetOptions) (b
 	}
 	c := Call{Op: Get, Key: b.prefix + name, Version: opt.IfNot}
 	a, err := b.do(ctx, c, rangeHeader(opt))
-	obj := bucket.Object{Now: a.Now}
+	obj := bucket.Object{Now: a.Now, Replica: a.Header.Get("X-Amz-Replication-Status") == "REPLICA"}
 	switch {
 	case a.Status == http.StatusRequestedRangeNotSatisfiable && err == nil:
 		return b.pastEnd(ctx, name, opt, a)
