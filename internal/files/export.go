@@ -111,7 +111,8 @@ func export(ctx context.Context, r *repo.Repo, name string, o ExportOptions, wri
 	if err != nil {
 		return nil, o.Spell.Reword(err)
 	}
-	if !e.Passing {
+	needsRecord := !e.record.Committed || e.record.Result != "" // or else the file names its base, as it does to other laptops
+	if !e.Passing && (needsRecord || !r.IsEarlierFormat()) {
 		err = r.ChangeMetadata(e.remember)
 	}
 	if err != nil && !e.record.Committed { // as in a database on a locked stick

@@ -274,6 +274,12 @@ func (r *Repo) CacheMetadata(change func(*Metadata) error) error {
 	return r.updateCache(func(s *State) error { return change(&s.Metadata) })
 }
 
+// IsEarlierFormat reports whether the next change will convert the database.
+func (r *Repo) IsEarlierFormat() bool {
+	s, err := r.state()
+	return err == nil && s.Format < stateFormat
+}
+
 func (r *Repo) updateBy(update func(func(chunk.Hash) (chunk.Hash, error)) error, change func(*State) error) error {
 	if err := r.Writable(); err != nil {
 		return err
