@@ -156,7 +156,8 @@ func Clone(ctx context.Context, url, dir string, o CloneOptions) (*DB, error) {
 func (db *DB) UpgradeNote() string { return db.upgradeNote }
 
 // Configure sets "user.name" and "user.email", which sign this copy's commits, and "files.cache", the megabytes of
-// fetched files that it keeps, all or nothing. An empty text removes a setting.
+// fetched files that it keeps, all or nothing. An empty text removes a setting. While names are proved, a curator can't
+// take an address under which her laptop is not admitted.
 func (db *DB) Configure(settings map[string]string) error {
 	return db.laptop.Configure(settings)
 }

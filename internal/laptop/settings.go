@@ -19,6 +19,9 @@ func (l *Laptop) Configure(settings map[string]string) error {
 	if err := CheckSettings(settings); err != nil {
 		return err
 	}
+	if err := l.requireStillAdmitted(settings); err != nil {
+		return err
+	}
 	err := l.Repo.ChangeMetadata(func(n *repo.Metadata) error {
 		ApplySettings(n, settings)
 		return nil
