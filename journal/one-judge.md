@@ -41,9 +41,8 @@ O79 became [a conflict row](bugs/O79-accepted-key-leaves-main-where-holds-differ
 
 | bug | why |
 | --- | --- |
-| N10 | A replica under the same name answers every request as a second endpoint of the home would |
+| N10 | A replica under the same name that its server doesn't mark answers every request as a second endpoint of the home would |
 | G17 | The log doesn't say where one sync ends, so a sum would accuse honest members |
-| L14 | Those commands save records that later ones need |
 | G57, G58, G60, O70, O74 | They make work wait, or ask a needless question. None gives a wrong value |
 
 D17 and O63 had seemed beyond mending, since the harmless case looks just like the harmful one. Both are now refused for a member, which costs a rare case a wait for a curator.

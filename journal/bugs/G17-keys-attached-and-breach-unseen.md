@@ -13,3 +13,8 @@
 The tester of the fixes, a model, found that any change of a curator's to the table hid the breach. Now only the rows that a curator changed in that move are left out, and the rest must still be a breach. `breach-beside-curators-change-goes-unseen` shows it. Ignoring a curator's commit that is below the member's was considered first. It would accuse a member who had undone her own change within one sync.
 
 `breach-of-most-rows-over-commits-goes-unseen` shows the first case that is left, and is expected to fail.
+
+## Why that case stays
+
+The log could record where each sync ends. But the changed program would write that record, and could call each commit a sync.
+Nor does it gain anything by the breach: `most-rows` is a limit for one sync, so an unchanged program lands the same commits by syncing after each. A check that summed them would accuse just those honest syncs, once a batch or a restore had put them in one move.
