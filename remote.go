@@ -15,8 +15,12 @@ import (
 	"tabletrail/internal/repo"
 )
 
-// Origin is the remote that a clone is made from. Methods use it where they are given an empty name.
+// Origin is the remote that a clone is made from. Methods use it where they are given an empty name, but see UsualRemote.
 const Origin = repo.Origin
+
+// UsualRemote returns the remote that an empty name stands for where work is sent or fetched. It is Origin, unless that
+// is known to take no work, and another remote is the survey's home.
+func (db *DB) UsualRemote() string { return db.laptop.UsualRemote() }
 
 // A Remote is this copy's name for a host.
 type Remote struct {
@@ -130,7 +134,7 @@ func (s *State) HomeAddress() (string, error) {
 // Fetch downloads all that was saved on a remote before the call, and changes no table. It returns the hash of each
 // of the remote's branches.
 func (db *DB) Fetch(ctx context.Context, remote string) (map[string]string, error) {
-	branches, err := db.laptop.Fetch(ctx, cmp.Or(remote, repo.Origin))
+	branches, err := db.laptop.Fetch(ctx, cmp.Or(remote, db.UsualRemote()))
 	if err != nil {
 		return nil, err
 	}
@@ -147,7 +151,7 @@ func (db *DB) Queued(remote string) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	return notes.Remotes[cmp.Or(remote, repo.Origin)].Queued, nil
+	return notes.Remotes[cmp.Or(remote, db.UsualRemote())].Queued, nil
 }
 
 // Pull fetches, and merges a remote's branch into the current one, which an empty name stands for. Unlike Sync, it

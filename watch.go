@@ -39,7 +39,6 @@ type WatchOptions struct {
 // it waits for a random time, which grows to between one and three minutes.
 func Watch(ctx context.Context, dir string, o WatchOptions) error {
 	w := &watched{dir: dir, WatchOptions: o}
-	w.Remote = cmp.Or(o.Remote, Origin)
 	if w.Failed == nil {
 		w.Failed = func(error, time.Duration) {}
 	}
@@ -87,6 +86,7 @@ func (w *watched) due() (due bool, err error) {
 	if version == w.idle || !s.work.Merge.IsZero() {
 		return false, nil
 	}
+	w.Remote = cmp.Or(w.Remote, w.db.UsualRemote())
 	if _, err := dial.Stored(w.db.repo, w.Remote); err != nil {
 		return false, err
 	}

@@ -16,7 +16,7 @@ func (a *app) fetchCommand() *cobra.Command {
 		Example: "  tabletrail fetch\n  tabletrail diff HEAD origin/main",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: a.inDB(func(ctx context.Context, db *tabletrail.DB, args []string) error {
-			name := argOr(args, 0, tabletrail.Origin)
+			name := argOr(args, 0, db.UsualRemote())
 			branches, err := db.Fetch(ctx, name)
 			if err != nil {
 				return err

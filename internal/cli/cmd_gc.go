@@ -28,7 +28,7 @@ joins small files. The grace spares slow uploads from being sent again; no commi
 			case o.Grace < 0:
 				return usageError{fmt.Errorf("a grace of %v is below zero", o.Grace)}
 			case onHost:
-				return a.cleanHost(ctx, db, argOr(args, 0, tabletrail.Origin), o)
+				return a.cleanHost(ctx, db, argOr(args, 0, db.UsualRemote()), o)
 			case len(args) > 0 || o.DryRun || o.Snapshot:
 				return usageError{errors.New("a remote's name, --dry-run and --snapshot go with --remote")}
 			}

@@ -55,7 +55,7 @@ func (a *app) deleteFromHost(ctx context.Context, db *tabletrail.DB, args []stri
 	if len(args) == 0 {
 		return usageError{errors.New("name the branch to delete")}
 	}
-	from := argOr(args[:len(args)-1], 0, tabletrail.Origin)
+	from := argOr(args[:len(args)-1], 0, db.UsualRemote())
 	name := args[len(args)-1]
 	moved, err := db.DeleteRemoteBranch(ctx, from, name)
 	if err != nil {

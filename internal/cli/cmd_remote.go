@@ -53,7 +53,7 @@ func (a *app) remoteHomeCommand() *cobra.Command {
 		Use:   "home NAME [--force]",
 		Short: "Name the survey's home, or move it",
 		Long: `Name the survey's home: the one host that applies its rules and holds rows back. Every other remote is a carrier.
-If the survey has a home already, this moves it. The new home gets all that the old one has, and that becomes a carrier.
+If the survey has a home already, this moves it. The new home gets all that the old one has, and that takes no more work.
 Once the rules name curators, only they move the home.`,
 		Example: "  tabletrail remote home origin\n  tabletrail remote add new s3://archive/rivers && tabletrail sync new && tabletrail remote home new",
 		Args:    cobra.ExactArgs(1),

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -78,7 +79,7 @@ has lost the work since "saved", and it could not be sent again (keep the laptop
 		Example: "  tabletrail sync\n  tabletrail sync -m \"Three days at the weir\" --timeout 5m\n  tabletrail sync stick",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			o := tabletrail.SyncOptions{Remote: argOr(args, 0, tabletrail.Origin), Message: message}
+			o := tabletrail.SyncOptions{Remote: argOr(args, 0, ""), Message: message}
 			if timeout < 0 {
 				return usageError{fmt.Errorf("a timeout of %v is below zero", timeout)}
 			}
@@ -89,6 +90,7 @@ has lost the work since "saved", and it could not be sent again (keep the laptop
 					defer cancel()
 				}
 				useLittleMemory(db)
+				o.Remote = cmp.Or(o.Remote, db.UsualRemote())
 				return a.sync(ctx, db, o)
 			}
 			if watch {
@@ -108,7 +110,7 @@ has lost the work since "saved", and it could not be sent again (keep the laptop
 func (a *app) watch(ctx context.Context, remote string, run func(context.Context, *tabletrail.DB, tabletrail.SyncOptions) error) error {
 	ctx, stop := signal.NotifyContext(ctx, syscall.SIGTERM)
 	defer stop()
-	a.tell("watching: each commit is synced with %s as soon as that can be reached. Ctrl-C ends this", remote)
+	a.tell("watching: each commit is synced with %s as soon as that can be reached. Ctrl-C ends this", cmp.Or(remote, "the host"))
 	told := ""
 	return tabletrail.Watch(ctx, a.dir, tabletrail.WatchOptions{
 		Remote:  remote,

@@ -18,7 +18,7 @@ const PushTries = 20
 
 // OnRemote calls use with a client for a remote.
 func (l *Laptop) OnRemote(ctx context.Context, name string, use func(*remote.Client) error) error {
-	client, err := l.Dial(ctx, cmp.Or(name, repo.Origin), nil)
+	client, err := l.Dial(ctx, cmp.Or(name, l.UsualRemote()), nil)
 	if err != nil {
 		return err
 	}
@@ -112,3 +112,6 @@ func (l *Laptop) Fetcher() *ship.Fetcher {
 		return dial.Host(ctx, l.Repo, name, nil)
 	}}
 }
+
+// UsualRemote returns the remote that an empty name stands for.
+func (l *Laptop) UsualRemote() string { return remote.Usual(l.Repo) }

@@ -7,6 +7,7 @@ import (
 
 	"tabletrail/internal/base/remedy"
 	"tabletrail/internal/remote/format"
+	"tabletrail/internal/repo"
 )
 
 // A copy of the home and a former home are closed: they can be read, reclaimed and named the home, and take no work.
@@ -19,6 +20,21 @@ func (r *role) isClosed() bool {
 // wasHome reports whether a host with some identity is, was or has been copied from a home of the survey.
 func wasHome(identity format.ID, home format.Home) bool {
 	return home.IsNamed() && (identity.IsAlike(home.Host) || slices.ContainsFunc(home.Earlier, identity.IsAlike))
+}
+
+// Usual returns the remote for a command that names none. That is origin, unless the laptop knows it to be closed, and has
+// the home under another name.
+func Usual(r *repo.Repo) string {
+	notes, err := r.Metadata()
+	if err != nil || notes.HomeRemote() == repo.Origin {
+		return repo.Origin // whose use tells of any error
+	}
+	home, errHome := format.DecodeHome(notes.Home)
+	identity, errIdentity := KnownIdentity(r, notes.Remotes[repo.Origin])
+	if errHome == nil && errIdentity == nil && wasHome(identity, home) {
+		return notes.HomeRemote()
+	}
+	return repo.Origin
 }
 
 func (client *Client) mayWriteToClosed() bool {

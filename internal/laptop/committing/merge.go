@@ -67,7 +67,7 @@ func Pull(ctx context.Context, l *laptop.Laptop, remote, branch string) (Merged,
 	if err != nil {
 		return Merged{}, err
 	}
-	remote = cmp.Or(remote, repo.Origin)
+	remote = cmp.Or(remote, l.UsualRemote())
 	branch = cmp.Or(branch, before.Branch)
 	branches, err := l.Fetch(ctx, remote)
 	if err != nil {

@@ -31,7 +31,7 @@ func Push(ctx context.Context, l *laptop.Laptop, remoteName, name string) (PushR
 	if err != nil {
 		return PushResult{}, err
 	}
-	result := PushResult{Remote: cmp.Or(remoteName, repo.Origin), Branch: cmp.Or(name, w.Branch)}
+	result := PushResult{Remote: cmp.Or(remoteName, l.UsualRemote()), Branch: cmp.Or(name, w.Branch)}
 	err = l.OnRemote(ctx, result.Remote, func(client *remote.Client) error {
 		tip, isTag, err := tipOf(w, result.Branch)
 		if err != nil {

@@ -40,7 +40,7 @@ type Options struct {
 func Sync(ctx context.Context, l *laptop.Laptop, o Options) (Report, error) {
 	began := time.Now()
 	stats := &bucket.Stats{}
-	host, err := l.Dial(ctx, cmp.Or(o.Remote, repo.Origin), stats)
+	host, err := l.Dial(ctx, cmp.Or(o.Remote, l.UsualRemote()), stats)
 	if err == nil && o.Message != "" {
 		err = commitBeforeSync(ctx, l, o)
 	}
