@@ -19,7 +19,7 @@ import (
 const Origin = repo.Origin
 
 // UsualRemote returns the remote that an empty name stands for where work is sent or fetched. It is Origin, unless that
-// is known to take no work, and another remote is the survey's home.
+// is known to take no work, and SetHome has named another remote on this copy.
 func (db *DB) UsualRemote() string { return db.laptop.UsualRemote() }
 
 // A Remote is this copy's name for a host.

@@ -22,11 +22,11 @@ func wasHome(identity format.ID, home format.Home) bool {
 	return home.IsNamed() && (identity.IsAlike(home.Host) || slices.ContainsFunc(home.Earlier, identity.IsAlike))
 }
 
-// Usual returns the remote for a command that names none. That is origin, unless the laptop knows it to be closed, and has
-// the home under another name.
+// Usual returns the remote for a command that names none. That is origin, unless the laptop knows it to be closed, and its
+// own user has named another the home. A move that it has only heard of may be one that origin refuses to follow.
 func Usual(r *repo.Repo) string {
 	notes, err := r.Metadata()
-	if err != nil || notes.HomeRemote() == repo.Origin {
+	if err != nil || !notes.Remotes[notes.HomeRemote()].Chosen {
 		return repo.Origin // whose use tells of any error
 	}
 	home, errHome := format.DecodeHome(notes.Home)
