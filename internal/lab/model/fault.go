@@ -228,7 +228,7 @@ func (m *Model) leavesEmpty(seen Events, e event, old Fact) bool {
 	if !e.empties(old) || slices.Contains(e.Withdrawn, old) || e.bit&m.reverted != 0 || m.lostADraw(seen, old, e.bit) {
 		return false
 	}
-	return !m.Said(e.past, old, false)
+	return !m.Said(e.past, old, false) && !m.wasAbsorbed(seen, old, e.bit)
 }
 
 // passedEachOther reports whether some writers and the event that emptied a cell each started from its old value. They
