@@ -43,6 +43,8 @@ type cancelledSearch struct {
 	// trails has each side's moves in the tables where they were needed.
 	trails [3]map[*table.Layout]trail
 	moves  func(record.Side, *table.Layout) ([]table.KeyChange, error)
+	// tiedInBase is the keysTiedTo of a baseTies.
+	tiedInBase func(record.Side, place) ([]string, error)
 	// hasCopy is findCopy for each side, asked once.
 	hasCopy [3]func() (bool, error)
 	// cell is the one that was last asked about.
@@ -75,6 +77,8 @@ func (c *Comparison) ExposeCancelled(ctx context.Context, in Versions, changes t
 		}
 		return column.in(ctx, e)
 	}
+	ties := &baseTies{Comparison: c}
+	s.tiedInBase = func(side record.Side, at place) ([]string, error) { return ties.keysTiedTo(ctx, side, at) }
 	for _, side := range bothSides {
 		s.hasCopy[side] = sync.OnceValues(func() (bool, error) { return c.findCopy(side) })
 		s.trails[side] = map[*table.Layout]trail{}
@@ -107,11 +111,11 @@ func (s *cancelledSearch) run(changes table.Delta) error {
 			return err
 		}
 	}
-	changed := map[countColumn][]string{}
+	changed := map[countColumn]changedRows{}
 	for _, t := range changes.Tables {
 		err := eachCount(t, func(at place, change tree.Change, was, now value.Value) error {
 			if !was.Equal(now) {
-				changed[at.countColumn] = append(changed[at.countColumn], at.key)
+				changed[at.countColumn] = append(changed[at.countColumn], changedRow{at.key, string(change.New[:table.MarkSize(change.New)])})
 			}
 			return s.checkChange(at, change, was, now)
 		})
@@ -144,7 +148,7 @@ func (s *cancelledSearch) checkAdditionsIn(catalog *table.Catalog, sides ...reco
 }
 
 // checkAdditionsOf checks the cells to which a side added, but for those in changed.
-func (s *cancelledSearch) checkAdditionsOf(side record.Side, changed map[countColumn][]string) error {
+func (s *cancelledSearch) checkAdditionsOf(side record.Side, changed map[countColumn]changedRows) error {
 	if err := s.readSide(side); err != nil {
 		return err
 	}
@@ -227,7 +231,7 @@ func (s *cancelledSearch) trailOf(side record.Side, l *table.Layout) (trail, err
 }
 
 // checkAddedTo checks the cells to which one of a side's commits added.
-func (s *cancelledSearch) checkAddedTo(side record.Side, commit *history.Commit, changed map[countColumn][]string) error {
+func (s *cancelledSearch) checkAddedTo(side record.Side, commit *history.Commit, changed map[countColumn]changedRows) error {
 	if !Recorded(commit.Fields) {
 		return nil
 	}
@@ -239,7 +243,7 @@ func (s *cancelledSearch) checkAddedTo(side record.Side, commit *history.Commit,
 }
 
 // checkFields checks the cells that some fields name, but for those whose keys are in changed, in order.
-func (s *cancelledSearch) checkFields(side record.Side, fields history.Fields, catalog *table.Catalog, changed map[countColumn][]string) error {
+func (s *cancelledSearch) checkFields(side record.Side, fields history.Fields, catalog *table.Catalog, changed map[countColumn]changedRows) error {
 	for _, f := range fields {
 		then, _ := columnOf(f, catalog)
 		l, i := columnOf(f, s.toMerged.Catalog)
@@ -251,9 +255,9 @@ func (s *cancelledSearch) checkFields(side record.Side, fields history.Fields, c
 		var err error
 		for err == nil && amounts.Next() {
 			var key []byte
-			if key, err = s.keyUnder(column, then, amounts.Key()); key != nil {
-				_, mark := splitAmount(amounts.Value())
-				err = s.checkAddition(side, place{column, string(key)}, table.FormerKey(mark), changed[column])
+			_, mark := splitAmount(amounts.Value())
+			if key, err = s.keyUnder(column, then, amounts.Key(), mark); key != nil {
+				err = s.checkAddition(side, place{column, string(key)}, mark, changed[column])
 			}
 		}
 		if err := cmp.Or(err, amounts.Err()); err != nil {
@@ -264,10 +268,18 @@ func (s *cancelledSearch) checkFields(side record.Side, fields history.Fields, c
 }
 
 // checkAddition checks the rows of the base to which an addition under some key may have been made: the one under that
-// key, and for a row that had moved by then, those under its first key and the one that it came from.
-func (s *cancelledSearch) checkAddition(side record.Side, at place, first []byte, checked []string) error {
+// key, and for a row that had moved by then, those under its first key and the one that it came from. The base may
+// also have moved the row, in work that the side took in only later.
+func (s *cancelledSearch) checkAddition(side record.Side, at place, mark []byte, checked changedRows) error {
 	keys := []string{at.key}
-	if len(first) > 0 {
+	if row, found := checked.at(at.key); !found || row.mark != string(mark) {
+		tied, err := s.tiedInBase(side, at)
+		if err != nil {
+			return err
+		}
+		keys = append(keys, tied...)
+	}
+	if first := table.FormerKey(mark); len(first) > 0 {
 		own, err := s.trailOf(side, at.table)
 		if err != nil {
 			return err
@@ -275,7 +287,7 @@ func (s *cancelledSearch) checkAddition(side record.Side, at place, first []byte
 		keys = append(keys, string(first), string(own.came[at.key]))
 	}
 	for _, key := range keys {
-		if _, done := slices.BinarySearch(checked, key); done || key == "" {
+		if _, done := checked.at(key); done || key == "" {
 			continue
 		}
 		if err := s.check(place{at.countColumn, key}); err != nil {
@@ -285,8 +297,8 @@ func (s *cancelledSearch) checkAddition(side record.Side, at place, first []byte
 	return nil
 }
 
-// keyUnder returns the key in a column's table of the row that had a key in another layout, or nil if no version tells.
-func (s *cancelledSearch) keyUnder(c countColumn, then *table.Layout, key []byte) ([]byte, error) {
+// keyUnder returns the key in a column's table of the row that had a key in another layout, or nil if nothing tells.
+func (s *cancelledSearch) keyUnder(c countColumn, then *table.Layout, key, mark []byte) ([]byte, error) {
 	if then.KeySpace() == c.table.KeySpace() {
 		return key, nil
 	}
@@ -302,7 +314,20 @@ func (s *cancelledSearch) keyUnder(c countColumn, then *table.Layout, key []byte
 			return reader.declaredKey(key)
 		}
 	}
-	return nil, nil
+	return s.keyInBase(c, table.IDOf(key, mark))
+}
+
+// keyInBase returns the key in a column's table of the base's row with an ID, or nil.
+func (s *cancelledSearch) keyInBase(c countColumn, id table.RowID) ([]byte, error) {
+	base, err := s.reader(record.Base, c)
+	if base == nil || err != nil {
+		return nil, err
+	}
+	key, err := base.keyOf(id)
+	if key == nil || base.back == nil {
+		return key, err
+	}
+	return base.declaredKey(key)
 }
 
 // check looks a count up in all three versions, and judges it.

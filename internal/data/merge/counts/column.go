@@ -28,8 +28,10 @@ type columnReader struct {
 	kind value.Type
 	// back leads to the countColumn's table. It is nil if that has the version's keys.
 	back *table.Converter
-	// all are the version's rows, if there is a back.
-	all tree.Tree
+	// all returns the version's rows.
+	all func() (tree.Tree, error)
+	// byFirstKey has the version's keys by the first keys of their rows. It is nil until one is needed.
+	byFirstKey map[string][][]byte
 	// stored has the version's keys by those that back gives their rows. It is nil until one is needed.
 	stored map[string][]byte
 }
@@ -48,9 +50,9 @@ func (c countColumn) in(ctx context.Context, e *table.Editor) (*columnReader, er
 	r.kind = c.table.Columns[c.column].Type
 	if !to.SameKeys() {
 		r.back = table.NewLenientConverter(to.To, c.table)
-		r.all, err = rowops.TreeOf(ctx, e, to.To.Name)
 	}
-	return r, err
+	r.all = func() (tree.Tree, error) { return rowops.TreeOf(ctx, e, to.To.Name) }
+	return r, nil
 }
 
 // storedKey returns the version's key for a key of the countColumn's table, or nil if no one row stands for that.
@@ -69,8 +71,12 @@ func (r *columnReader) storedKey(key []byte) ([]byte, error) {
 }
 
 func (r *columnReader) listKeys() error {
+	all, err := r.all()
+	if err != nil {
+		return err
+	}
 	r.stored = map[string][]byte{}
-	cursor := r.all.Cursor()
+	cursor := all.Cursor()
 	for cursor.Next() {
 		key, _, err := r.back.Row(cursor.Key(), cursor.Value())
 		_, shared := r.stored[string(key)]
@@ -83,6 +89,37 @@ func (r *columnReader) listKeys() error {
 		default:
 			r.stored[string(key)] = bytes.Clone(cursor.Key())
 		}
+	}
+	return cursor.Err()
+}
+
+// keyOf returns the version's key of the row with an ID, or nil. The first call reads the whole table.
+func (r *columnReader) keyOf(id table.RowID) ([]byte, error) {
+	if r.byFirstKey == nil {
+		if err := r.listFirstKeys(); err != nil {
+			return nil, err
+		}
+	}
+	for _, key := range r.byFirstKey[id.First] {
+		if cells, _, err := r.finder.Get(key); err != nil {
+			return nil, err
+		} else if table.IDOf(key, cells).Is(id) {
+			return key, nil
+		}
+	}
+	return nil, nil
+}
+
+func (r *columnReader) listFirstKeys() error {
+	all, err := r.all()
+	if err != nil {
+		return err
+	}
+	r.byFirstKey = map[string][][]byte{}
+	cursor := all.Cursor()
+	for cursor.Next() {
+		first := table.IDOf(cursor.Key(), cursor.Value()).First
+		r.byFirstKey[first] = append(r.byFirstKey[first], bytes.Clone(cursor.Key()))
 	}
 	return cursor.Err()
 }
