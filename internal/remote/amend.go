@@ -112,7 +112,7 @@ func (client *Client) awaitSlowMerge(ctx context.Context) (*View, error) {
 // refsAt returns the host's refs without fetching their commits, and the view that they are of: v, or a newer one.
 func (client *Client) refsAt(ctx context.Context, v *View) (_ *View, refs history.Refs, err error) {
 	v, err = client.RetryAfterCleanup(ctx, v, func(v *View) error {
-		records, err := client.Records(ctx, v, client.Mirror.Fetched.Generation)
+		records, err := client.Records(Resumable(ctx), v, client.Mirror.Fetched.Generation)
 		refs = maps.Clone(client.Mirror.Refs)
 		for _, rec := range records {
 			if rec.Generation > client.Mirror.Fetched.Generation {

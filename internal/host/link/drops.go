@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"tabletrail/internal/base/async"
@@ -43,7 +44,8 @@ func (d Drops) Validate() error {
 // WorksFor returns how much longer a link of this age works, or 0 if it is down.
 func (d Drops) WorksFor(age time.Duration) time.Duration { return max(0, d.Every-age%(d.Every+d.For)) }
 
-// Drop plays the link's drops from now until stop is called. It calls kill for each of that kind.
+// Drop plays the link's drops from now until stop is called. The first comes at a random moment. It calls kill for each
+// of that kind.
 func (l *Link) Drop(kill func()) (stop func()) {
 	d := l.shape().Drops
 	ctx, stop := context.WithCancel(l.ctx)
@@ -52,8 +54,12 @@ func (l *Link) Drop(kill func()) (stop func()) {
 			kill()
 		}
 	}}[d.Kind]
+	if set == nil || d.Every == 0 {
+		return stop
+	}
+	first := time.Duration(rand.New(rand.NewPCG(l.shape().Seed, 3)).Int64N(int64(d.Every)))
 	go func() {
-		for set != nil && d.Every > 0 && async.Pause(ctx, d.Every) {
+		for works := first; async.Pause(ctx, works); works = d.Every {
 			set(true)
 			if d.Kind != Kill {
 				async.Pause(ctx, d.For)

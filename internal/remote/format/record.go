@@ -113,7 +113,7 @@ type File struct {
 	Sum          Digest
 }
 
-// A FileName is never used twice.
+// A FileName is never used for other bytes.
 type FileName struct {
 	Epoch uint64
 	ID    ID

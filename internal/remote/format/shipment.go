@@ -27,7 +27,7 @@ const (
 	// shipmentVersion doesn't rise with Version. A list is encoded anew to go on with an upload and to name a stray, and
 	// must then have the bytes that an earlier release put on the host.
 	shipmentVersion = 3
-	// PieceSize is that of every piece but a shipment's last. Two are on their way on a slow link.
+	// PieceSize is that of every piece but a shipment's last. Package transfer may store one in slices.
 	PieceSize = 512 << 10
 	// MostShipped bounds the files of one shipment.
 	MostShipped = 4096
