@@ -13,7 +13,7 @@ Each row already had a name in a cell, and the model already judged by that. I w
 | Names as before, and a list of excuses for replaced rows | Not built. `REPLACE` beside a deletion needs an excuse, and each excuse is a case. |
 | A new name for each typed row, and the same name for a query's copy | Taken. |
 
-So one rule went: a row that is deleted and inserted under its key in one commit is no longer joined with the old one. It stays only for imports by key, and for commits of older releases.
+So one rule went: a row that is deleted and inserted under its key in one commit is no longer joined with the old one. It stays only for commits of older releases.
 `reenter` now writes a new name, so any clean merge of it with an edit fails. Before, either result passed.
 
 A copy that keeps its name asks more than the ten rules say. Read by the letter, Ann's renumbering copy and Bob's deletion both end the row, nothing clashes, and the row is back. The merge was given the wider rule before it was written.
@@ -65,8 +65,8 @@ The next sweep's stories showed both sides having that sample, and nobody deleti
 Three failures were the model's own: a child that had been given another parent needn't come back, a child that one answer removes may return with its parent by the next, and a copy can be one row with another's insert.
 
 I exempted two more, as beyond what the rules can know. A cascade whose foreign key the same commit dropped is not undone with its parent. And no query renumbers a row that two copies of a folder have each inserted, which leaves it twice.
-A second reading, by a model that had not written this one, showed both to be wrong values all the same. The second is mended, and its exemption is gone. The first is open, and `Traces.Unlinked` should go with it.
-The sweeps below are blind to the first from 6a15a672 on, and to the second from b3c491ab to df6ffd90.
+A second reading, by a model that had not written this one, showed both to be wrong values all the same. Both are mended, and their exemptions are gone.
+The sweeps below are blind to the first from 6a15a672 to ee8e3075, and to the second from b3c491ab to df6ffd90.
 
 ## The cost of a story
 
@@ -99,14 +99,38 @@ The first rows are of a merge that was half built. The commits are those of the 
 | 2f61cebf | 3,000 from 1 | `rebuilds` and `statements` | 1: two decisions about a refill met in separate conflict rows |
 | df6ffd90 | 24,124 from 100,000,001, cut short | plain | 2: that again, and such an import |
 | 2be51ce2 | 14,219 from 200,000,001, cut short | plain | 4, which are below |
+| eed2e1ef | 27,005 from 300,000,001, cut short | plain | 0 |
+| 383e6065 | 70,288 from 310,000,001, cut short | plain | 8, which are below |
+| b16c8e3f | 10,000 from 320,000,001 | about all five hard things | 8, which are below |
 
-No sweep of 100,000 has been made of this merge. Those imports are of a keyed export into a table that has since lost its key.
+No sweep of 100,000 has yet been clean on this merge. The 27,005 clean stories were luck: the next sweep failed one story in 9,000.
 
-The last sweep's four failures are open.
+## What the late sweeps found
 
-| seed | story | what it is |
+These were faults of the product. Each kind was played again with the program itself.
+
+| seed | harm | cause | state |
+| --- | --- | --- | --- |
+| 200009830 | a row twice | A copy was made one row with a typed insert, and a later answer brought its original back. | mended |
+| 200008251 | another parent | A row that was replaced in an SQLite file kept its children. The model excused that by joining a file's rows by key, and failed only over a second import. I had taken it for the model's mistake. | mended, and the excuse is gone |
+| several | a new ID | An SQLite file came back after its table had lost its key. A colleague's edit of another cell was then held. | refused |
+| 320000086 | a row gone, or twice | A tangle's base lacked a row that both sides had renumbered. | mended |
+| 320000212 | a decision dropped | One person kept a deleted row and then renumbered it, while another decided to delete it. | mended |
+| 320002017, 320005075 | a row gone | A tangle brought a sample back without the jar that its cascade took. | mended |
+| 310010058, 310013264 | one UUID in two rows | [A late default](late-defaults.md) was drawn from the key. | mended |
+| 320007352 | sightings lost | A laptop recounted, and then pulled a new key for that row. Nothing looked for the recount under that key. | mended |
+| 320006936, 320009146 | a row twice | A kept parent brings back a child that a query has copied. | open |
+| 310030643, 310058508 | a row twice | Both sides insert one row, and one renumbers it by a query. | open |
+| 310052612 | a row gone | An answer about `NOT NULL` deletes a query's copy, and its original stays gone. | open |
+
+For the recount I also tried a simpler rule, that it clashes with a new key as any edit does. That made a child clash for following its parent, and did nothing for a table's new key. So the recount is now sought through the base's moves, or by its ID.
+
+These were the model's mistakes.
+
+| seed | what happened | why that is right |
 | --- | --- | --- |
-| 200009830 | `survey child-key; ann sample site1; bob renumber samples staging; ann switch; ann count sample1; end: all-theirs` | A wrong value. A copy is made one row with a typed insert, and a later answer brings its original back beside it. It has since been mended, and is in `found.txt`. |
-| 200007296 | `survey child-key most-rows; bob sample site2; bob undo sample site1; bob sync; ann sample site1; bob revert 2: all-theirs; end: all-ours` | Not settled. Cell conflicts show ours as NULL, since a later branch deletes that row, and `ours` then drops Ann's new sample. |
-| 200009503 | `survey locked; cy edit sample1; office edit site1; ann delete site1; ann sync stick: all-theirs; office pull stick: all-ours; end: all-theirs` | Probably the model's mistake. The tables are as the curator's last answer asked. |
-| 200008251 | `survey; ann export; ann file reenter site1; ann import: all-ours; ann import: all-theirs` | Probably the model's mistake. The second import changes nothing. |
+| 200007296 | Ann and Bob insert one key, and Bob's deletion of his row is accepted in the same review. `ours` leaves no row. | The conflict rows show ours without the row, and one review at a time ends alike. The model had not joined the two inserts, since ours showed no name. |
+| 200009503 | A curator who has a held deletion brings its row back in a pull, and the review leaves that. | She was asked about that very deletion. The model had read her answer as more waiting. |
+| 310018619, 320006922 | A parent comes back without its children. | Their table was dropped. |
+| 310012167 | One curator keeps a row, and another drops a column, with no clash. | The decisions are about different places, and both stand. |
+| 310022944 | A cell's emptying merges with its column's drop. An answer then brings the column back with a new value. | The two had become one change, and the answer chose against it. |
