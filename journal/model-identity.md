@@ -107,7 +107,7 @@ No sweep of 100,000 has yet been clean on this merge. The 27,005 clean stories w
 
 ## What the late sweeps found
 
-These were faults of the product. Each kind was played again with the program itself.
+These were faults of the product.
 
 | seed | harm | cause | state |
 | --- | --- | --- | --- |
