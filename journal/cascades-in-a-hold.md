@@ -41,7 +41,7 @@ R105 was reported for a key that one sync adds and drops. It was wider: any key 
 | Let field 75 name both ends of the key | Taken. The answer follows the deleting side's records, and finds the children in the keeping side's own layout |
 
 The second commit of a split repeats its work's records, so an answer reads only commits that have the field.
-Older commits don't name the columns, so there every key counts that acts in their own or their parents' catalog. A key that came and went within one commit of 0.4.0 or earlier is still missed.
+Older commits don't name the columns, so there every key counts that acts in their own or their parents' catalog. If a key came and went within one commit of 0.4.0, only its two tables are known, so keeping a deleted parent is refused. Before 0.4.0 such a commit is just one that deletes both rows by hand.
 
 A dropped table already clashed whole with the children's, and I first took that for enough. Two stories showed otherwise. It knew only the keeping side's foreign keys, so now it reads the same records.
 And with several children or with grandchildren, the family could fall apart by the order of the tables' random IDs, so that one answer kept `sites` and another dropped the samples. Joining two families now renames all their members.

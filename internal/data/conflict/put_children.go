@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
@@ -24,6 +26,9 @@ type rescue struct {
 	sides           [3]*versionReader
 	opened          *versionReader
 }
+
+var errUntraced = errors.New("that row can't be kept with its children, since a commit of 0.4.0 added a foreign key that cascaded and dropped it again: " +
+	"take the deletion and put the rows back by hand, or reject that work")
 
 // rescueChildren is for a row that an answer has put or left in the working set. It returns the rows that this has placed.
 func (o *Open) rescueChildren(ctx context.Context, l *table.Layout, parent rowops.Row, lacking [3]bool) (placed []*placement, err error) {
@@ -50,6 +55,10 @@ func (o *Open) rescueChildren(ctx context.Context, l *table.Layout, parent rowop
 	for _, side := range [...]Side{Ours, Theirs} {
 		if versions[Base].Data == nil || versions[side].Data != nil {
 			continue
+		}
+		isUntraced := func(c history.Cascade) bool { return c.IsUntracedFrom(l, o.editor.Catalog()) }
+		if slices.ContainsFunc(o.cascades.all, isUntraced) {
+			return nil, errUntraced
 		}
 		r.deleter = side
 		children, err := r.allChildrenOf(ctx, l, rowops.Change{Was: versions[r.keeper], Now: parent})

@@ -3,6 +3,7 @@ package history
 import (
 	"bytes"
 	"slices"
+	"strings"
 
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
@@ -34,7 +35,7 @@ func endOf(l *table.Layout, columns []int) linkEnd {
 // in returns the table and the columns' positions, or nil if a catalog lacks any of them.
 func (end linkEnd) in(catalog *table.Catalog) (*table.Layout, []int) {
 	l := end.table.In(catalog)
-	if l == nil {
+	if l == nil || len(end.columns) == 0 {
 		return nil, nil
 	}
 	columns := table.Match(l.Columns, end.columns, func(c table.Column) (table.ID, string) { return c.ID, c.Name })
@@ -114,7 +115,7 @@ func (fields Fields) Cascades() (cascades []Cascade) {
 		action, ends, _ := bytes.Cut(f.Bytes, []byte(afterAction))
 		r := wire.NewReader(ends)
 		c := Cascade{string(action), readLinkEnd(r), readLinkEnd(r)}
-		r.Require(len(c.child.columns) > 0 && len(c.child.columns) == len(c.parent.columns))
+		r.Require(len(c.child.columns) == len(c.parent.columns))
 		if r.End("a cascade") == nil {
 			cascades = append(cascades, c)
 		}
@@ -165,5 +166,29 @@ func (g *Graph) oldCascades(commits []*Commit) (cascades []Cascade, err error) {
 			cascades = append(cascades, CascadesOf(catalog)...)
 		}
 	}
-	return cascades, nil
+	return append(cascades, untracedIn(work, cascades)...), nil
+}
+
+// untracedIn returns the cascades of format 4 whose foreign keys are not among the declared ones. Those came and went
+// within a commit, which names only their tables.
+func untracedIn(commits []*Commit, declared []Cascade) (untraced []Cascade) {
+	for _, commit := range commits {
+		for _, f := range commit.Fields.Tagged(TagCascaded) {
+			action, parent, _ := strings.Cut(string(f.Bytes), ":")
+			c := Cascade{action, linkEnd{table: TableRef{ID: f.Table}}, linkEnd{table: TableRef{ID: table.ID(parent)}}}
+			if !commit.KeepsIDs() && !slices.ContainsFunc(declared, c.hasTablesOf) {
+				untraced = append(untraced, c)
+			}
+		}
+	}
+	return untraced
+}
+
+func (c Cascade) hasTablesOf(other Cascade) bool {
+	return c.child.table.ID == other.child.table.ID && c.parent.table.ID == other.parent.table.ID
+}
+
+// IsUntracedFrom reports whether it went from a table to one that a catalog still has, by columns that nothing records.
+func (c Cascade) IsUntracedFrom(l *table.Layout, catalog *table.Catalog) bool {
+	return len(c.child.columns) == 0 && c.parent.table.In(catalog) == l && c.child.table.In(catalog) != nil
 }
