@@ -190,39 +190,3 @@ func (m *merger) findRevivals(side Side) (bool, error) {
 	work, err := m.Graph.WorkIn(commits)
 	return slices.ContainsFunc(work, (*history.Commit).MayRevive), errors.Join(errCommits, err)
 }
-
-// copiesOfShared is for a new row of theirs. If ours has inserted it too, as two copies of a folder do, and has ended it
-// since, it returns the keys of the rows that our queries have made.
-func (t *tracker) copiesOfShared(ctx context.Context, theirs table.RowChange) ([][]byte, error) {
-	id := theirs.ID()
-	s, err := t.shiftsAt(ctx, Ours, []byte(id.First))
-	if err != nil || !s.byQuery || id.Birth == 0 {
-		return nil, err
-	}
-	if cells, err := t.Ours(theirs.NewKey); table.SameID(cells, theirs.New) || err != nil {
-		return nil, err
-	}
-	if bore, err := t.merger.Bore(Ours, id.Birth); !bore {
-		return nil, err
-	}
-	return t.ourCopies()
-}
-
-// ourCopies returns the keys of the rows that our queries have made. After the first time, when they have become one
-// chain, it returns just one of them.
-func (t *tracker) ourCopies() ([][]byte, error) {
-	if t.ourCopy != nil {
-		return [][]byte{t.ourCopy}, nil
-	}
-	var keys [][]byte
-	for c, err := range table.DiffByID(t.changesOf(Ours)) {
-		if err != nil {
-			return nil, err
-		}
-		if c.Old == nil && c.ID().ByQuery() || joinsCopy(c) {
-			keys = append(keys, bytes.Clone(c.NewKey))
-		}
-	}
-	t.ourCopy = keys[0]
-	return keys, nil
-}

@@ -101,9 +101,6 @@ func (t *tracker) trackNamesakes(ctx context.Context) error {
 		if err == nil && c.Old == nil {
 			keys, err = t.namesakesOf(ctx, c.ID(), c.NewKey)
 		}
-		if err == nil && c.Old == nil && len(keys) == 0 {
-			keys, err = t.copiesOfShared(ctx, c)
-		}
 		if len(keys) > 0 && err == nil {
 			err = t.track(ctx, append(keys, c.NewKey)...)
 		}

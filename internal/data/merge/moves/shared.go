@@ -1,0 +1,133 @@
+package moves
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+
+	"tabletrail/internal/data/table"
+)
+
+// Rows that both sides insert under one key are one row. So a side's queries may also have copied a row that the base
+// lacks and the other side has.
+
+// trackSharedOriginals makes one group of all that a side's queries made, and each new row of the other side whose
+// namesake it has ended.
+func (t *tracker) trackSharedOriginals(ctx context.Context, side Side, find func(context.Context) ([][]byte, error)) error {
+	originals, err := find(ctx)
+	if len(originals) == 0 || err != nil {
+		return err
+	}
+	copies, err := t.madeByQueries(side)
+	if err != nil {
+		return err
+	}
+	if len(copies) > mostDoubted && t.canClashWhole() {
+		return &UnmatchedError{t.Table}
+	}
+	return t.track(ctx, append(originals, copies...)...)
+}
+
+// theirOriginals returns the keys of their new rows that our queries may have copied.
+func (t *tracker) theirOriginals(ctx context.Context) (keys [][]byte, err error) {
+	if may, err := t.mayHaveNamesakes(ctx); !may {
+		return nil, err
+	}
+	findEnded := sync.OnceValues(func() (map[string]endedRow, error) { return t.endedOnTheWay(ctx, Ours) })
+	for c, err := range table.DiffByID(t.changesOf(Theirs)) {
+		s := noShifts
+		if err == nil && c.Old == nil {
+			s, err = t.shiftsAt(ctx, Ours, []byte(c.ID().First))
+		}
+		if err != nil {
+			return nil, err
+		}
+		if !s.byQuery {
+			continue
+		}
+		ended, errEnded := findEnded()
+		cells, err := t.Ours(c.NewKey)
+		if err := errors.Join(errEnded, err); err != nil {
+			return nil, err
+		}
+		if ended[c.ID().First].key != nil && !table.SameID(cells, c.New) {
+			keys = append(keys, bytes.Clone(c.NewKey))
+		}
+	}
+	return keys, nil
+}
+
+// ourOriginals returns the keys of our new rows that their queries may have copied.
+func (t *tracker) ourOriginals(ctx context.Context) (keys [][]byte, err error) {
+	if len(t.Arrivals) == 0 {
+		return nil, nil
+	}
+	if some, err := t.past[Theirs].openShifts(ctx); !some {
+		return nil, err
+	}
+	if copies, err := t.madeByQueries(Theirs); len(copies) == 0 {
+		return nil, err
+	}
+	ended, errEnded := t.endedOnTheWay(ctx, Theirs)
+	s, err := t.shiftsOf(Theirs)
+	if err := errors.Join(errEnded, err); err != nil {
+		return nil, err
+	}
+	for _, first := range slices.Sorted(maps.Keys(ended)) {
+		if s.hasEnded(ended[first].key) { // a row of the base, which tieCopies ties
+			continue
+		}
+		namesakes, err := t.namesakesOf(ctx, ended[first].id, nil)
+		if err != nil {
+			return nil, err
+		}
+		keys = append(keys, namesakes...)
+	}
+	return keys, nil
+}
+
+// An endedRow is a row's ID and its last key.
+type endedRow struct {
+	id  table.RowID
+	key []byte
+}
+
+// endedOnTheWay returns, by their first keys, all the rows that a side's commits have ended.
+func (t *tracker) endedOnTheWay(ctx context.Context, side Side) (map[string]endedRow, error) {
+	commits, err := t.merger.Commits(side, Logged())
+	if err == nil {
+		commits, err = t.merger.Graph.WorkIn(commits)
+	}
+	ended := map[string]endedRow{}
+	versions := newVersions(t.merger.Graph, t.Layout)
+	for _, commit := range commits {
+		if len(commit.Parents) > 1 {
+			continue
+		}
+		for c, err := range table.DiffByID(versions.editsOf(ctx, commit)) {
+			if err != nil {
+				return nil, err
+			}
+			if c.New == nil {
+				ended[c.ID().First] = endedRow{c.ID(), bytes.Clone(c.OldKey)}
+			}
+		}
+	}
+	return ended, err
+}
+
+// madeByQueries returns the keys of the rows that a side's queries have made.
+func (t *tracker) madeByQueries(side Side) (keys [][]byte, err error) {
+	for c, err := range table.DiffByID(t.changesOf(side)) {
+		if err != nil {
+			return nil, err
+		}
+		if c.Old == nil && c.ID().ByQuery() || joinsCopy(c) {
+			keys = append(keys, bytes.Clone(c.NewKey))
+		}
+	}
+	return keys, nil
+}
