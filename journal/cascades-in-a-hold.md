@@ -53,6 +53,20 @@ The model then found a jar that stayed deleted when a tangle brought its sample 
 The model found a second leak once the old records were gone. `most-rows` held the rows that a refill had deleted, and let one of the rows that it inserted land. The merge's rule for refills only speaks of clashes.
 So the split has its own: if a table lost rows and a query made some, and one of either kind waits, all the table's changes do.
 
+## Rows that an answer can't put right
+
+An answer finds children, and the rows of a broken constraint, by their IDs. A query's copy has a new one. So a kept parent got its children back beside their copies, and `theirs` for a `NOT NULL` deleted a copy whose original stayed gone.
+A child whose column had been pointed at another table got a conflict row of its own, which `resolve --ours` then settled unseen. I expected that to put the child under the wrong parent. In fact it stayed deleted.
+
+| option | result |
+| --- | --- |
+| Rescue nothing from a table that has copies | Not built. The children that did go by cascade would be lost |
+| Refuse the answer | Not built. `ours` must always end a review |
+| Ask about each child | That is what failed for the repointed column |
+| Let the merge see what an answer may reach, and clash those tables whole | Taken. It costs nothing until a row or a constraint clashes |
+
+It is coarse. A side that has inserted samples by a query and deleted a site with its samples makes the tables clash whole, if any `delete`, `tangle` or constraint conflict arises in them.
+
 ## Moves
 
 A split used to record which moves landed and which waited, and it read each commit's moves in case the net ones had been cut. Putting a row back copies its bytes, and so its ID. All of that is gone.

@@ -17,17 +17,19 @@ type sideCascades struct {
 	all     []history.Cascade
 }
 
-// readCascades fills in o.cascades, once.
-func (o *Open) readCascades() (err error) {
-	if o.cascades != nil {
-		return nil
-	}
+// startAt reports whether one of them is from a table of a catalog.
+func (s *sideCascades) startAt(catalog *table.Catalog, l *table.Layout) bool {
+	return slices.ContainsFunc(s.all, func(c history.Cascade) bool { return c.Parent().In(catalog) == l })
+}
+
+// cascadesAgainst returns those of the source with this position as theirs, and all others as ours.
+func (o *Open) cascadesAgainst(source int) (_ *sideCascades, err error) {
 	var heads [3][]*history.Commit
-	theirs := o.Sources[o.lastSource()].Theirs.Commit
+	theirs := o.Sources[source].Theirs.Commit
 	ours := slices.DeleteFunc(slices.Clone(o.Parents), func(h chunk.Hash) bool { return h == theirs })
 	for side, hashes := range [...][]chunk.Hash{Ours: append(ours, o.Ours.Commit), Theirs: {theirs}} {
 		if heads[side], err = o.graph.LoadAll(slices.DeleteFunc(hashes, chunk.Hash.IsZero)); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	var records [3]history.Fields
@@ -37,12 +39,11 @@ func (o *Open) readCascades() (err error) {
 			records[side], err = o.graph.CascadeRecords(own)
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 	}
 	records[Ours] = records[Ours].With(o.additions...) // an import is merged into uncommitted work
-	o.cascades = &sideCascades{records, records[Ours].With(records[Theirs]...).Cascades()}
-	return nil
+	return &sideCascades{records, records[Ours].With(records[Theirs]...).Cascades()}, nil
 }
 
 // takesChildrenAlong reports whether deleting a row of a table may change other rows.
@@ -50,29 +51,15 @@ func takesChildrenAlong(catalog *table.Catalog, l *table.Layout) bool {
 	return slices.ContainsFunc(catalog.Links(), func(link *table.Link) bool { return link.ActsOnDelete() && link.Target.ID == l.ID })
 }
 
-// isRepointed reports whether the columns of a former foreign key now refer only to other tables.
-func isRepointed(catalog *table.Catalog, former *table.Link) (elsewhere bool) {
-	isItsColumn := func(i int) bool { return slices.Contains(former.ChildColumns, i) }
-	for _, link := range catalog.Links() {
-		if link.Child != former.Child || !slices.ContainsFunc(link.ChildColumns, isItsColumn) {
-			continue
-		}
-		if link.Target == former.Target {
-			return false
-		}
-		elsewhere = true
-	}
-	return elsewhere
-}
-
 // mayHaveCascaded reports whether a side's deletion from a table may have changed other rows.
-func (o *Open) mayHaveCascaded(l *table.Layout) (bool, error) {
-	if err := o.readCascades(); err != nil {
-		return false, err
+func (o *Open) mayHaveCascaded(l *table.Layout) (may bool, err error) {
+	if o.cascades == nil {
+		if o.cascades, err = o.cascadesAgainst(o.lastSource()); err != nil {
+			return false, err
+		}
 	}
 	catalog := o.editor.Catalog()
-	isFrom := func(c history.Cascade) bool { return c.Parent().In(catalog) == l }
-	return takesChildrenAlong(catalog, l) || slices.ContainsFunc(o.cascades.all, isFrom), nil
+	return takesChildrenAlong(catalog, l) || o.cascades.startAt(catalog, l), nil
 }
 
 // A rescueLink is a foreign key by which a deletion may have reached children.

@@ -227,7 +227,7 @@ func (r *rescue) underParent(ctx context.Context, l *table.Layout, parent refere
 	if link == nil || err != nil {
 		return child, err
 	}
-	if isRepointed(r.editor.Catalog(), link) {
+	if r.editor.Catalog().IsRepointed(link) {
 		return child, errInTheWay
 	}
 	values, err := rowops.Decode(l, child.Key, child.Data)

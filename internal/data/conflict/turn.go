@@ -45,8 +45,13 @@ func (f fit) staysInPlace() bool {
 
 // mayRescue reports whether an answer may keep a parent, and so bring back its children.
 func (f fit) mayRescue(catalog *table.Catalog) bool {
+	return f.mayKeepRow() && takesChildrenAlong(catalog, f.conflict.Table)
+}
+
+// mayKeepRow reports whether an answer may keep a row that a side has deleted.
+func (f fit) mayKeepRow() bool {
 	side, _ := f.side()
-	return f.kind == record.Delete && (f.Take == "" || f.conflict.Sides[side].Data != nil) && takesChildrenAlong(catalog, f.conflict.Table)
+	return f.conflict.Kind == record.Delete && (f.Take == "" || f.conflict.Sides[side].Data != nil)
 }
 
 // mayUndo reports whether an answer may change more than its conflict row shows, other than by keeping ours.

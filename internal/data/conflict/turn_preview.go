@@ -26,6 +26,9 @@ func (o *Open) previewed(ctx context.Context, answered []fit) (*Open, error) {
 	if o.Footprints.IsZero() || len(answered) >= o.Count() || slices.ContainsFunc(answered, reaches) {
 		return nil, errNoPreview
 	}
+	if err := o.requireNoFormerCascade(answered); err != nil {
+		return nil, err
+	}
 	played, err := o.played()
 	if err != nil || played.Catalog.Hash() != o.checked.Catalog.Hash() {
 		return nil, cmp.Or(err, errNoPreview)
@@ -54,6 +57,28 @@ func (o *Open) previewed(ctx context.Context, answered []fit) (*Open, error) {
 	}
 	next.Previewed = true
 	return next, next.requireNoneBrokenSince(o.conflicts)
+}
+
+// requireNoFormerCascade returns errNoPreview if an answer may keep a row whose children went by a foreign key that has gone.
+func (o *Open) requireNoFormerCascade(answered []fit) error {
+	read := map[int]*sideCascades{}
+	for _, f := range answered {
+		if !f.mayKeepRow() {
+			continue
+		}
+		c := f.conflict
+		if read[c.Source] == nil {
+			cascades, err := o.cascadesAgainst(c.Source)
+			if err != nil {
+				return err
+			}
+			read[c.Source] = cascades
+		}
+		if read[c.Source].startAt(o.checked.Catalog, o.checked.Catalog.Table(c.Table.Name)) {
+			return errNoPreview
+		}
+	}
+	return nil
 }
 
 // requireNoneBrokenSince returns errNoPreview if a constraint is broken that an earlier ledger lacks.

@@ -40,7 +40,7 @@ func (s *step) answerMayPutRows(ctx context.Context, p *tablePlan, side Side) (b
 	isUndone := func(m record.Member) bool {
 		return m.Table == p.Layout && m.Sides[Base].Data != nil && m.Sides[side.Other()].Data != nil && m.Changed(side)
 	}
-	descendants := descendantsOf(s.merged.Catalog(), p.Layout)
+	descendants := descendantsOf(s.merged.Catalog().Links(), p.Layout)
 	needsParents := false
 	for c, err := range s.found.All(nil) {
 		if err != nil {
@@ -74,10 +74,10 @@ func (s *step) deletedAnyRow(ctx context.Context, p *tablePlan, side Side) (bool
 }
 
 // descendantsOf returns the tables that refer to one, directly or by way of others.
-func descendantsOf(catalog *table.Catalog, l *table.Layout) []*table.Layout {
+func descendantsOf(links []*table.Link, l *table.Layout) []*table.Layout {
 	reached := []*table.Layout{l}
 	for i := 0; i < len(reached); i++ {
-		for _, link := range catalog.Links() {
+		for _, link := range links {
 			if link.Target == reached[i] && !slices.Contains(reached[1:], link.Child) {
 				reached = append(reached, link.Child)
 			}

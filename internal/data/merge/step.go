@@ -92,6 +92,9 @@ func (s *step) mergeTables(ctx context.Context) error {
 	if err := s.noteOrphans(); err != nil {
 		return err
 	}
+	if err := s.checkReach(ctx); err != nil {
+		return err
+	}
 	return s.noteDroppedColumns(ctx)
 }
 

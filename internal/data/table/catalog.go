@@ -176,3 +176,18 @@ func (c *Catalog) View(name string) View {
 	}
 	return View{}
 }
+
+// IsRepointed reports whether the columns of a former foreign key now refer only to other tables.
+func (c *Catalog) IsRepointed(former *Link) (elsewhere bool) {
+	isItsColumn := func(i int) bool { return slices.Contains(former.ChildColumns, i) }
+	for _, link := range c.Links() {
+		if link.Child != former.Child || !slices.ContainsFunc(link.ChildColumns, isItsColumn) {
+			continue
+		}
+		if link.Target == former.Target {
+			return false
+		}
+		elsewhere = true
+	}
+	return elsewhere
+}

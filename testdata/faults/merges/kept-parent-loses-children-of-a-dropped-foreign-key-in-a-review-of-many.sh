@@ -14,6 +14,7 @@ for program in "$T" ${OLD4:+"$OLD4"}; do
   land office "UPDATE sites SET note = 'dry' WHERE id < 3"
   clashing ben sync; clashing ana sync; must office sync; clashing office review
   quiet office resolve --ours --where "kind = 'delete'"
+  gives office "SELECT label, site FROM samples" "A,1 B,2"
   must office resolve --ours; must office sync -m review
   gives office "SELECT label, site FROM samples" "A,1 B,2"
 done

@@ -17,6 +17,21 @@ import (
 // of them could leave a row there twice, or not at all. So all of them are one group, once an ended row is tracked
 // or a copy is in a tangle.
 
+// Copies returns, in order, the keys of a side's new rows that may stand for those which it has ended. It is for after Merge.
+func (t *Table) Copies(ctx context.Context, side Side) ([][]byte, error) {
+	s, err := t.tracker.shiftsOf(side)
+	if err != nil {
+		return nil, err
+	}
+	return t.tracker.copiesBy(ctx, side, s)
+}
+
+// EndedAny reports whether a side has ended one of the base's rows. It is for after Merge.
+func (t *Table) EndedAny(side Side) (bool, error) {
+	s, err := t.tracker.shiftsOf(side)
+	return err == nil && len(s.ended) > 0, err
+}
+
 // copiesBy returns, in order, the keys of the new rows that may stand for those which a side has ended.
 func (t *tracker) copiesBy(ctx context.Context, side Side, s *shifts) ([][]byte, error) {
 	if len(s.ended) == 0 || s.copies != nil {

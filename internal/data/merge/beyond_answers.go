@@ -1,0 +1,152 @@
+package merge
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/table"
+)
+
+// An answer puts rows that its conflict row doesn't show: it mends a constraint, or brings back what went with a parent.
+// It finds those by their IDs, and so can't tell that a query's copy stands for a row that has ended. Nor can it give a child
+// back to its parent, once the column refers to another table. Where an answer may reach such rows, the tables clash whole.
+
+// checkReach gives up on a table, if an answer to one of this source's conflicts may reach rows that it can't put right.
+func (s *step) checkReach(ctx context.Context) error {
+	if s.trying || s.found.Count() == s.conflicts.Count() {
+		return nil
+	}
+	asked := map[table.ID]bool{}
+	for c, err := range s.found.All(nil) {
+		if err != nil {
+			return err
+		}
+		if c.Source != len(s.sources) || c.Key == nil || c.InCell() {
+			continue
+		}
+		asked[c.Table.ID] = true
+		for _, m := range c.Members {
+			asked[m.Table.ID] = true
+		}
+		if err := s.checkBrokenByCopy(ctx, c); err != nil {
+			return err
+		}
+	}
+	if len(asked) == 0 {
+		return nil
+	}
+	if err := s.checkCascades(ctx, Ours, asked); err != nil {
+		return err
+	}
+	return s.checkCascades(ctx, Theirs, asked)
+}
+
+// checkBrokenByCopy gives up on a table in which a copy breaks a constraint. The side that lacks it would delete it.
+func (s *step) checkBrokenByCopy(ctx context.Context, c *record.Conflict) error {
+	if !c.Kind.IsConstraint() {
+		return nil
+	}
+	p := s.planOf(c.Table)
+	for _, side := range [...]Side{Ours, Theirs} {
+		copies, err := p.copies(ctx, side)
+		if err != nil {
+			return err
+		}
+		isCopy := func(key []byte) bool {
+			_, found := slices.BinarySearchFunc(copies, key, bytes.Compare)
+			return found
+		}
+		mayBeItsRival := c.Kind == record.Unique && len(copies) > 0 // such a conflict names only one of its two rows
+		if mayBeItsRival || slices.ContainsFunc(c.Keys(), isCopy) {
+			return s.giveUpOn(p)
+		}
+	}
+	return nil
+}
+
+// copies returns the keys of a side's new rows that may stand for ones which it has ended, unless the table clashes whole.
+func (p *tablePlan) copies(ctx context.Context, side Side) ([][]byte, error) {
+	if p.Unmatched || !p.hasBase() || p.Sides[side] == nil {
+		return nil, nil
+	}
+	return p.moves.Copies(ctx, side)
+}
+
+// checkCascades gives up on a table from which a side has deleted a row that may come back, if its children can't.
+// The tables whose conflicts may call for that row go with it.
+func (s *step) checkCascades(ctx context.Context, side Side, asked map[table.ID]bool) error {
+	links, err := s.actingLinks(side)
+	if err != nil {
+		return err
+	}
+	for _, p := range s.plans {
+		if p.Unmatched || !p.hasBase() || p.Sides[side] == nil {
+			continue
+		}
+		below := s.askedBelow(p, asked)
+		if !asked[p.Layout.ID] && len(below) == 0 {
+			continue
+		}
+		if stranded, err := s.mayStrandChildren(ctx, p, side, links); err != nil {
+			return err
+		} else if stranded {
+			s.unmatched = append(s.unmatched, below...)
+			return s.giveUpOn(p)
+		}
+	}
+	return nil
+}
+
+// askedBelow returns a table's descendants that have such conflicts, as s.unmatched names them.
+func (s *step) askedBelow(p *tablePlan, asked map[table.ID]bool) (below []table.ID) {
+	for _, l := range descendantsOf(s.merged.Catalog().Links(), p.Layout) {
+		if asked[l.ID] && l != p.Layout {
+			sides := s.planOf(l).Sides
+			below = append(below, cmp.Or(sides[Base], sides[Ours], l).ID)
+		}
+	}
+	return below
+}
+
+// actingLinks returns the foreign keys that act on a deletion in the merged tables, and those that have done so for a side.
+func (s *step) actingLinks(side Side) (links []*table.Link, err error) {
+	catalog := s.merged.Catalog()
+	acted, err := s.cascadesOf(side)
+	for _, cascade := range append(acted, history.CascadesOf(catalog)...) {
+		if link := cascade.In(catalog); link != nil {
+			links = append(links, link)
+		}
+	}
+	return links, err
+}
+
+// mayStrandChildren reports whether a side has deleted from a table, from which some links lead to its copies, or to a
+// column that refers elsewhere by now.
+func (s *step) mayStrandChildren(ctx context.Context, p *tablePlan, side Side, links []*table.Link) (bool, error) {
+	reached := descendantsOf(links, p.Layout)
+	if len(reached) == 0 {
+		return false, nil
+	}
+	if ended, err := p.moves.EndedAny(side); !ended {
+		return false, err
+	}
+	for _, link := range links {
+		if link.Target != p.Layout && !slices.Contains(reached, link.Target) {
+			continue
+		}
+		if s.merged.Catalog().IsRepointed(link) {
+			return true, nil
+		}
+		if link.Child == p.Layout {
+			continue // its ended rows and its copies are one tangle
+		}
+		if copies, err := s.planOf(link.Child).copies(ctx, side); len(copies) > 0 || err != nil {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
