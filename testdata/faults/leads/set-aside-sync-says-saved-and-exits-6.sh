@@ -14,6 +14,6 @@ must on tom sync
 triggered || put_back
 rule ana drop '^PUT '; kill -CONT $pid; wait $pid; ended=$?; cat ana.said; rm -rf ana
 triggered && put_back
-works office sync; echo "Ana's rows on main: $(ask office "SELECT count(*) FROM t WHERE id = 2")"
+works office sync; want "Ana's rows on main" "$(ask office "SELECT count(*) FROM t WHERE id = 2")" 1
 if triggered; then right="8 1"; else right="0 0"; fi
 want "her exit code, and the lines that take saved back" "$ended $(grep -c 'was saved, but the host has since failed.*Keep this laptop' ana.said)" "$right"
