@@ -30,6 +30,7 @@ func fleetCommand() *cobra.Command {
 		{fleet.LongAbsence, "20 laptops, each with 120 days of work, start within 12 seconds", true},
 		{fleet.OneCell, "Two laptops each change one cell of a huge table, and sync in turn", false},
 		{fleet.Morning, "One laptop with a backlog syncs alone, 1,000 syncs behind", false},
+		{fleet.Queue, "One sync on two cores merges 400 queued backlogs, each forked 1,000 syncs back", false},
 		{fleet.FirstDay, "Import the survey, commit, push and clone", false},
 	} {
 		root.AddCommand(runCommand(run.name, run.about))

@@ -30,6 +30,7 @@ func workFlags(cmd *cobra.Command, sc *fleet.Scenario) {
 	f.IntVar(&shape.Earlier, "behind", shape.Earlier, "earlier syncs that the laptops lack")
 	f.IntVar(&shape.HotRows, "hot-rows", 0, "every laptop also corrects a cell in one of this many rows")
 	f.BoolVar(&shape.HotCounts, "hot-counts", false, "every laptop adds to the same ten COUNTERs on each day of its backlog")
+	f.BoolVar(&shape.DropSamples, "drop-samples", false, "every laptop also deletes a sample, whose key is one column, and its counts")
 	f.IntVar(&shape.Pushers, "pushers", 0, "further laptops that each push a branch of their own")
 	f.BoolVar(&shape.Recode, "recode", false, "a curator syncs a recode of 1% of the rows in the middle of the window")
 	f.BoolVar(&shape.SchemaChange, "schema-change", false, "a curator syncs a new column in the middle of the window")
@@ -39,7 +40,7 @@ func raceFlags(cmd *cobra.Command, sc *fleet.Scenario) {
 	f := cmd.Flags()
 	f.DurationVar(&sc.Window, "window", sc.Window, "laptops start at random moments within this time")
 	f.DurationVar(&sc.Deadline, "deadline", sc.Deadline, "stop a laptop this long after its own start")
-	f.IntVar(&sc.Cores, "cores", 0, "cores that each laptop may use while it syncs (default: all)")
+	f.IntVar(&sc.Cores, "cores", sc.Cores, "cores that each laptop may use while it syncs; 0 is all")
 	f.BoolVar(&sc.Stale, "stale", false, "put each laptop a different number of syncs behind, up to --behind")
 	f.BoolVar(&sc.HoldBacklog, "hold-backlog", false, "set the rule under which a clash holds all of a sync")
 	f.BoolVar(&sc.NamesProved, "names-proved", sc.NamesProved, "give each laptop a key of its own, list 1,200 members or more, and have names proved")
@@ -72,8 +73,11 @@ func scenarioFlags(cmd *cobra.Command, run string) func() (fleet.Scenario, error
 		workFlags(cmd, &sc)
 		raceFlags(cmd, &sc)
 	}
-	if run == fleet.BadLinks {
+	switch run {
+	case fleet.BadLinks:
 		usualLink = "poor"
+	case fleet.Queue:
+		usualLink = "loopback"
 	}
 	name := f.String("link", usualLink, "each laptop's link: field, 3g, edge, poor or loopback")
 	rtt := f.Duration("rtt", 0, "the round trip, in place of the link's")

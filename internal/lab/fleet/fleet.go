@@ -118,6 +118,9 @@ func (r *run) storm(ctx context.Context) (Result, error) {
 	if err := s.upload(ctx, seed.bucket()); err != nil {
 		return Result{}, err
 	}
+	if r.Run == Queue {
+		return r.queue(ctx, s, seed)
+	}
 	c := newCrew(r, s, whole, filepath.Join(r.scratch, "laptops"))
 	defer c.wires.close()
 	if err := c.prepare(ctx, seed.clone()); err != nil {

@@ -67,6 +67,7 @@ const (
 	BadLinks     = "bad-links"
 	OneCell      = "one-cell"
 	Morning      = "morning"
+	Queue        = "queue"
 	FirstDay     = "first-day"
 )
 
@@ -77,8 +78,13 @@ func Standard(run string) Scenario {
 		Link: Links()["field"], Rates: link.S3Rates(), Window: time.Minute, Deadline: 10 * time.Minute,
 	}
 	sc.Link.Faults = 0.02
-	if slices.Contains([]string{Storm, BadDay, BigStorm, RoughStorm, EveryLid, NodeLost, Morning}, run) {
+	if slices.Contains([]string{Storm, BadDay, BigStorm, RoughStorm, EveryLid, NodeLost, Morning, Queue}, run) {
 		sc.Shape.Earlier = 1000
+	}
+	if run == Queue {
+		sc.Shape.Laptops = 400
+		sc.Cores = 2
+		sc.Link = link.Settings{}
 	}
 	return sc.varied()
 }

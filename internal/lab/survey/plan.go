@@ -16,6 +16,7 @@ type Shape struct {
 	Pushers      int  `json:"pushers,omitempty"`       // further laptops that push a branch of their own
 	HotRows      int  `json:"hot_rows,omitempty"`      // every laptop also corrects a cell in one of this many samples
 	HotCounts    bool `json:"hot_counts,omitempty"`    // every laptop adds to all ten tallies each day, and not just to two
+	DropSamples  bool `json:"drop_samples,omitempty"`  // every laptop also deletes a sample and its counts
 	Recode       bool `json:"recode,omitempty"`        // a curator recodes a hundredth of the survey
 	SchemaChange bool `json:"schema_change,omitempty"` // a curator adds a column
 }
@@ -51,6 +52,9 @@ func (s *Survey) Plan(shape Shape, seed uint64) ([]*Backlog, error) {
 	add(Earlier, "earlier", shape.Earlier, 3, s.Spec.Seed)
 	p.pickHotCells(newStream(seed, "hot").at(0))
 	add(Syncer, "laptop", shape.Laptops, shape.Days, seed)
+	for i := shape.Earlier; shape.DropSamples && i < len(plan) && p.err == nil; i++ {
+		plan[i].Commits[1] = append(plan[i].Commits[1], p.dropSample(newStream(seed, "drops").at(i))...)
+	}
 	add(Pusher, "pusher", shape.Pushers, shape.Days, seed)
 	if shape.Recode {
 		plan = append(plan, &Backlog{Name: "recode", Role: Curator, Bulk: s.recode()})
@@ -160,9 +164,12 @@ func (p *planner) busySample(r *rand.Rand) (*Table, int) {
 	return []*Table{p.samples, p.counts}[r.IntN(2)], permute(favourLow(r, min(n, 40+p.days*2/3)), n)
 }
 
+// mostTries is how many rows are drawn before the survey counts as too small.
+const mostTries = 20000
+
 // claim returns an update of a cell, or a delete of a row, that no other change has.
 func (p *planner) claim(r *rand.Rand, op Op, where place) Change {
-	for try := 0; try < 20000 && p.err == nil; try++ {
+	for try := 0; try < mostTries && p.err == nil; try++ {
 		t, f := where(r)
 		rows := t.Family(f)
 		c := Change{Op: op, Table: t, Row: rows[r.IntN(len(rows))]}
@@ -246,6 +253,24 @@ func (p *planner) contend(r *rand.Rand, b *Backlog, before []*Backlog) {
 	if p.tallies != nil {
 		p.tally(r, b)
 	}
+}
+
+// dropSample returns the deletes of a sample and its counts, none of which any other change has.
+func (p *planner) dropSample(r *rand.Rand) []Change {
+	for range mostTries {
+		f := r.IntN(p.samples.Families)
+		var changes []Change
+		for _, t := range []*Table{p.counts, p.samples} {
+			for _, row := range t.Family(f) {
+				changes = append(changes, Change{Op: Delete, Table: t, Row: row})
+			}
+		}
+		if !slices.ContainsFunc(changes, func(c Change) bool { return !p.take(c, ^uint32(0)) }) {
+			return changes
+		}
+	}
+	p.err = ErrTooSmall
+	return nil
 }
 
 // tally adds to the first tally and one other on each day of a backlog or, with hot counts, to all.
