@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -73,9 +74,59 @@ func TestWatchSendsCommitsAndFilesAndIsOtherwiseSilent(t *testing.T) {
 	}
 }
 
+// watchOnce watches a person's database until that has made one sync.
+func watchOnce(t *testing.T, p apitest.Person, o tabletrail.WatchOptions) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	o.Sync = func(ctx context.Context, db *tabletrail.DB, options tabletrail.SyncOptions) error {
+		_, err := db.Sync(ctx, options)
+		cancel()
+		return err
+	}
+	check(tabletrail.Watch(ctx, p.DB.Dir(), o))
+}
+
+func TestWatchFetchesAndLandsWithNothingToSend(t *testing.T) {
+	_, bucket := apitest.NewBucket(t)
+	var hidesPacks atomic.Bool
+	endpoint := apitest.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if hidesPacks.Load() && r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/packs/") {
+			<-r.Context().Done()
+			return
+		}
+		bucket.ServeHTTP(w, r)
+	}))
+	office := apitest.Founder(t, "s3://surveys/rivers", endpoint)
+	office.Commit("CREATE TABLE notes (k TEXT PRIMARY KEY, padding BLOB)")
+	office.SyncWith("origin")
+	ana := apitest.CloneAs(t, "ana", "s3://surveys/rivers", endpoint)
+	ben := apitest.CloneAs(t, "ben", "s3://surveys/rivers", endpoint)
+	const keys = "SELECT group_concat(k) FROM notes"
+
+	ana.Commit("INSERT INTO notes VALUES ('ana', randomblob(9000))")
+	ana.SyncWith("origin")
+	watchOnce(t, office, tabletrail.WatchOptions{Every: time.Second})
+	office.WantAnswer(keys, "ana")
+
+	// Ben can't catch up, and closes his laptop once his work is saved.
+	hidesPacks.Store(true)
+	ben.Commit("INSERT INTO notes (k) VALUES ('ben')")
+	ctx, closeLid := context.WithCancel(t.Context())
+	defer closeLid()
+	report := must(ben.DB.Sync(ctx, tabletrail.SyncOptions{Saved: func(tabletrail.SyncReport) { closeLid() }}))
+	if report.Outcome != tabletrail.Queued {
+		t.Fatalf("Ben's work is %s", report.Outcome)
+	}
+	hidesPacks.Store(false)
+	watchOnce(t, office, tabletrail.WatchOptions{Land: true})
+	office.WantAnswer(keys, "ana,ben")
+}
+
 func TestWatchRefusesWhatItCantWatch(t *testing.T) {
 	if err := tabletrail.Watch(t.Context(), t.TempDir(), tabletrail.WatchOptions{}); !errors.Is(err, tabletrail.ErrNotFound) {
 		t.Error(err)
 	}
+	apitest.WantError(t, tabletrail.Watch(t.Context(), t.TempDir(), tabletrail.WatchOptions{Every: -time.Minute}), "below zero")
 	apitest.WantError(t, tabletrail.Watch(t.Context(), apitest.NewDB(t, apitest.People).Dir(), tabletrail.WatchOptions{}), "there is no remote origin")
 }

@@ -56,8 +56,9 @@ func (a *app) syncCommand() *cobra.Command {
 	var message string
 	var timeout time.Duration
 	var watch bool
+	var watching tabletrail.WatchOptions
 	cmd := &cobra.Command{
-		Use:   "sync [REMOTE] [-m MESSAGE] [--timeout D] [--watch]",
+		Use:   "sync [REMOTE] [-m MESSAGE] [--timeout D] [--watch [--every D] [--land]]",
 		Short: "Save this laptop's commits on the host, merged with everyone's, and get up to date",
 		Long: `Save this laptop's commits on the host, merged with everyone's, and get up to date.
 It prints a line that starts with "saved" the moment that the work is safe, and may be closed from then on:
@@ -71,6 +72,8 @@ On another branch than main nothing waits for review: sync pulls and pushes, and
 
 With --watch it stays until it is interrupted, and syncs whenever there is a commit and the host can be reached.
 It never sends uncommitted changes, and asks nothing of the host while there is nothing to send.
+--every also syncs at that interval, so that others' work arrives. --land is for an office machine that is
+always on: it reads the host every second, stays up to date, and merges the work of laptops that are far behind.
 
 Exit codes: 3 if some of its rows wait for review, 5 if the host can't be reached (nothing was
 saved), 6 if it went away or time ran out before the answer came (sync again to learn the outcome),
@@ -83,6 +86,9 @@ has lost the work since "saved", and it could not be sent again (keep the laptop
 			if timeout < 0 {
 				return usageError{fmt.Errorf("a timeout of %v is below zero", timeout)}
 			}
+			if err := checkWatchFlags(cmd, watch, watching); err != nil {
+				return usageError{err}
+			}
 			run := func(ctx context.Context, db *tabletrail.DB, o tabletrail.SyncOptions) error {
 				if timeout > 0 {
 					var cancel func()
@@ -94,7 +100,8 @@ has lost the work since "saved", and it could not be sent again (keep the laptop
 				return a.sync(ctx, db, o)
 			}
 			if watch {
-				return a.watch(cmd.Context(), o.Remote, run)
+				watching.Remote = o.Remote
+				return a.watch(cmd.Context(), watching, run)
 			}
 			return a.inDB(func(ctx context.Context, db *tabletrail.DB, _ []string) error { return run(ctx, db, o) })(cmd, args)
 		},
@@ -102,18 +109,33 @@ has lost the work since "saved", and it could not be sent again (keep the laptop
 	cmd.Flags().StringVarP(&message, "message", "m", "", "first commit any changes, with this message")
 	cmd.Flags().DurationVar(&timeout, "timeout", 0, "give up after this long, such as 90s or 5m")
 	cmd.Flags().BoolVar(&watch, "watch", false, "stay, and sync whenever there is a commit")
+	cmd.Flags().DurationVar(&watching.Every, "every", 0, "with --watch, also sync this often, such as 10m")
+	cmd.Flags().BoolVar(&watching.Land, "land", false, "with --watch, stay up to date and merge others' work")
 	cmd.MarkFlagsMutuallyExclusive("watch", "message")
 	return cmd
 }
 
+func checkWatchFlags(cmd *cobra.Command, watch bool, o tabletrail.WatchOptions) error {
+	hasEvery := cmd.Flags().Changed("every")
+	switch {
+	case !watch && (hasEvery || o.Land):
+		return errors.New("--every and --land need --watch")
+	case hasEvery && o.Every <= 0:
+		return fmt.Errorf("--every takes a time above zero, such as 10m, and not %v", o.Every)
+	}
+	return nil
+}
+
 // watch syncs whenever there is a commit. It tells of a failure once, however often the next tries meet it too.
-func (a *app) watch(ctx context.Context, remote string, run func(context.Context, *tabletrail.DB, tabletrail.SyncOptions) error) error {
+func (a *app) watch(ctx context.Context, o tabletrail.WatchOptions, run func(context.Context, *tabletrail.DB, tabletrail.SyncOptions) error) error {
 	ctx, stop := signal.NotifyContext(ctx, syscall.SIGTERM)
 	defer stop()
-	a.tell("watching: each commit is synced with %s as soon as that can be reached. Ctrl-C ends this", cmp.Or(remote, "the host"))
+	a.tell("watching: each commit is synced with %s as soon as that can be reached. Ctrl-C ends this", cmp.Or(o.Remote, "the host"))
 	told := ""
 	return tabletrail.Watch(ctx, a.dir, tabletrail.WatchOptions{
-		Remote:  remote,
+		Remote:  o.Remote,
+		Every:   o.Every,
+		Land:    o.Land,
 		AtStart: true,
 		Sync: func(ctx context.Context, db *tabletrail.DB, o tabletrail.SyncOptions) error {
 			err := run(ctx, db, o)

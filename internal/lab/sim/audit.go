@@ -271,6 +271,9 @@ func (a *auditor) enterVerdicts(by *process, rec record) error {
 			w.result.Counts["landed after its sender had gone"]++
 		}
 		owner.landed = true
+		if owner.laptop.decided != nil {
+			owner.laptop.decided()
+		}
 		switch {
 		case owner.notSaved != nil:
 			return fmt.Errorf("%s landed, after it had said: %w", owner, owner.notSaved)

@@ -183,6 +183,7 @@ func (c *chaos) start(r *rand.Rand) {
 		l.Link = pick(r, Field, Field, Field, Field, Edge, Office)
 		l.skew = pick(r, 0, 0, -400*24*time.Hour, time.Hour)
 		l.crashes = crashes
+		l.Lands = c.Random(l.Name+" lands").IntN(12) == 0
 		if c.LargestSlice > 0 {
 			l.Drops = c.drawDrops(l)
 		}

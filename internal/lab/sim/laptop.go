@@ -27,6 +27,8 @@ type Laptop struct {
 	Timeout time.Duration
 	// ClosesWhenSaved has it switched off the moment that a sync says so.
 	ClosesWhenSaved bool
+	// Lands has its syncs stand by for others, as those of an office machine do.
+	Lands bool
 	// Sabotage, if set, chooses each request's fault in place of the world's dice.
 	Sabotage func(verb, name string) (Fault, bool)
 
@@ -47,6 +49,10 @@ type Laptop struct {
 	commands, crashAt              int
 	keys                           int64
 	upFree, downFree, offlineUntil time.Time
+	// built is how many syncs an office machine has been charged for building.
+	built int
+	// decided, if set, is called whenever the host gets a verdict on a request of its own.
+	decided func()
 	// slicesToLive, if set, counts down to the slice whose upload kills its process.
 	slicesToLive int
 	// carried adds up the time that the link has been at work, both ways.

@@ -262,6 +262,7 @@ func (p *process) compute(ctx context.Context, format string, args []any) {
 	cost := time.Duration(0)
 	w.locked(func() {
 		w.logf(p.String(), format, args...)
+		p.built = max(p.built, p.laptop.built)
 		switch {
 		case strings.HasPrefix(format, "doing without "):
 			w.result.Counts["joined files done without"]++
@@ -279,6 +280,9 @@ func (p *process) compute(ctx context.Context, format string, args []any) {
 				cost += w.BuildCost * time.Duration(syncs-p.built)
 				p.built = syncs
 			}
+		}
+		if p.laptop.Lands { // its next sync goes on from here
+			p.laptop.built = p.built
 		}
 	})
 	async.Pause(ctx, cost)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -44,6 +45,10 @@ type Storm struct {
 	// Behind is how many syncs the others have made, one after another, while these laptops were away.
 	Behind int
 	Link   Link
+	// Office adds a machine that is caught up, and runs `sync --watch --land`.
+	Office bool
+	// MergeCost is mergeCost unless it is set.
+	MergeCost time.Duration
 	// CommitBytes is how much each commit has that can't be compressed.
 	CommitBytes int
 	// Pushers are further laptops, which each push a branch of their own.
@@ -60,6 +65,8 @@ type Storm struct {
 type Stormed struct {
 	Result
 	Saved, Merged, UpToDate, Pushed []time.Duration
+	// OnMain are the waits until the host had merged the work, whether or not its laptop stayed to hear of it.
+	OnMain []time.Duration
 	// Landers counts the laptops that landed others' work after their own, and Again the commands that had to be repeated.
 	Landers, Again int
 	// Requests counts those of the storm itself.
@@ -78,7 +85,7 @@ func Percentile(sorted []time.Duration, p int) time.Duration {
 
 // Play runs the storm, and checks that the host ends with all the work that was reported as landed.
 func (s Storm) Play(t *testing.T) (out Stormed) {
-	config := Config{Seed: s.Seed, Faults: cmp.Or(s.Faults, FieldFaults), SwapGap: s.SwapGap, Sites: 200, Large: true, MergeCost: mergeCost, BuildCost: buildCost, Log: s.Log}
+	config := Config{Seed: s.Seed, Faults: cmp.Or(s.Faults, FieldFaults), SwapGap: s.SwapGap, Sites: 200, Large: true, MergeCost: cmp.Or(s.MergeCost, mergeCost), BuildCost: buildCost, Log: s.Log}
 	config.HoldBacklog = s.HoldBacklog
 	out.Result = Run(t, config, func(w *World) {
 		first := w.Init("office")
@@ -90,6 +97,12 @@ func (s Storm) Play(t *testing.T) (out Stormed) {
 			w.Go(quiet+s.Recovery, w.recover)
 		}
 		out.Requests = -w.requests()
+		if s.Office {
+			_, err := first.Sync()
+			w.Check(err)
+			first.built = s.Behind
+			w.Go(quiet-5*time.Second, func() { first.landFor(s.Window + 30*time.Second) })
+		}
 		lids := w.Random("lids")
 		r, landed := w.Random("storm"), []*Laptop{}
 		for i := range s.Laptops + s.Pushers {
@@ -120,7 +133,7 @@ func (s Storm) Play(t *testing.T) (out Stormed) {
 		}
 		w.Audit(repo.MainBranch, landed...)
 	})
-	for _, times := range [][]time.Duration{out.Saved, out.Merged, out.UpToDate, out.Pushed, out.Late} {
+	for _, times := range [][]time.Duration{out.Saved, out.Merged, out.OnMain, out.UpToDate, out.Pushed, out.Late} {
 		slices.Sort(times)
 	}
 	return out
@@ -145,6 +158,8 @@ func (s Storm) play(l *Laptop, u user, out *Stormed) (landed bool) {
 		out.push(l)
 		return false
 	}
+	began := time.Now()
+	l.decided = sync.OnceFunc(func() { out.OnMain = append(out.OnMain, time.Since(began)) })
 	outcome := out.sync(l, u)
 	return outcome != land.Queued && (outcome != land.InReview || !s.HoldBacklog)
 }

@@ -20,6 +20,8 @@ var (
 	limits   = limitFlags()
 	size     = flag.Int("commit-bytes", 2600, "the size of each of two commits; by default they pack as three days of the survey do")
 	behind   = flag.Int("behind", 0, "how many earlier syncs they lack")
+	office   = flag.Bool("office", false, "add a machine that runs sync --watch --land")
+	perMerge = flag.Duration("merge-cost", mergeCost, "how long it takes to merge one backlog")
 	link     = flag.String("link", "field", "field, 3g or edge")
 	goal     = flag.Duration("goal", 5*time.Second, "the most that the saved p99 may be, in virtual time")
 )
@@ -42,6 +44,8 @@ func stormOfFlags() Storm {
 		Behind: *behind, Link: map[string]Link{"field": Field, "3g": ThreeG, "edge": Edge}[*link], SwapGap: *swapGap, Log: logTo(),
 		Limits: *limits, Recovery: *recovery, CommitBytes: *size,
 	}
+	s.Office = *office
+	s.MergeCost = *perMerge
 	for fault, share := range FieldFaults {
 		s.Faults[fault] = share * *failing / 0.02
 	}
@@ -57,7 +61,7 @@ func TestStorm(t *testing.T) {
 	for _, kind := range []struct {
 		name  string
 		times []time.Duration
-	}{{"saved", out.Saved}, {"merged", out.Merged}, {"up to date", out.UpToDate}, {"pushed", out.Pushed}, {"saved after the recovery", out.Late}} {
+	}{{"saved", out.Saved}, {"merged", out.Merged}, {"merged, closed or not", out.OnMain}, {"up to date", out.UpToDate}, {"pushed", out.Pushed}, {"saved after the recovery", out.Late}} {
 		t.Logf("%s: %d, p50 %v, p99 %v, max %v", kind.name, len(kind.times), Percentile(kind.times, 50), Percentile(kind.times, 99), Percentile(kind.times, 100))
 	}
 	t.Logf("landers: %d, commands repeated: %d, requests for each laptop: %d", out.Landers, out.Again, out.Requests / *laptops)

@@ -25,7 +25,7 @@ import (
 type Options struct {
 	Remote                  string
 	Message                 string
-	KeepEdits               bool
+	KeepEdits, Land         bool
 	Committed               func(committing.Result)
 	Saved                   func(Report)
 	RowsSaved, SendingFiles func(Report)
@@ -70,6 +70,7 @@ func Sync(ctx context.Context, l *laptop.Laptop, o Options) (Report, error) {
 	done, err := land.Sync(ctx, host, land.Options{
 		Who:        who,
 		KeepEdits:  o.KeepEdits || o.Message != "", // another writer may have gone on since that commit
+		Lands:      o.Land,
 		Understudy: understudy(l),
 		Hurried:    ship.MaySend(before.Metadata, host.Name),
 		Saved:      files.rowsSaved(o),

@@ -24,8 +24,8 @@ type job struct {
 	// understudy rehearses the entries that were queued by the generation doubted.
 	understudy merging.Understudy
 	doubted    uint64
-	// hurried and errand are those of policy.Config.
-	hurried, errand bool
+	// hurried, errand and lands are those of policy.Config.
+	hurried, errand, lands bool
 	// saved, decided and leading are called at most once each. update is called, on another goroutine, with the
 	// host's refs once those have all that is needed.
 	saved, leading func()
@@ -85,7 +85,7 @@ func newDriver(client *remote.Client, j job) *driver {
 		job:        j,
 		client:     client,
 		me:         me,
-		state:      policy.New(policy.Config{Me: me, Chance: client.Chance(), MostDownloads: remote.MostRequests, Hurried: j.hurried, Errand: j.errand}),
+		state:      policy.New(policy.Config{Me: me, Chance: client.Chance(), MostDownloads: remote.MostRequests, Hurried: j.hurried, Errand: j.errand, Lands: j.lands}),
 		inbox:      in,
 		gate:       &gate{client: client, inbox: in, searches: map[format.Mark]*async.Task[struct{}]{}},
 		swapper:    &swapper{client: client, me: me},

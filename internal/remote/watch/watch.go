@@ -1,7 +1,7 @@
 // Package watch says when a laptop that syncs by itself looks for commits, and when it tries the host again.
 //
-// It looks only at the laptop's own disk, so an idle laptop makes no request. Every wait is drawn at random. Laptops
-// that were started together, or that lost the same host, therefore drift apart, and stay so.
+// Every wait is drawn at random. Laptops that were started together, or that lost the same host, therefore drift apart,
+// and stay so.
 package watch
 
 import (
@@ -15,26 +15,33 @@ import (
 const (
 	// Look is the wait between two looks for commits.
 	Look = 2 * time.Second
+	// KeenLook takes its place on a machine that lands for others.
+	KeenLook = time.Second
 	// LongestRetry bounds the wait after a failure, which starts at twice Look and doubles with each failure in a row.
 	LongestRetry = 2 * time.Minute
 )
 
 // A Watcher syncs whenever that is due.
 type Watcher struct {
-	// Due reports whether there is anything to send. Its error ends the watch.
+	// Due reports whether it is time to sync. Its error ends the watch.
 	Due func() (bool, error)
-	// Sync sends it.
+	// Sync does so.
 	Sync func(context.Context) error
 	// Failed is told of each failure, and of how long it will be until the next try.
 	Failed func(err error, wait time.Duration)
 	// Chance returns a random number from 0 up to 1.
 	Chance func() float64
+	// Keen has it look every KeenLook.
+	Keen bool
 }
 
 // Run watches until ctx ends, which is no error.
 func (w Watcher) Run(ctx context.Context) error {
-	mean := Look
-	for wait := w.draw(mean); async.Pause(ctx, wait); {
+	mean, look := Look, Look
+	if w.Keen {
+		look = KeenLook
+	}
+	for wait := w.draw(look); async.Pause(ctx, wait); {
 		due, err := w.Due()
 		if err != nil {
 			return err
@@ -44,7 +51,7 @@ func (w Watcher) Run(ctx context.Context) error {
 		}
 		if err == nil || ctx.Err() != nil {
 			mean = Look
-			wait = w.draw(mean)
+			wait = w.draw(look)
 			continue
 		}
 		mean = min(2*mean, LongestRetry)

@@ -20,17 +20,17 @@ func (s *State) stepFollowing() {
 	switch {
 	case s.leads():
 		s.becomeLander()
-	case s.enough:
+	case s.mayFinish():
 		s.finish()
-	case s.anotherMerges():
-		s.keepCatchingUp()
+	case s.anotherMerges() && !s.relieves():
+		s.keepUp()
 		s.pollForMerge()
 	case !s.prepareToMerge():
 		s.pollForMerge()
 	case s.host.Lander != format.ID{} && s.manifestIsStale():
 		s.near = true
 		s.poll()
-	case s.anotherIsNamed() && !s.host.Merges && !s.onPoorLink():
+	case s.anotherIsNamed() && !s.host.Merges && !s.onPoorLink(), s.relieves():
 		s.near = true
 		s.become(Offering)
 	case s.isTurnToMerge():
@@ -76,6 +76,9 @@ func (s *State) landerStalled(askedAt time.Time) bool { return s.silence(askedAt
 // isTurnToMerge reports whether the owners of the entries ahead have had their chance to take a missing lander's place.
 func (s *State) isTurnToMerge() bool {
 	turn := s.turn(min(s.caughtUp.Ahead, mostAhead))
+	if s.standsBy() {
+		turn = 0
+	}
 	if s.anotherIsNamed() {
 		return s.silence(s.heardAt) > s.patience()+turn
 	}
@@ -83,7 +86,7 @@ func (s *State) isTurnToMerge() bool {
 }
 
 func (s *State) stepOffering() {
-	wanted := s.host.Leaving || !s.host.Merges && !s.enough
+	wanted := s.host.Leaving || !s.host.Merges && !s.mayFinish()
 	unanswered := !s.offer.firstAt.IsZero() && s.landerStalled(s.offer.firstAt)
 	switch {
 	case s.leads():
@@ -91,7 +94,7 @@ func (s *State) stepOffering() {
 		s.becomeLander()
 	case !s.anotherIsNamed() || !wanted:
 		s.become(Following)
-	case unanswered && s.enough:
+	case unanswered && s.mayFinish():
 		s.become(Following)
 	case unanswered:
 		s.become(Merging)
@@ -109,7 +112,7 @@ func (s *State) stepMerging() {
 	switch {
 	case s.leads():
 		s.becomeLander()
-	case s.enough || replaced && (s.host.Merges || s.onPoorLink()):
+	case s.mayFinish() || replaced && (s.host.Merges || s.onPoorLink()):
 		s.become(Following)
 	case replaced:
 		s.become(Offering)
@@ -130,7 +133,7 @@ func (s *State) swapOrClaim() {
 		s.swap(Swap{})
 	case s.onPoorLink():
 		s.pollAfter(s.host.RoundTrip)
-	case s.work.Batch || s.work.Backlog && !s.now.Before(claimAt):
+	case s.work.Batch || (s.work.Backlog || s.standsBy()) && !s.now.Before(claimAt):
 		s.swap(Swap{Lander: s.config.Me, Merges: true})
 	case s.now.Before(claimAt):
 		s.emit(WakeAt{Time: claimAt})

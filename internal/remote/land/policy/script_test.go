@@ -26,7 +26,7 @@ var events = []Event{
 
 // TestScripts plays the scripts in testdata. Each line is a time, and events with their fields, parted by semicolons.
 // The indented lines after it are output: each action, and the role if that has changed. The sync is called "me".
-// A line of the one word Errand sets that in its Config.
+// A line of the one word Errand or Lands sets that in its Config.
 //
 // A ManifestSeen keeps the generation, the lander and the round trip of the one before, and was read at its own time.
 func TestScripts(t *testing.T) {
@@ -44,7 +44,8 @@ func TestScripts(t *testing.T) {
 }
 
 func play(script string) string {
-	state := New(Config{Me: idOf("me"), Chance: 0.5, MostDownloads: 48, Errand: strings.Contains(script, "\nErrand\n")})
+	has := func(word string) bool { return strings.Contains(script, "\n"+word+"\n") }
+	state := New(Config{Me: idOf("me"), Chance: 0.5, MostDownloads: 48, Errand: has("Errand"), Lands: has("Lands")})
 	var out strings.Builder
 	var manifest ManifestSeen
 	for line := range strings.Lines(script) {

@@ -34,6 +34,8 @@ type Config struct {
 	Hurried bool
 	// Errand is set if the laptop has more to save afterwards. It then lands for others only until this work has its verdict.
 	Errand bool
+	// Lands is set on an office machine, which stands by for as long as others are at work.
+	Lands bool
 }
 
 // A State is all that one sync knows, as far as its decisions go.
