@@ -20,10 +20,10 @@ import (
 )
 
 const (
-	// batchTime is how long a merger goes on adding entries to one batch, while those already in it wait.
+	// batchTime is how long a merger goes on adding entries to a batch that could be on its way.
 	batchTime = 500 * time.Millisecond
 	// batchBytes bounds the small packs of a batch, since one laptop must soon upload them again as a joined file.
-	batchBytes = 192 << 10
+	batchBytes = 576 << 10
 	// slowWeight is the number of changed rows from which a merge takes about a second.
 	slowWeight = 100_000
 )
@@ -48,8 +48,11 @@ type Merger struct {
 	Config
 	batches chan *Batch
 
-	// last is the batch that was handed over last.
-	last *Batch
+	// ahead are the batches that are on their way, each on top of the one before. handing uploads the last and hands it
+	// over. Until it has, the next batch is left growing.
+	ahead   []*Batch
+	handing *async.Task[struct{}]
+	growing *Batch
 	// reachable holds all that the tracked refs lead to, so that each of the host's commits is walked once.
 	reachable *history.Ancestry
 	tracked   history.Refs
@@ -99,43 +102,29 @@ func (m *Merger) Batches() <-chan *Batch { return m.batches }
 // Run hands over batches until ctx ends. Any other error is the laptop's own trouble, and condemns no entry.
 func (m *Merger) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
-	defer func() { m.rehearsals.running.Join() }()
+	defer func() {
+		m.rehearsals.running.Join()
+		m.handing.Join()
+	}()
 	defer cancel()
 	for {
 		b, err := m.next(ctx)
+		switch {
+		case err != nil:
+		case b != nil:
+			err = m.handOver(ctx, b)
+		default:
+			err = m.await(ctx)
+		}
 		if err != nil {
 			return err
 		}
-		batches, wake := m.batches, m.Wake
-		if b == nil {
-			batches = nil
-		} else {
-			wake = nil
-		}
-		select {
-		case batches <- b:
-			m.noteHandedOver(b)
-		case <-wake:
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
 	}
 }
 
-// noteHandedOver makes a batch the one to build on, unless it rests on one that was dropped, which is known by now.
-// Otherwise every batch could be built on a doomed one, for ever.
-func (m *Merger) noteHandedOver(b *Batch) {
-	doomed := b.stacked && !m.last.won.Load()
-	m.last = b
-	if doomed {
-		m.last = nil
-	}
-}
-
-// next catches up, and merges the entries that have arrived. It returns nil if there are none.
+// next catches up, and merges the entries that have arrived. It returns nil unless it has sealed a batch.
 func (m *Merger) next(ctx context.Context) (*Batch, error) {
-	began := time.Now()
-	onItsWay := m.last != nil && !m.last.spent.Load()
+	b := m.resume()
 	host, err := m.catchUp(ctx)
 	if err == nil {
 		err = m.track(host.Refs)
@@ -143,21 +132,18 @@ func (m *Merger) next(ctx context.Context) (*Batch, error) {
 	if err != nil {
 		return nil, err
 	}
-	before := host.Refs
-	if onItsWay {
-		before = m.last.refs
+	if b == nil {
+		b = newBatch(m.Client, host, m.refsAhead(host))
 	}
-	arrived := m.sortOut(host.Queue, onItsWay)
-	if len(arrived) > 0 {
+	arrived := m.sortOut(host.Queue, b)
+	if len(arrived) > 0 && len(b.Record.Verdicts) == 0 {
 		m.Client.Options.Trace("deciding among %d requests", len(arrived))
 	}
-	if arrived, err = m.rehearsed(ctx, before, arrived); err != nil {
+	if arrived, err = m.rehearsed(ctx, b.before, arrived); err != nil {
 		return nil, err
 	}
 	m.report(host)
-	b := newBatch(m.Client, host, before)
-	b.stacked = onItsWay
-	err = m.fill(ctx, b, smallFirst(arrived))
+	full, err := m.fill(ctx, b, smallFirst(arrived))
 	if errors.Is(err, errMakeAgain) {
 		async.Signal(m.Wake)
 		return nil, nil
@@ -165,19 +151,16 @@ func (m *Merger) next(ctx context.Context) (*Batch, error) {
 	if err != nil || len(b.Record.Verdicts) == 0 {
 		return nil, err
 	}
+	if !full && m.handing.Running() {
+		m.growing = b
+		return nil, nil
+	}
+	began := time.Now()
 	if err := async.Guard(func() error { return b.seal(ctx, m.Sign()) }); err != nil {
 		return nil, m.afterFailedSeal(ctx, b, err)
 	}
-	m.Client.Options.Trace("decided %d requests in %v", len(b.Record.Verdicts), time.Since(began))
-	m.noteUploading(time.Now())
-	defer m.noteUploading(time.Time{})
-	return b, b.ship(ctx)
-}
-
-func (m *Merger) noteUploading(since time.Time) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.progress.UploadingSince = since
+	m.Client.Options.Trace("decided %d requests in %v", len(b.Record.Verdicts), b.took+time.Since(began))
+	return b, nil
 }
 
 // catchUp downloads what the log has gained, which may be a large push. Once the merger has begun, it starves meanwhile, as it
@@ -197,13 +180,13 @@ func (m *Merger) catchUp(ctx context.Context) (remote.Fetched, error) {
 	return m.Client.CatchUpUntil(ctx, m.Client.Current(), nil)
 }
 
-// sortOut returns the entries that have been downloaded, and notes those that are absent. It leaves out those of a
-// batch that is on its way.
-func (m *Merger) sortOut(queue format.Queue, onItsWay bool) (arrived []format.Entry) {
+// sortOut returns the entries that have been downloaded, and notes those that are absent. It leaves out those of b,
+// and of the batches that are on their way.
+func (m *Merger) sortOut(queue format.Queue, b *Batch) (arrived []format.Entry) {
 	m.absent = nil
 	for _, e := range queue {
 		switch {
-		case onItsWay && m.last.Decides(e.Request):
+		case b.Decides(e.Request) || m.isOnItsWay(e.Request):
 		case m.Download(e):
 			arrived = append(arrived, e)
 		default:
@@ -242,36 +225,38 @@ func smallFirst(entries []format.Entry) []format.Entry {
 // errMakeAgain means that a merge has failed, and may have left its batch half changed.
 var errMakeAgain = errors.New("the batch must be made again")
 
-func (m *Merger) fill(ctx context.Context, b *Batch, entries []format.Entry) error {
-	began := time.Now()
-	size := int64(0)
+// fill adds entries to a batch, and reports whether that must take no more.
+func (m *Merger) fill(ctx context.Context, b *Batch, entries []format.Entry) (full bool, err error) {
 	for _, e := range entries {
-		if !remote.IsLarge(e) {
-			size += e.File.Size
-		}
-		if len(b.Record.Verdicts) > 0 && (m.suspects[e.Request] || time.Since(began) > batchTime || size > batchBytes) {
-			return nil
+		if len(b.Record.Verdicts) > 0 && (m.suspects[e.Request] || m.isFull(b)) {
+			return true, nil
 		}
 		if failures := m.failures[e.Request]; len(failures) > 1 {
 			b.setAside(e, failures[0])
 			continue
 		}
+		began := time.Now()
 		err := async.Guard(func() error { return m.addEntry(ctx, b, e) })
+		b.count(e, time.Since(began))
 		switch {
 		case err == nil:
 		case !isEntrysFault(ctx, err):
-			return err
+			return false, err
 		case errors.Is(err, remote.ErrBadEntry):
 			b.setAside(e, err)
 		default:
 			m.noteFailure(e.Request, err)
-			return errMakeAgain
+			return false, errMakeAgain
 		}
 		if (m.suspects[e.Request] || m.slow[e.Request]) && b.Decides(e.Request) {
-			return nil
+			return true, nil
 		}
 	}
-	return nil
+	return false, nil
+}
+
+func (m *Merger) isFull(b *Batch) bool {
+	return b.size >= batchBytes || b.took > batchTime && !m.handing.Running()
 }
 
 func (m *Merger) noteFailure(request format.ID, err error) {
@@ -425,6 +410,7 @@ func (m *Merger) noteSlow(request format.ID) {
 func (m *Merger) setProgress(now Progress) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	now.UploadingSince = m.progress.UploadingSince
 	if now != m.progress {
 		m.progress = now
 		async.Signal(m.Changed)

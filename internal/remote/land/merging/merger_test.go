@@ -34,11 +34,11 @@ func TestEntryThatPanicsEvenUnmergedIsSetAsideInAnotherBatch(t *testing.T) {
 	client.AdoptEntry(entries[0], remote.Work{})
 	b := &Batch{client: client}
 	for range 2 {
-		if err := m.fill(t.Context(), b, entries); !errors.Is(err, errMakeAgain) || len(b.Record.Verdicts) > 0 {
+		if _, err := m.fill(t.Context(), b, entries); !errors.Is(err, errMakeAgain) || len(b.Record.Verdicts) > 0 {
 			t.Fatalf("%v, %+v", err, b.Record.Verdicts)
 		}
 	}
-	if err := m.fill(t.Context(), b, entries); err != nil {
+	if _, err := m.fill(t.Context(), b, entries); err != nil {
 		t.Fatal(err)
 	}
 	if v := b.Record.Verdicts; len(v) != 1 || v[0].Outcome != format.SetAside || !strings.Contains(v[0].Reason, "nil pointer") || len(b.Unread) != 1 {
@@ -75,14 +75,14 @@ func TestBatchThatWouldDropSavedWorkFailsItsCheck(t *testing.T) {
 
 func TestNothingIsBuiltOnABatchThatRestsOnADroppedOne(t *testing.T) {
 	for _, won := range []bool{true, false} {
-		var m Merger
-		first := &Batch{}
-		m.noteHandedOver(first)
+		first, second, third := &Batch{}, &Batch{refs: history.Refs{repo.MainBranch: {2}}}, &Batch{}
+		m := Merger{ahead: []*Batch{first, second}, growing: third}
 		first.won.Store(won)
-		second := &Batch{stacked: true}
-		m.noteHandedOver(second)
-		if builtOn := m.last == second; builtOn != won {
-			t.Errorf("the first batch won: %t; the next is built on the second: %t", won, builtOn)
+		first.Drop()
+		grows := m.resume() == third
+		builtOn := len(m.refsAhead(remote.Fetched{})) > 0
+		if grows != won || builtOn != won {
+			t.Errorf("the first batch won: %t; the third goes on growing: %t; the next is built on the second: %t", won, grows, builtOn)
 		}
 	}
 }
