@@ -64,6 +64,29 @@ func (s *step) checkBrokenByCopy(ctx context.Context, c *record.Conflict) error 
 		if mayBeItsRival || slices.ContainsFunc(c.Keys(), isCopy) {
 			return s.giveUpOn(p)
 		}
+		if err := s.checkCopiesBelow(ctx, p, side); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkCopiesBelow gives up on a table with a broken constraint, and on a descendant in which a side has copies. Those would
+// go with a parent that the answer deletes.
+func (s *step) checkCopiesBelow(ctx context.Context, p *tablePlan, side Side) error {
+	for _, l := range descendantsOf(s.merged.Catalog().Links(), p.Layout) {
+		child := s.planOf(l)
+		copies, err := child.copies(ctx, side)
+		if err != nil {
+			return err
+		}
+		if len(copies) == 0 {
+			continue
+		}
+		if child != p && p.hasBase() {
+			s.unmatched = append(s.unmatched, p.Sides[Base].ID)
+		}
+		return s.giveUpOn(child)
 	}
 	return nil
 }
