@@ -103,6 +103,7 @@ func TestAgainstTheRealProgram(t *testing.T) {
 	t.Run("parts", func(t *testing.T) { b.inParts(t, "storm --laptops 3 --behind 2 --writers 1 --seed 2"+small) })
 
 	for name, test := range map[string]func(*testing.T){
+		"mornings": func(t *testing.T) { checkMornings(t, program) },
 		"storm": func(t *testing.T) {
 			b.check(t, 11, 1, 1, "fresh-storm --laptops 11 --pushers 1 --recode --gc 0s"+small)
 		},

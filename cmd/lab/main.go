@@ -38,7 +38,7 @@ func rootCommand() *cobra.Command {
 		SilenceErrors:     true,
 		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
 	}
-	root.AddCommand(fleetCommand(), benchCommand(), promisesCommand(), simulateCommand(), modelCommand(), seasonCommand(), ageCommand(), bucketloadCommand(), styleCommand())
+	root.AddCommand(fleetCommand(), benchCommand(), promisesCommand(), simulateCommand(), modelCommand(), seasonCommand(), ageCommand(), morningsCommand(), bucketloadCommand(), styleCommand())
 	return root
 }
 

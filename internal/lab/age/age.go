@@ -72,7 +72,7 @@ func Make(ctx context.Context, f Folder, s Settings) error {
 		return err
 	}
 	began := time.Now().Add(-time.Duration(s.Syncs+s.Lag) * syncTime)
-	if err := f.found(ctx, s.Survey, began); err != nil {
+	if err := f.found(ctx, s.Survey, began, addPlots); err != nil {
 		return fmt.Errorf("the first day: %w", err)
 	}
 	if err := f.copyLaptop(ctx, f.Away()); err != nil {
@@ -89,8 +89,8 @@ func Make(ctx context.Context, f Folder, s Settings) error {
 	return errors.Join(err, db.Close(), os.RemoveAll(filepath.Join(f.Host(), ".work")))
 }
 
-// found imports the survey, adds the tables that the syncs change, and puts it all on the host.
-func (f Folder) found(ctx context.Context, spec survey.Spec, at time.Time) error {
+// found imports the survey, makes any further changes, and puts it all on the host.
+func (f Folder) found(ctx context.Context, spec survey.Spec, at time.Time, changes ...func(context.Context, *tabletrail.DB) error) error {
 	const dateVariable = "TABLETRAIL_DATE"
 	if err := os.Setenv(dateVariable, at.Format(time.RFC3339)); err != nil {
 		return err
@@ -105,8 +105,10 @@ func (f Folder) found(ctx context.Context, spec survey.Spec, at time.Time) error
 	if err := importSurvey(ctx, db, spec); err != nil {
 		return err
 	}
-	if _, err := db.Exec(ctx, schema, plots, disputedPlots); err != nil {
-		return err
+	for _, change := range changes {
+		if err := change(ctx, db); err != nil {
+			return err
+		}
 	}
 	if err := db.AddRemote(ctx, "origin", f.Host(), ""); err != nil {
 		return err
@@ -118,6 +120,12 @@ func (f Folder) found(ctx context.Context, spec survey.Spec, at time.Time) error
 		return err
 	}
 	_, err = db.Push(ctx, "origin", startTag)
+	return err
+}
+
+// addPlots adds the tables that the syncs change.
+func addPlots(ctx context.Context, db *tabletrail.DB) error {
+	_, err := db.Exec(ctx, schema, plots, disputedPlots)
 	return err
 }
 

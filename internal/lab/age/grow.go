@@ -42,19 +42,28 @@ type landing struct {
 	record        format.Record
 }
 
-func grow(ctx context.Context, f Folder, s Settings, began time.Time) error {
+func newGrower(ctx context.Context, f Folder, s Settings, began time.Time) (*grower, error) {
 	o, err := openOffice(ctx, f)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer o.close()
 	w, err := o.repo.View()
 	if err != nil {
-		return err
+		o.close()
+		return nil, err
 	}
 	g := &grower{Settings: s, office: o, folder: f, began: began, memory: newMemory(o.repo.Store), heads: slices.Repeat([]*history.Commit{w.Head}, s.Lag)}
 	g.graph = history.New(table.NewEnv(g.memory, o.repo.Store.TempDir, nil))
 	g.graph.KeepIndexIn(o.repo.Store)
+	return g, nil
+}
+
+func grow(ctx context.Context, f Folder, s Settings, began time.Time) error {
+	g, err := newGrower(ctx, f, s, began)
+	if err != nil {
+		return err
+	}
+	defer g.close()
 	copies := map[string]int{f.Behind(): max(0, s.Syncs-s.Lag)}
 	if s.Absence > 0 {
 		copies[f.Absent()] = max(0, s.Syncs-s.Absence)
@@ -72,7 +81,7 @@ func grow(ctx context.Context, f Folder, s Settings, began time.Time) error {
 			s.Progress(done)
 		}
 	}
-	return o.catchUp(ctx, g.head())
+	return g.catchUp(ctx, g.head())
 }
 
 // leaveCopies makes those of the laptops that are to have just so many syncs.
@@ -153,7 +162,7 @@ func (g *grower) writeBacklog(ctx context.Context, sync int, head *history.Commi
 // land merges a backlog into the shared branch.
 func (g *grower) land(ctx context.Context, l *landing) error {
 	tip := l.backlog[commitsInBacklog-1]
-	draft := history.Draft{Author: tip.Author, Time: g.timeOf(l.sync), Message: "Merge 1 sync into main", Fields: history.Fields{history.LandedField(false)}}
+	draft := g.landersDraft(tip, l.sync)
 	l.record.Verdicts = []format.Verdict{{Request: g.client.NewID(), Outcome: format.Landed}}
 	write := g.writeMerge
 	if clashes(l.sync) {
@@ -163,10 +172,19 @@ func (g *grower) land(ctx context.Context, l *landing) error {
 	if err != nil {
 		return err
 	}
+	g.moveTo(merged, l)
+	return nil
+}
+
+func (g *grower) landersDraft(tip *history.Commit, sync int) history.Draft {
+	return history.Draft{Author: tip.Author, Time: g.timeOf(sync), Message: "Merge 1 sync into main", Fields: history.Fields{history.LandedField(false)}}
+}
+
+// moveTo ends a landing with the shared branch's new head.
+func (g *grower) moveTo(merged *history.Commit, l *landing) {
 	l.made = append(l.made, merged)
 	l.record.Moves = append([]format.Move{{Ref: repo.MainBranch, Head: merged.Hash}}, l.record.Moves...)
 	g.heads = append(g.heads[1:], merged)
-	return nil
 }
 
 // writeMerge makes the writes of a backlog that can't clash again, in the shared branch's tables.

@@ -78,7 +78,7 @@ func (o *office) keep(from *history.Graph, commits []*history.Commit) error {
 // ship packs a landing's commits for its record. As in a real sync, the backlog is a file, and the lander's go inline.
 func (o *office) ship(ctx context.Context, l *landing) error {
 	epoch := o.client.Current().Epoch
-	backlog, err := o.client.Pack(ctx, remote.ContentsOf(o.repo.Graph, l.backlog), epoch)
+	backlog, err := o.client.Pack(ctx, remote.SignedContentsOf(o.repo.Graph, l.backlog, true), epoch)
 	if err == nil {
 		backlog, err = o.client.Send(ctx, backlog, epoch)
 	}

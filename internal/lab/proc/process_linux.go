@@ -7,6 +7,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 func endWithParent(cmd *exec.Cmd) { cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM} }
@@ -59,4 +61,14 @@ func highWater(pid int) (kb int64) {
 func bytesWritten(state *os.ProcessState) int64 {
 	const block = 512
 	return int64(state.SysUsage().(*syscall.Rusage).Oublock) * block
+}
+
+// Evict drops a file from the system's cache, so that the next read of it goes to the disk.
+func Evict(path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED)
 }

@@ -16,3 +16,6 @@ func watchMemory(int) func(*os.ProcessState) int64 {
 
 // bytesWritten reports 0: it too is measured on Linux only.
 func bytesWritten(*os.ProcessState) int64 { return 0 }
+
+// Evict drops a file from the system's cache on Linux, and does nothing here.
+func Evict(string) error { return nil }

@@ -89,6 +89,7 @@ type planner struct {
 	*Survey
 	taken     map[string]uint32 // for each row, a bit for each column given away
 	days      int               // of work planned so far
+	newKeys   int               // handed out so far
 	hotRows   int
 	hotCells  []Change
 	hotCounts bool
@@ -117,10 +118,10 @@ func (p *planner) fieldDay(r *rand.Rand, today string) []Change {
 	var visits [3]string
 	var samples [12]string
 	for i := range visits {
-		visits[i] = insert(p.visits, uuid(r.Uint64(), r.Uint64()), today)
+		visits[i] = insert(p.visits, p.newKey(r), today)
 	}
 	for i := range samples {
-		samples[i] = insert(p.samples, uuid(r.Uint64(), r.Uint64()), visits[i%len(visits)])
+		samples[i] = insert(p.samples, p.newKey(r), visits[i%len(visits)])
 	}
 	for i, sample := range samples {
 		for _, key := range countKeys(sample, p.drawSpecies(r, 12+i%2)) {

@@ -24,6 +24,7 @@ type Spec struct {
 	Shuffle bool    `json:"shuffle,omitempty"` // files are not in key order
 	Counter bool    `json:"counter,omitempty"` // adds a COUNTER table that every laptop bumps
 	Photos  bool    `json:"photos,omitempty"`  // adds PhotosTable
+	Codes   bool    `json:"codes,omitempty"`   // visits and samples are keyed by a crew's code and a serial number, not by UUIDs
 }
 
 // PhotosTable has a FILE for each laptop and number. It starts empty, and is no part of the model.
@@ -47,6 +48,9 @@ func (s Spec) String() string {
 	}
 	if s.Photos {
 		name += "-photos"
+	}
+	if s.Codes {
+		name += "-codes"
 	}
 	return name
 }

@@ -75,13 +75,13 @@ const samplesPerVisit, readingsPerVisit = 4, 5
 func (s *Survey) addFieldWork(sites, staff *Table) {
 	visits := s.scaled(600000, 600)
 	samples := samplesPerVisit * visits
-	visitKeys := newStream(s.Spec.Seed, "visit keys")
-	sampleKeys := newStream(s.Spec.Seed, "sample keys")
+	visitKey := s.sortedKeys("visit keys", visits)
+	sampleKey := s.sortedKeys("sample keys", samples)
 
 	s.visits = s.add("visits", visits, varchar("visit_id", 36, nil), dateColumn("visited_on"), reference(sites), reference(staff),
 		varchar("weather", 20, choice("cloudy|bright|drizzle|downpour|mist|sleet")),
 		reading("air_temp_c", -5, 32, 1), uniform("duration_min", 20, 240), notes(0.2))
-	s.visits.starts = func(f int, _ *rand.Rand) []Row { return []Row{{visitKeys.sortedUUID(f, visits)}} }
+	s.visits.starts = func(f int, _ *rand.Rand) []Row { return []Row{{visitKey(f)}} }
 
 	s.samples = s.add("samples", samples, varchar("sample_id", 36, nil), reference(s.visits),
 		varchar("gear", 20, choice("pond net|drift net|dredge|tube|trap")),
@@ -89,7 +89,7 @@ func (s *Survey) addFieldWork(sites, staff *Table) {
 		reading("depth_m", 0, 3, 2), reading("volume_l", 0.5, 20, 1), varchar("jar", 12, label("J")),
 		varchar("lab_status", 12, choice("finished|identified|picked|in store")), notes(0.1))
 	s.samples.starts = func(f int, _ *rand.Rand) []Row {
-		return []Row{{sampleKeys.sortedUUID(f, samples), visitKeys.sortedUUID(permute(f, samples)/samplesPerVisit, visits)}}
+		return []Row{{sampleKey(f), visitKey(permute(f, samples) / samplesPerVisit)}}
 	}
 
 	s.counts = s.add("species_counts", samples*15/2, reference(s.samples), reference(s.species), tally("individuals", 400),
@@ -99,7 +99,7 @@ func (s *Survey) addFieldWork(sites, staff *Table) {
 	s.counts.Families = samples
 	s.counts.indexed = "species_id"
 	s.counts.starts = func(f int, r *rand.Rand) []Row {
-		return countKeys(sampleKeys.sortedUUID(f, samples), s.speciesIn(f, r))
+		return countKeys(sampleKey(f), s.speciesIn(f, r))
 	}
 
 	s.readings = s.add("water_readings", readingsPerVisit*visits, reference(s.visits), number("reading_no"),
@@ -108,7 +108,7 @@ func (s *Survey) addFieldWork(sites, staff *Table) {
 	s.readings.KeyLen = 2
 	s.readings.Families = visits
 	s.readings.starts = func(f int, _ *rand.Rand) []Row {
-		visit := visitKeys.sortedUUID(f, visits)
+		visit := visitKey(f)
 		keys := make([]Row, readingsPerVisit)
 		for i := range keys {
 			keys[i] = Row{visit, strconv.Itoa(i + 1)}
