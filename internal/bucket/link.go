@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"cmp"
 	"math"
 	"sync"
 	"time"
@@ -34,13 +35,13 @@ const (
 // long an attempt may stay silent, given everything else in flight.
 type link struct {
 	mu         sync.Mutex
-	read       latency       // small requests on an open connection
-	write      latency       // the same for those that wait for the host's disks
-	list       latency       // listings, which may be far slower than all else
-	cold       latency       // small requests that had to connect first
-	uploadRate float64       // bytes a second that the last upload achieved
-	quickest   time.Duration // the least time to an answer, not counting that to connect
-	reached    bool          // the host has answered something
+	read       latency // small requests on an open connection
+	write      latency // the same for those that wait for the host's disks
+	list       latency // listings, which may be far slower than all else
+	cold       latency // small requests that had to connect first
+	uploadRate float64 // bytes a second that the last upload achieved
+	quickest   quickest
+	reached    bool // the host has answered something
 
 	flying, hedges int
 	uploads        map[*attemptState]bool // unanswered attempts that have a body
@@ -55,6 +56,7 @@ type attemptState struct {
 	write, list, hedge bool
 	upload             int64
 	cold, answered     bool
+	crowded            bool // another call has uploaded beside it
 	paused, done       bool
 	opening            bool
 	began, heard       time.Time // heard: its last sign of life
@@ -80,6 +82,17 @@ func (e *latency) add(d time.Duration) {
 // limit is the time within which nearly every answer has begun, or 0 if unknown.
 func (e latency) limit() time.Duration { return max(2*e.mean, e.mean+4*e.spread) }
 
+// quickest has the least times to an answer, not counting that to connect.
+type quickest struct{ answer, write time.Duration }
+
+func (q *quickest) add(s *attemptState) {
+	took := max(time.Since(s.connected), time.Microsecond)
+	q.answer = min(cmp.Or(q.answer, mostLatency), took)
+	if s.write && s.upload <= bytesPerTrip && !s.hedge && !s.crowded {
+		q.write = min(cmp.Or(q.write, mostLatency), took)
+	}
+}
+
 // begin records a new attempt. It returns nil for a hedge if too many are out.
 func (l *link) begin(s attemptState, detour int) *Trace {
 	l.mu.Lock()
@@ -96,6 +109,12 @@ func (l *link) begin(s attemptState, detour int) *Trace {
 	s.connected = s.began
 	s.movedThen = l.moved
 	t := &Trace{link: l, detour: detour, state: s}
+	for other := range l.uploads {
+		if s.write && !s.hedge && !other.hedge {
+			other.crowded = true
+			t.state.crowded = true
+		}
+	}
 	if s.upload > 0 {
 		l.uploads[&t.state] = true
 	}
@@ -182,9 +201,7 @@ func (l *link) answer(s *attemptState) {
 	s.answered = true
 	l.reached = true
 	delete(l.uploads, s)
-	if open := max(time.Since(s.connected), time.Microsecond); l.quickest == 0 || open < l.quickest {
-		l.quickest = open
-	}
+	l.quickest.add(s)
 	took := time.Since(s.began)
 	if s.upload > bytesPerTrip/4 {
 		l.uploadRate = float64(s.upload) / max(took, time.Millisecond).Seconds()
@@ -226,6 +243,8 @@ func (l *link) patience(s *attemptState) time.Duration {
 		d = max(d, l.list.limit())
 	}
 	switch {
+	case s.answered && !s.write && !s.list: // the host has begun, and another attempt would go on from there
+		d = l.quickest.answer
 	case s.cold && !s.answered && l.cold.mean == 0:
 		d *= 3
 	case s.cold && !s.answered, d == 0:

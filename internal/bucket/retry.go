@@ -68,10 +68,15 @@ func retrierOf(b Bucket) *retrier {
 
 // Latency returns the least time in which a bucket from Retry has had an answer on an open connection. It is 0 for a
 // disk, and before the first answer.
-func Latency(b Bucket) time.Duration {
+func Latency(b Bucket) time.Duration { return quickestOf(b).answer }
+
+// WriteLatency is Latency for a small write that had the uplink to itself.
+func WriteLatency(b Bucket) time.Duration { return quickestOf(b).write }
+
+func quickestOf(b Bucket) quickest {
 	r := retrierOf(b)
 	if r == nil {
-		return 0
+		return quickest{}
 	}
 	r.link.mu.Lock()
 	defer r.link.mu.Unlock()

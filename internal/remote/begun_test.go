@@ -120,3 +120,29 @@ func TestARecoveryFromALostLogFindsWorkInSlices(t *testing.T) {
 		}))
 	})
 }
+
+func TestAnUploadTrustsNoAnswerFromBeforeARestore(t *testing.T) {
+	inOffice(t, func(t *testing.T, o *office) {
+		backup := o.files()
+		var puts atomic.Int64
+		restored := &sim.Tap{Bucket: o.Host, Before: func(kind, _ string) error {
+			if kind == "put" && puts.Add(1) == 5 {
+				backup.Restore(t, o.Host)
+			}
+			return nil
+		}}
+		o.saved = append(o.saved, sim.Noise(1, 1000, 400, 1000))
+		o.Via(farAway(restored, 999)).Save(o.saved[1])
+		o.ExpectHost(o.saved...)
+	})
+}
+
+func TestAnUploadStartsAgainIfASliceIsCutShort(t *testing.T) {
+	inOffice(t, func(t *testing.T, o *office) {
+		short := o.beginUpload()[0]
+		o.Must(o.Host.Put(t.Context(), short, []byte("TT")))
+		o.Via(farAway(o.Host, 999)).Save(nil)
+		o.Must(o.Host.Put(t.Context(), short, []byte("TT"))) // as on a host that replaces no file
+		o.ExpectHost(o.saved...)
+	})
+}

@@ -69,7 +69,12 @@ func (client *Client) downloadAll(ctx context.Context, packs []source, arrived f
 				results[i] <- downloaded{err: err}
 				continue
 			}
+			started := make(chan struct{})
+			if i+1 < len(packs) && packs[i+1].Size > usualPiece && !packs[i+1].joined {
+				running.Go(func() { client.Link.LookAhead(ctx, packs[i+1].name, packs[i+1].Extent, started) })
+			}
 			wait := client.startDownload(ctx, s, task)
+			close(started)
 			running.Go(func() {
 				r := client.unpackDownload(s, wait)
 				arrived(s, r)

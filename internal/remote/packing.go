@@ -3,8 +3,10 @@ package remote
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -30,6 +32,8 @@ type packer struct {
 	found   []transfer.File
 
 	task *progress.Task
+	// answers counts those by which the host has said that it has some of the packs.
+	answers atomic.Int64
 	// mu guards the count of the chunks whose packs' sizes are known, and the sum of those sizes.
 	mu                      sync.Mutex
 	sizedChunks, sizedBytes int64
@@ -45,7 +49,27 @@ type draft struct {
 	found *transfer.File
 }
 
-func (p *packer) run(ctx context.Context) (parcel Parcel, err error) {
+// mostRounds bounds how often packs are sent that a listing then lacks.
+const mostRounds = 3
+
+// run returns once the host has every pack. If that rests on several answers, it ends in a listing, since the laptop may
+// have slept for days between them, and the host may have been restored.
+func (p *packer) run(ctx context.Context) (Parcel, error) {
+	for range mostRounds {
+		parcel, err := p.round(ctx)
+		if err != nil || p.answers.Load() <= 1 {
+			return parcel, err
+		}
+		found, err := p.find(ctx, parcel.Files)
+		if err != nil || slices.EqualFunc(found, parcel.Files, func(f transfer.File, sent format.File) bool { return f.Is(sent.Size) }) {
+			return parcel, err
+		}
+	}
+	return Parcel{}, errors.New("the host doesn't list the packs that it has taken")
+}
+
+// round sends what the host lacks.
+func (p *packer) round(ctx context.Context) (parcel Parcel, err error) {
 	p.task = progress.Start(ctx, "uploading", progress.Bytes, 0)
 	defer p.task.End()
 	if err := p.findEarlier(ctx); err != nil {
@@ -86,20 +110,35 @@ func (p *packer) run(ctx context.Context) (parcel Parcel, err error) {
 	return parcel, nil
 }
 
-// findEarlier lists the packs that the notebook has. An old answer would not do, since the host may have been restored.
-func (p *packer) findEarlier(ctx context.Context) error {
+// findEarlier lists the packs that the notebook has.
+func (p *packer) findEarlier(ctx context.Context) (err error) {
 	p.earlier = slices.Clone(p.book.Packs)
-	p.found = make([]transfer.File, len(p.earlier))
+	var files []format.File
+	for _, begun := range p.earlier {
+		p.starts[begun.First] = true
+		files = append(files, begun.File)
+	}
+	p.found, err = p.find(ctx, files)
+	return err
+}
+
+// find returns what the host has of each of some files.
+func (p *packer) find(ctx context.Context, files []format.File) ([]transfer.File, error) {
+	found := make([]transfer.File, len(files))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(MostRequests)
-	for i, begun := range p.earlier {
-		p.starts[begun.First] = true
+	for i, f := range files {
 		group.Go(func() (err error) {
-			p.found[i], err = p.client.Link.Find(ctx, begun.File.String())
+			found[i], err = p.client.Link.Find(ctx, f.String())
 			return err
 		})
 	}
-	return group.Wait()
+	return found, group.Wait()
+}
+
+func (p *packer) noteSent(size int64) {
+	p.answers.Add(1)
+	p.task.Add(size)
 }
 
 // draft returns the next pack, given the chunks that are left.
@@ -180,13 +219,14 @@ func (p *packer) begin(ctx context.Context, d *draft, f format.File, data []byte
 			return err
 		}
 	}
-	return p.client.putDurably(ctx, transfer.Absent(f.String()), data, p.task.Add)
+	return p.client.putDurably(ctx, transfer.Absent(f.String()), data, p.noteSent)
 }
 
 // goOn sends what the host lacks of a pack that an earlier command began.
 func (p *packer) goOn(ctx context.Context, d *draft) error {
 	var data []byte
 	if !d.found.Is(d.File.Size) {
+		p.client.Link.Distrust()
 		var err error
 		if data, err = p.encodeAgain(d); err != nil {
 			return err
@@ -198,10 +238,11 @@ func (p *packer) goOn(ctx context.Context, d *draft) error {
 	p.client.Options.Trace("going on with %s, of which the host has %d bytes", d.File, d.found.Size)
 	p.noteSize(d)
 	p.task.Skip(d.found.Size)
+	p.answers.Add(1)
 	if data == nil {
 		return nil
 	}
-	return p.client.putDurably(ctx, *d.found, data, p.task.Add)
+	return p.client.putDurably(ctx, *d.found, data, p.noteSent)
 }
 
 func (p *packer) encodeAgain(d *draft) ([]byte, error) {

@@ -45,7 +45,7 @@ func (p *pieces) start(ctx context.Context, s source, task *progress.Task) (wait
 	if isResumable(ctx) {
 		gaps = p.kept.read(s, func(offset int64, data []byte) {
 			d.buffer.Fill(offset, data)
-			p.link.DistrustDownloads()
+			p.link.Distrust()
 			task.Skip(int64(len(data)))
 		})
 	}

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"tabletrail/internal/bucket"
 )
@@ -35,8 +36,8 @@ type Client struct {
 	// transports have the usual connections, and under true those for requests that are aside.
 	transports map[bool]*http.Transport
 	stats      *bucket.Stats
-	skew       atomic.Int64 // the host's clock minus ours
-	stalls     atomic.Int32 // since the last answer
+	skew       atomic.Int64              // the host's clock minus ours
+	answeredAt atomic.Pointer[time.Time] // when the host last answered
 }
 
 // New returns a client for the place, at the given addresses. It sends nothing.

@@ -26,6 +26,9 @@ var (
 // correcting the clock or region.
 func (b *Client) do(ctx context.Context, c Call, byteRange string) (Answer, error) {
 	detour := bucket.TraceOf(ctx).Detour()
+	if detour > 0 {
+		b.dropDeadConnections()
+	}
 	at := b.endpoints.pick(detour)
 	for skipped, mended := 0, 0; ; {
 		a, err := b.send(ctx, b.endpoints.urls[at], c, byteRange)
@@ -55,15 +58,18 @@ func (b *Client) noteHealth(ctx context.Context, address int, detour bool, statu
 	case stalled || ctx.Err() == nil && !errors.Is(err, bucket.ErrThrottled):
 		b.endpoints.failed(address, stalled || errors.Is(err, bucket.ErrNotSent))
 	}
-	b.noteSilence(status == 0 && stalled, status > 0)
+	if status > 0 {
+		now := time.Now()
+		b.answeredAt.Store(&now)
+	}
 }
 
-// noteSilence drops the idle connections after two stalls with no answer between
-// them: when a laptop wakes or changes network, all are dead and none says so.
-func (b *Client) noteSilence(stalled, answered bool) {
-	if answered {
-		b.stalls.Store(0)
-	} else if stalled && b.stalls.Add(1) > 1 {
+// deadAfter is the silence after which a request that is sent again trusts no idle connection.
+const deadAfter = 2 * time.Second
+
+// dropDeadConnections is for such a request. When a laptop wakes or changes network, all are dead and none says so.
+func (b *Client) dropDeadConnections() {
+	if last := b.answeredAt.Load(); last != nil && time.Since(*last) >= deadAfter {
 		for _, transport := range b.transports {
 			transport.CloseIdleConnections()
 		}

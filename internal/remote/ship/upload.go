@@ -19,7 +19,7 @@ import (
 	"tabletrail/internal/repo"
 )
 
-// errVoid means that cleanup has raised the floor over a shipment, so that no swap will name it.
+// errVoid means that cleanup has raised the floor over a shipment, or that a piece is damaged, so that no swap will name it.
 var errVoid = errors.New("cleanup has voided the shipment")
 
 // An upload puts one shipment on the host.
@@ -56,11 +56,14 @@ func (u *upload) run(ctx context.Context, begun bool) error {
 			}
 		}
 		if begun && round == 0 {
+			u.client.Link.Distrust()
 			u.task.Skip(found.bytes(u.Shipment))
 		}
 		switch {
 		case found.isWhole(u.Shipment):
 			return nil
+		case round == 0 && !found.mayBecomeWhole(u.Shipment):
+			return errVoid
 		case round == mostRounds:
 			return errors.New("the host doesn't list the files that it has taken")
 		case !found.list:
@@ -137,6 +140,15 @@ func (h holdings) bytes(s format.Shipment) (n int64) {
 		n += h.piece(s, piece).Size
 	}
 	return n
+}
+
+func (h holdings) mayBecomeWhole(s format.Shipment) bool {
+	for piece := range s.Pieces() {
+		if !h.piece(s, piece).MayBecome(s.SizeOfPiece(piece)) {
+			return false
+		}
+	}
+	return true
 }
 
 func (h holdings) isWhole(s format.Shipment) bool {

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// atStake is how much of the link's time may be on its way at once. A drop loses about half of that.
-	atStake = 3 * time.Second
+	// usualStake is how much of the link's time may be on its way at once. A drop loses about half of that.
+	usualStake = 3 * time.Second
 	// leastPart is the smallest that anything is cut to. The headers of a request are a twentieth of it.
 	leastPart = 16 << 10
 	// partsAtOnce is how many parts share the link, so that it stays busy while one waits for its answer.
@@ -28,7 +28,9 @@ const (
 
 // firstUpload guesses at the window from the latency. Nearly any link carries leastPart in a round trip, since TCP
 // starts with about that much.
-func firstUpload(latency time.Duration) int64 { return leastPart * int64(atStake) / int64(latency) }
+func firstUpload(latency time.Duration) int64 {
+	return max(leastPart*int64(usualStake)/int64(latency), partsAtOnce*leastPart)
+}
 
 // firstDownload is bolder, unless the latency is that of the slowest links. A download that is given up keeps what has come.
 func firstDownload(latency time.Duration) int64 {
@@ -38,13 +40,12 @@ func firstDownload(latency time.Duration) int64 {
 	return 8 * firstUpload(latency)
 }
 
-// A gauge measures one direction of the link, and admits as many bytes as that carries in atStake.
+// A gauge measures one direction of the link, and admits as many bytes as that carries in a few seconds.
 type gauge struct {
 	conditions Conditions
 	first      func(latency time.Duration) int64
 	largest    int64
-	// prefersWhole is set for uploads, since a file in slices costs each of its readers a listing.
-	prefersWhole bool
+	isUplink   bool
 	// turn is held by the one transfer that is being admitted, so that they end about in the order in which they began.
 	turn *semaphore.Weighted
 	// nextAt is when the next part may start. It belongs to whoever has the turn.
@@ -60,13 +61,23 @@ func newGauge(c Conditions, first func(time.Duration) int64) *gauge {
 	return &gauge{conditions: c, first: first, turn: semaphore.NewWeighted(1), freed: make(chan struct{}, 1)}
 }
 
+// atStake returns how much of the link's time may be on its way. That must be well over the time of any answer, or a
+// host that is far away or busy would be taken for a narrow link.
+func (g *gauge) atStake() time.Duration {
+	stake := max(usualStake, 3*g.conditions.Latency())
+	if g.isUplink {
+		return max(stake, g.conditions.WriteLatency()*3/2)
+	}
+	return stake
+}
+
 // window returns how many bytes may be on their way. The lock must be held.
 func (g *gauge) window() int64 {
 	switch latency := g.conditions.Latency(); {
 	case latency == 0:
 		return unbounded
 	case g.measured == 0:
-		return max(g.first(latency), leastPart)
+		return g.first(latency)
 	}
 	return g.measured
 }
@@ -121,7 +132,7 @@ func (g *gauge) take(wanted int64) flight {
 		return flight{}
 	}
 	size := wanted
-	if wanted > window || wanted > window/2 && !g.prefersWhole {
+	if wanted > window || wanted > window/2 && !g.isUplink { // a file in slices costs each of its readers a listing
 		size = min(wanted, max(window/partsAtOnce, leastPart))
 	}
 	if g.largest > 0 {
@@ -150,6 +161,7 @@ const (
 // land gives back a flight's room. A quick one can only widen the window, since the link may have had more to give.
 func (g *gauge) land(f flight, how ending) {
 	took := max(time.Since(f.began), time.Millisecond)
+	atStake := g.atStake()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	windowFor := func(shared int64) int64 { return int64(float64(shared) * atStake.Seconds() / took.Seconds()) }
@@ -159,6 +171,8 @@ func (g *gauge) land(f flight, how ending) {
 	case how == unmeasured || g.wasThrottled(f):
 	case took < atStake:
 		g.measured = max(g.window(), windowFor(f.shared))
+	case g.isUplink && g.conditions.WriteLatency() == 0 && f.size <= leastPart:
+		g.measured = leastPart // the next goes alone, and so shows how slow the host itself is
 	default:
 		shared := max(f.shared, g.sharedWith(f.size)) // those that started later have slowed it too
 		g.measured = max(min(g.window(), windowFor(shared)), leastPart)
@@ -170,5 +184,5 @@ func (g *gauge) land(f flight, how ending) {
 
 // wasThrottled reports whether the host may have held a flight back. Smaller parts would then only make more requests.
 func (g *gauge) wasThrottled(f flight) bool {
-	return g.conditions.ThrottledAt().After(f.began.Add(-atStake))
+	return g.conditions.ThrottledAt().After(f.began.Add(-usualStake))
 }

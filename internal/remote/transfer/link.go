@@ -26,12 +26,17 @@ type Link struct {
 	up, down *gauge
 	// layouts has a *layout for each file that was not found whole.
 	layouts sync.Map
+	// metSlices is closed, by meetSlices, once a file has been read from its slices.
+	metSlices  chan struct{}
+	meetSlices func()
 }
 
 // Conditions are what is known of a link from all of a command's requests.
 type Conditions struct {
 	// Latency returns the least time that an answer has taken, or 0 for a disk.
 	Latency func() time.Duration
+	// WriteLatency returns the same for a small write, or 0 if it is not known.
+	WriteLatency func() time.Duration
 	// ThrottledAt returns when the host last asked for fewer requests.
 	ThrottledAt func() time.Time
 	// LargestSlice, if set, cuts every upload at least this finely, so that a simulation has slices without large files.
@@ -41,13 +46,17 @@ type Conditions struct {
 // New returns the link to b. It makes no request.
 func New(b bucket.Bucket, c Conditions) *Link {
 	up := newGauge(c, firstUpload)
-	up.prefersWhole = true
+	up.isUplink = true
 	up.largest = c.LargestSlice
-	return &Link{bucket: b, up: up, down: newGauge(c, firstDownload)}
+	met := make(chan struct{})
+	return &Link{bucket: b, up: up, down: newGauge(c, firstDownload), metSlices: met, meetSlices: sync.OnceFunc(func() { close(met) })}
 }
 
-// DistrustDownloads has them start small, since an earlier command was cut short in one.
-func (l *Link) DistrustDownloads() { l.down.distrust() }
+// Distrust has transfers start small, since an earlier command was cut short in one.
+func (l *Link) Distrust() {
+	l.up.distrust()
+	l.down.distrust()
+}
 
 // IsSlow reports whether the link brings so little in a second that even a small download is worth keeping.
 func (l *Link) IsSlow() bool { return l.down.estimate() < 512<<10 }
@@ -63,11 +72,7 @@ func (l *Link) MayCarryWhole(size int64) bool { return size/4 <= l.up.estimate()
 // Put stores what the host lacks of a file, and returns once it has all of it durably. begun has the file's name, and
 // what a listing has shown of it, if anything. sent is told the size of each part that has crossed.
 func (l *Link) Put(ctx context.Context, begun File, data []byte, sent func(int64)) error {
-	gaps := begun.Gaps(int64(len(data)))
-	if len(gaps) > 0 && len(begun.slices) > 0 {
-		l.up.distrust()
-	}
-	return l.up.move(ctx, gaps, func(ctx context.Context, part Extent) (int64, error) {
+	return l.up.move(ctx, begun.Gaps(int64(len(data))), func(ctx context.Context, part Extent) (int64, error) {
 		name := begun.Name
 		if part.Size < int64(len(data)) {
 			name = sliceName(name, part)
@@ -100,7 +105,18 @@ func (l *Link) Read(ctx context.Context, name string, wanted Extent, got func(of
 	case !f.hasInSlices(wanted):
 		return err
 	}
+	l.meetSlices()
 	return l.readSlices(ctx, f, wanted, got)
+}
+
+// LookAhead lists a file that is about to be read, once another has turned out to be in slices. The link would
+// otherwise idle for two round trips before each. It gives up waiting for that when due is closed.
+func (l *Link) LookAhead(ctx context.Context, name string, wanted Extent, due <-chan struct{}) {
+	select {
+	case <-l.metSlices:
+		_, _ = l.findSlices(ctx, name, wanted) // Read tries again
+	case <-due:
+	}
 }
 
 // ReadWhole is Read for a file that is never stored in slices.

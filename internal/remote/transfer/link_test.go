@@ -15,7 +15,8 @@ import (
 )
 
 func linkTo(b bucket.Bucket, latency time.Duration) *Link {
-	return New(b, Conditions{Latency: func() time.Duration { return latency }, ThrottledAt: func() time.Time { return time.Time{} }})
+	delay := func() time.Duration { return latency }
+	return New(b, Conditions{Latency: delay, WriteLatency: delay, ThrottledAt: func() time.Time { return time.Time{} }})
 }
 
 func noise(size int) []byte {
@@ -36,7 +37,7 @@ func TestAnySlicesAreCompletedAndReadBack(t *testing.T) {
 		had := map[int64]bool{}
 		for range r.IntN(8) {
 			s := anyRange()
-			must.Get(0, host.Put(ctx, sliceName("f", s), data[s.Offset:s.End()]))
+			must.Do(host.Put(ctx, sliceName("f", s), data[s.Offset:s.End()]))
 			for at := range s.Size {
 				had[s.Offset+at] = true
 			}
@@ -50,7 +51,7 @@ func TestAnySlicesAreCompletedAndReadBack(t *testing.T) {
 		if int(begun.Size) != len(had) || lacking != 200-len(had) {
 			t.Fatalf("seed %d: the host has %d bytes, and seems to have %d and lack %d", seed, len(had), begun.Size, lacking)
 		}
-		must.Get(0, link.Put(ctx, begun, data, func(int64) {}))
+		must.Do(link.Put(ctx, begun, data, func(int64) {}))
 		wanted := anyRange()
 		got := NewBuffer(wanted)
 		err := link.Read(ctx, "f", wanted, got.Fill)
@@ -63,7 +64,7 @@ func TestAnySlicesAreCompletedAndReadBack(t *testing.T) {
 func TestASliceThatIsCutShortCountsForNothing(t *testing.T) {
 	host := bucket.NewMemory()
 	for name, data := range map[string]string{"f.0-2": "ab", "f.2-5": "cd", "f.2-5.bak": "cde", "f.02-5": "cde"} {
-		must.Get(0, host.Put(t.Context(), name, []byte(data)))
+		must.Do(host.Put(t.Context(), name, []byte(data)))
 	}
 	link := linkTo(host, 0)
 	if f := must.Get(link.Find(t.Context(), "f")); f.Size != 2 || len(f.Names) != 2 {
@@ -95,7 +96,7 @@ func TestSlicesFollowTheLinksSpeedWhateverItsLatencySuggests(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			host := narrow{bucket.NewMemory(), rate, make(chan struct{}, 1)}
 			link, data := linkTo(host, 20*time.Millisecond), noise(800_000)
-			must.Get(0, link.Put(t.Context(), Absent("f"), data, func(int64) {}))
+			must.Do(link.Put(t.Context(), Absent("f"), data, func(int64) {}))
 			stored := must.Get(host.List(t.Context(), "")).Files
 			for _, f := range stored {
 				if f.Size > largest || largest == 800_000 && f.Name != "f" {
@@ -107,4 +108,32 @@ func TestSlicesFollowTheLinksSpeedWhateverItsLatencySuggests(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A busy bucket takes any number of uploads at once, and the same time for each.
+type busy struct {
+	bucket.Bucket
+	delay time.Duration
+}
+
+func (b busy) Put(ctx context.Context, name string, data []byte) error {
+	if err := async.Sleep(ctx, b.delay); err != nil {
+		return err
+	}
+	return b.Bucket.Put(ctx, name, data)
+}
+
+func TestSlowAnswersAreNotTakenForANarrowLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		host := bucket.Retry(busy{bucket.NewMemory(), 4 * time.Second}, bucket.RetryOptions{Seed: 1})
+		link := New(host, Conditions{
+			Latency:      func() time.Duration { return 150 * time.Millisecond },
+			WriteLatency: func() time.Duration { return bucket.WriteLatency(host) },
+			ThrottledAt:  func() time.Time { return time.Time{} },
+		})
+		must.Do(link.Put(t.Context(), Absent("f"), noise(4<<20), func(int64) {}))
+		if stored := must.Get(host.List(t.Context(), "")).Files; len(stored) > 64 {
+			t.Errorf("4 MiB went in %d slices", len(stored))
+		}
+	})
 }

@@ -10,10 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// giveUpAfter is when a part turns out to be too large for the link, and goes again in smaller ones. What was admitted
-// should take at most twice atStake.
-const giveUpAfter = 10 * time.Second
-
 var errOverdue = errors.New("the link is too slow for so large a request")
 
 // A mover sends or fetches one part. After a failure it returns how many of its first bytes have crossed all the same.
@@ -64,12 +60,21 @@ func (g *gauge) cutUp(ctx context.Context, ranges []Extent, start func(Extent, f
 	return nil
 }
 
+// overdueAfter returns when a part turns out to be too large for the link, and goes again in smaller ones. What was
+// admitted should take at most twice atStake. A large download is given up sooner, since that keeps what has come.
+func (g *gauge) overdueAfter(part Extent) time.Duration {
+	if !g.isUplink && part.Size > 4*leastPart {
+		return g.atStake() * 3 / 2
+	}
+	return g.atStake() * 3
+}
+
 // fly moves one part, and returns what is left of it if it had to be given up.
 func (g *gauge) fly(ctx context.Context, f flight, part Extent, do mover) (left Extent, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	if part.Size > leastPart && g.conditions.Latency() > 0 {
-		timer := time.AfterFunc(giveUpAfter, func() {
+		timer := time.AfterFunc(g.overdueAfter(part), func() {
 			if !g.wasThrottled(f) {
 				cancel(errOverdue)
 			}

@@ -49,8 +49,9 @@ type File struct {
 	Names []string
 	// whole is the size of what is stored under its own name.
 	whole int64
-	// slices start and end in rising order. One that has another size than its name says is left out.
-	slices []Extent
+	// slices start and end in rising order. One that has another size than its name says is left out, and sets hasMisfit.
+	slices    []Extent
+	hasMisfit bool
 }
 
 // Absent returns the file with a name, of which the host has nothing.
@@ -75,6 +76,8 @@ func Gather(listed []bucket.File) []File {
 			f.whole = entry.Size
 		} else if entry.Size == slice.Size {
 			f.slices = append(f.slices, slice)
+		} else {
+			f.hasMisfit = true
 		}
 	}
 	for i := range files {
@@ -117,16 +120,16 @@ func (f File) Gaps(size int64) (gaps []Extent) {
 	return gaps
 }
 
-// MayBecome reports whether more slices can make it a file of this size. A reader never looks past a wrong one under
-// its own name.
-func (f File) MayBecome(size int64) bool {
-	return f.whole == size || !slices.Contains(f.Names, f.Name)
+// MayBecome reports whether more slices can make it a file of this size. A write replaces nothing, so they can't if
+// anything of a wrong size is in the way.
+func (f File) MayBecome(size int64) bool { return f.Is(size) || f.isOnlyInSlices() && !f.hasMisfit }
+
+// Is reports whether a reader gets all of it, and it has this size.
+func (f File) Is(size int64) bool {
+	return f.whole == size || f.isOnlyInSlices() && f.Size == size && len(f.Gaps(size)) == 0
 }
 
-// Is reports whether the host has all of it, and it has this size.
-func (f File) Is(size int64) bool {
-	return f.Size == size && f.MayBecome(size) && len(f.Gaps(size)) == 0
-}
+func (f File) isOnlyInSlices() bool { return !slices.Contains(f.Names, f.Name) }
 
 // sliceAt returns the first slice that ends after an offset, or an empty one.
 func (f File) sliceAt(offset int64) Extent {
