@@ -362,7 +362,7 @@ func (g *Graph) makeUnique(c *Commit, d Draft) error {
 	if d.Derived {
 		return nil
 	}
-	_, err := io.ReadFull(g.Random, c.nonce[:])
+	_, err := io.ReadFull(g.Random, c.nonce[:nonceChance])
 	return err
 }
 

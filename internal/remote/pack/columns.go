@@ -140,9 +140,12 @@ func appendColumns(dst wire.Writer, chunks []Chunk) []byte {
 	w.Text(others)
 	commits.write(&w)
 	w.Count(len(families))
-	for _, f := range families {
-		f.write(&w)
+	layouts := make([]layout, len(families))
+	for i, f := range families {
+		layouts[i] = f.guess()
+		f.write(&w, layouts[i])
 	}
+	writeUsualMarks(&w, pieces, layouts)
 	dst.Raw(digest(chunks))
 	return w.Finish(dst)
 }
@@ -155,6 +158,7 @@ type rebuilder struct {
 	others   *wire.Reader
 	commits  *commitReader
 	families []*familyReader
+	marks    usualMarks
 
 	// contents are the chunks so far, and left is what remains of the pack's size.
 	contents []byte
@@ -177,6 +181,7 @@ func rebuild(data []byte, size int, hasMarks bool, what string) ([]Chunk, error)
 	for n := r.Below(min(count, mostChunks) + 1); n > 0 && r.OK(); n-- {
 		b.families = append(b.families, newFamilyReader(r, hasMarks))
 	}
+	b.marks = newUsualMarks(r)
 	r.Require(count <= mostChunks && r.Spend(count*chunkCost))
 	if err := r.End(what); err != nil {
 		return nil, err
@@ -210,7 +215,7 @@ func (b *rebuilder) next() {
 		data, o = appendInner(data, children, b.outlines)
 		b.r.Require(o.rows > 0)
 	default:
-		data, o = b.families[sort-sortLeaf].appendLeaf(data, b.left)
+		data, o = b.families[sort-sortLeaf].appendLeaf(data, b.marks.next(), b.left)
 	}
 	b.left -= Cost(data)
 	if !b.r.Require(b.left >= 0) {

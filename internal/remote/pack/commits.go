@@ -1,6 +1,8 @@
 package pack
 
 import (
+	"bytes"
+
 	"tabletrail/internal/remote/pack/column"
 	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/wire"
@@ -30,9 +32,12 @@ func splitCommit(payload []byte) (c commitParts, ok bool) {
 }
 
 type commitWriter struct {
-	numbers      [commitNumbers][]int64
-	times        []int64
-	random, rest wire.Writer
+	numbers [commitNumbers][]int64
+	times   []int64
+	random  [][]byte
+	rest    wire.Writer
+	// width is how many of the random bytes any commit has, less the zeros that end them.
+	width int
 }
 
 func (w *commitWriter) add(kind chunk.Kind, payload []byte) {
@@ -41,7 +46,8 @@ func (w *commitWriter) add(kind chunk.Kind, payload []byte) {
 		w.numbers[i] = append(w.numbers[i], int64(n))
 	}
 	w.times = append(w.times, c.time)
-	w.random.Raw(c.random)
+	w.random = append(w.random, c.random)
+	w.width = max(w.width, len(bytes.TrimRight(c.random, "\x00")))
 	w.rest = append(w.rest, byte(kind))
 	w.rest.Count(len(c.rest))
 	w.rest.Raw(c.rest)
@@ -52,7 +58,11 @@ func (w *commitWriter) write(to *column.Writer) {
 		to.Numbers(numbers)
 	}
 	to.Numbers(w.times)
-	to.Random(w.random)
+	var random []byte
+	for _, whole := range w.random {
+		random = append(random, whole[:w.width]...)
+	}
+	to.Random(random)
 	to.Text(w.rest)
 }
 
@@ -61,6 +71,7 @@ type commitReader struct {
 	numbers      [commitNumbers]*column.Numbers
 	times        *column.Numbers
 	random, rest *wire.Reader
+	width        int
 }
 
 func newCommitReader(r *column.Reader) *commitReader {
@@ -69,7 +80,9 @@ func newCommitReader(r *column.Reader) *commitReader {
 		c.numbers[i] = r.Numbers()
 	}
 	c.times = r.Numbers()
-	c.random = wire.NewReader(r.Bytes())
+	random := r.Bytes()
+	c.random = wire.NewReader(random)
+	c.width = min(len(random)/max(1, c.times.Len()), commitRandom)
 	c.rest = wire.NewReader(r.Bytes())
 	return c
 }
@@ -79,7 +92,9 @@ func (c *commitReader) appendPayload(data wire.Writer) []byte {
 	for _, numbers := range c.numbers {
 		data.Uint(uint64(numbers.Next()))
 	}
-	data.Raw(c.random.Raw(commitRandom))
+	var random [commitRandom]byte
+	copy(random[:], c.random.Raw(c.width))
+	data.Raw(random[:])
 	data.Int(c.times.Next())
 	copy(data, c.rest.Raw(1))
 	data.Raw(c.rest.Raw(c.rest.Count()))

@@ -46,17 +46,19 @@ func (f family) guess() layout {
 	return layout{guessClasses(keys), edits > others}
 }
 
-func (f family) write(w *column.Writer) {
+func (f family) write(w *column.Writer, l layout) {
 	var rows []int64
 	total := 0
 	for _, leaf := range f {
 		rows = append(rows, leaf.Rows())
 		total += int(leaf.Rows())
 	}
-	l := f.guess()
 	keys := newKeyWriter(l.classes, total)
 	values := &valueWriter{edits: l.edits, shapes: make([]int64, 0, total)}
 	for _, leaf := range f {
+		if l.edits {
+			values.marks.usual, _ = usualMark(leaf)
+		}
 		for e := range leaf.Entries() {
 			keys.add(e.Key)
 			values.add(e)
@@ -82,7 +84,9 @@ func newFamilyReader(r *column.Reader, hasMarks bool) *familyReader {
 const mostKeyWork = 160
 
 // appendLeaf appends the next leaf's payload, and stops at a fault if dst gets longer than limit.
-func (f *familyReader) appendLeaf(dst []byte, limit int) ([]byte, outline) {
+func (f *familyReader) appendLeaf(dst, usualMark []byte, limit int) ([]byte, outline) {
+	f.values.marks.usual = usualMark
+	f.r.Require(len(usualMark) <= tree.MaxInline)
 	start, work := len(dst), 0
 	dst = append(dst, 0)
 	rows := f.rows.Below(limit + 1)

@@ -75,7 +75,7 @@ func (v *valueWriter) add(e tree.LeafEntry) {
 	} else if v.edits {
 		shape = v.addEdit(e.Value)
 	} else if countCells(table.Bare(e.Value)) >= 0 {
-		shape = shapeCells + v.addRow(e.Value)
+		shape = shapeCells + v.addCells(v.marks.add(e.Value))
 	}
 	if shape == shapeOpaque {
 		v.opaque = value.AppendCell(v.opaque, value.Blob(e.Value))
@@ -94,8 +94,7 @@ func addCell(columns []column.Column, i int, cell []byte) []column.Column {
 	return columns
 }
 
-func (v *valueWriter) addRow(row []byte) (n int) {
-	row = v.marks.add(row)
+func (v *valueWriter) addCells(row []byte) (n int) {
 	for ; len(row) > 0; n++ {
 		size := value.CellSize(row)
 		v.cells = addCell(v.cells, n, row[:size])
@@ -111,13 +110,13 @@ func (v *valueWriter) addEdit(edit []byte) (shape int) {
 	}
 	shape = shapeInsert
 	if c.Old != nil {
-		shape = shapeCells + v.addRow(c.Old)
+		shape = shapeCells + v.addCells(v.marks.add(c.Old))
 	}
 	newShape := 0
 	if c.New != nil && c.Old != nil {
 		newShape = 1 + v.addChanges(c.Old, c.New)
 	} else if c.New != nil {
-		newShape = 1 + v.addRow(c.New)
+		newShape = 1 + v.addCells(v.marks.addInsert(c.New))
 	}
 	v.newShapes = append(v.newShapes, int64(newShape))
 	return shape
@@ -211,26 +210,26 @@ func (v *valueReader) next() ([]byte, int) {
 		v.nextEdit(shape)
 		return v.value, len(v.value)
 	default:
-		v.row = v.appendRow(v.row[:0], shape-shapeCells)
+		v.row = v.appendCells(v.marks.appendNext(v.row[:0]), shape-shapeCells)
 		return v.row, len(v.row)
 	}
 }
 
-// appendRow gives up once the row is too long for a leaf.
-func (v *valueReader) appendRow(dst []byte, n int) []byte {
-	return column.AppendRow(v.marks.appendNext(dst), v.cells[:max(n, 0)], tree.MaxInline)
+// appendCells gives up once the row is too long for a leaf.
+func (v *valueReader) appendCells(dst []byte, n int) []byte {
+	return column.AppendRow(dst, v.cells[:max(n, 0)], tree.MaxInline)
 }
 
 func (v *valueReader) nextEdit(shape int) {
 	var c tree.Change
 	if shape != shapeInsert {
-		v.old = v.appendRow(v.old[:0], shape-shapeCells)
+		v.old = v.appendCells(v.marks.appendNext(v.old[:0]), shape-shapeCells)
 		c.Old = v.old
 	}
 	switch n := v.newShapes.Below(max(len(v.cells), len(v.changed))+2) - 1; {
 	case n < 0:
 	case shape == shapeInsert:
-		v.row = v.appendRow(v.row[:0], min(n, len(v.cells)))
+		v.row = v.appendCells(v.marks.appendInserted(v.row[:0]), min(n, len(v.cells)))
 		c.New = v.row
 	default:
 		v.row = v.appendChanged(v.marks.appendChanged(v.row[:0], c.Old), table.Bare(c.Old), n)

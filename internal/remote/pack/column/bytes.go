@@ -19,6 +19,7 @@ const (
 	bytesRepeated
 	bytesHuffman
 	bytesZstd
+	bytesFSE
 	bytesWays
 )
 
@@ -28,6 +29,8 @@ const (
 	// huffmanBlock is how many bytes share a table. From leastInterleaved on, they are four streams, which decode faster.
 	huffmanBlock     = 128 << 10
 	leastInterleaved = 4 << 10
+	// leastGain is the share, as one in so many, that finite-state coding must take off Huffman codes.
+	leastGain = 100
 	// probeSize is how much of a sequence is searched for repeats before all of it is.
 	probeSize = 8 << 10
 	// frameOverhead is what zstd adds to any input.
@@ -127,7 +130,11 @@ func (w *Writer) symbols(data []byte) {
 		return
 	}
 	way, coded := bytesHuffman, huffman(data)
-	// Huffman coding takes a bit for each symbol at least, and sees no order.
+	// Huffman codes are whole bits, which is wasteful where one symbol is most of the data. But they are quicker to read.
+	if finer := finiteState(data); len(finer) < len(coded)-len(coded)/leastGain {
+		way, coded = bytesFSE, finer
+	}
+	// Neither sees any order.
 	if len(coded) > 4*frameOverhead && repeats(data, min(len(coded), len(data))) {
 		if frame := framed(data); len(frame) < len(coded) {
 			way, coded = bytesZstd, frame
@@ -196,6 +203,8 @@ func (r *Reader) symbols(n int) []byte {
 		return bytes.Repeat(r.head.Raw(1), n)
 	case way == bytesHuffman:
 		return r.huffman(n)
+	case way == bytesFSE:
+		return r.finiteState(n)
 	default:
 		return r.decompress(r.body.Raw(r.body.Count()), n)
 	}

@@ -101,6 +101,9 @@ func (r *Reader) Spend(bytes int) bool {
 // Below reads a Count that must be less than limit.
 func (r *Reader) Below(limit int) int { return r.head.Below(limit) }
 
+// More reports whether there is another sequence.
+func (r *Reader) More() bool { return r.head.More() }
+
 // End returns an error that wraps chunk.ErrCorrupt if there was a fault, or if anything is left.
 func (r *Reader) End(what string) error {
 	r.body.Require(r.head.OK() && !r.head.More())
