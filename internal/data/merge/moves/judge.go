@@ -272,6 +272,8 @@ func (r *row) canFollow(side Side, link int) bool {
 	switch {
 	case !p.has(other) && (p.isTangled() || r.isTangled() && p.has(Base)):
 		return false
+	case p.isNewInATangle():
+		return false
 	case !r.gave(side, link) && !r.needy:
 		return true
 	case !p.has(other):
@@ -279,6 +281,9 @@ func (r *row) canFollow(side Side, link int) bool {
 	}
 	return r.canFollowValues(side, link)
 }
+
+// isNewInATangle reports whether the answer base would put other rows in this one's place, even if both sides have it.
+func (r *row) isNewInATangle() bool { return !r.has(Base) && r.isTangled() && r.lead().joined }
 
 // canFollowValues is canFollow for a parent that both sides have, and whose values the other side may have changed.
 func (r *row) canFollowValues(side Side, link int) bool {
@@ -404,7 +409,7 @@ func (r *row) target(l *link) (values []value.Value) {
 
 // staysForOurChildren reports whether our children of a row of ours can be left as they are.
 func (r *row) staysForOurChildren(l *link) bool {
-	if !r.has(Theirs) && (r.has(Base) || r.isTangled()) {
+	if !r.has(Theirs) && (r.has(Base) || r.isTangled()) || r.isNewInATangle() {
 		return false
 	}
 	return rowops.EqualValues(r.target(l), rowops.Pick(r.sides[Ours].values, l.TargetColumns))

@@ -156,8 +156,12 @@ func (l *link) trackIfGone(ctx context.Context, values []value.Value) error {
 	return l.parent.track(ctx, key)
 }
 
-// parentOf returns the tracked row that a side has for the values of a reference, or nil.
+// parentOf returns the tracked row that a side has for the values of a reference, or nil. One that the base doesn't know
+// names no row, not even one whose own values are unknown.
 func (l *link) parentOf(side Side, values []value.Value) *row {
+	if slices.ContainsFunc(values, rowops.IsUnknown) {
+		return nil
+	}
 	if !l.byKey {
 		return l.holders[side][l.AsParent(values)]
 	}
