@@ -20,19 +20,40 @@ import (
 // levelReason ends the reason of such a row.
 const levelReason = ", and its count has changed though it is back at its old number"
 
-// noteIfLevel notes a conflict's row if it may be level. The merge then doesn't know its base.
-func (f *rowFinder) noteIfLevel(merged *table.Layout, key, base []byte, reason string) {
-	if key == nil || !rowops.HasUnknown(base) {
+// noteIfLevel notes a conflict's row if it may be level. The merge then doesn't know its base. Its cells are needed only if the
+// merged table has another key than the backlog's.
+func (f *rowFinder) noteIfLevel(merged *table.Layout, row rowops.Row, base []byte, reason string) {
+	if row.Key == nil || !rowops.HasUnknown(base) {
 		return
 	}
 	l := history.RefTo(merged).In(f.change.To)
-	if l == nil || !table.NewConverter(l, merged).SameKeys() {
+	if l == nil {
+		return
+	}
+	back := table.NewLenientConverter(merged, l)
+	if row.Data == nil && !back.SameKeys() {
+		return
+	}
+	key := keyIn(back, row.Key, nil, row.Data)
+	if key == nil {
 		return
 	}
 	if f.unknown[l] == nil {
 		f.unknown[l] = map[string]string{}
 	}
 	f.unknown[l][string(key)] = reason
+}
+
+// asIfLevel returns their version of a conflict's row, under the key that the backlog has for it if it is level.
+// The conflict may show another, since a key follows its parent.
+func asIfLevel(c *record.Conflict, m record.Member) rowops.Row {
+	row := m.Sides[record.Theirs]
+	if m.TheirKey != nil {
+		row.Key = m.TheirKey
+	} else if row.Key != nil {
+		row.Key = c.Key
+	}
+	return row
 }
 
 // holdLevelRows picks those of the noted rows that are in no change.
