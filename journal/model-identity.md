@@ -102,8 +102,10 @@ The first rows are of a merge that was half built. The commits are those of the 
 | eed2e1ef | 27,005 from 300,000,001, cut short | plain | 0 |
 | 383e6065 | 70,288 from 310,000,001, cut short | plain | 8, which are below |
 | b16c8e3f | 10,000 from 320,000,001 | about all five hard things | 8, which are below |
+| 26851429 | 10,000 from 360,000,001 | about all five hard things | 5, which are below |
 
 No sweep of 100,000 has yet been clean on this merge. The 27,005 clean stories were luck: the next sweep failed one story in 9,000.
+One from 340,000,001 was cut off without a count, and had no failure by then.
 
 ## What the late sweeps found
 
@@ -119,9 +121,12 @@ These were faults of the product.
 | 320002017, 320005075 | a row gone | A tangle brought a sample back without the jar that its cascade took. | mended |
 | 310010058, 310013264 | one UUID in two rows | [A late default](late-defaults.md) was drawn from the key. | mended |
 | 320007352 | sightings lost | A laptop recounted, and then pulled a new key for that row. Nothing looked for the recount under that key. | mended |
-| 320006936, 320009146 | a row twice | A kept parent brings back a child that a query has copied. | open |
-| 310030643, 310058508 | a row twice | Both sides insert one row, and one renumbers it by a query. | open |
-| 310052612 | a row gone | An answer about `NOT NULL` deletes a query's copy, and its original stays gone. | open |
+| 320006936, 320009146 | a row twice | A kept parent brings back a child that a query has copied. | mended |
+| 310030643, 310058508 | a row twice | Both sides insert one row, and one renumbers it by a query. | mended |
+| 310052612 | a row gone | An answer about `NOT NULL` deletes a query's copy, and its original stays gone. | mended |
+| 360007872 | a row twice | Both sides' queries made the same copy of a parent. Its child was left out of their tangle, so `base` orphaned it, and the next answer brought the copy back. | mended |
+| 360005422 | another parent | The base knew neither a child's reference nor a parent's code, and the two unknowns counted as equal. | mended |
+| 360003897, 360007013 | `trail_held` lacked a row | A recount that ended level was sought under the merged key, and not under its own. | mended |
 
 For the recount I also tried a simpler rule, that it clashes with a new key as any edit does. That made a child clash for following its parent, and did nothing for a table's new key. So the recount is now sought through the base's moves, or by its ID.
 
@@ -134,3 +139,4 @@ These were the model's mistakes.
 | 310018619, 320006922 | A parent comes back without its children. | Their table was dropped. |
 | 310012167 | One curator keeps a row, and another drops a column, with no clash. | The decisions are about different places, and both stand. |
 | 310022944 | A cell's emptying merges with its column's drop. An answer then brings the column back with a new value. | The two had become one change, and the answer chose against it. |
+| 360009415 | `base` brings back a site with its sample, but without one of that sample's jars. | That base never had the jar. Another answer had taken a side with it, and the model gave that one the credit for the sample. |

@@ -107,12 +107,18 @@ func (m *Model) hasParent(v Version, row string) bool {
 func (m *Model) wasTakenWith(answers []Answer, child Fact) (found bool) {
 	for _, a := range answers {
 		hasChild := slices.ContainsFunc(a.Took, func(side Version) bool { return m.Has(side, child) })
-		if !hasChild && m.tookRow(a, child.Value) {
+		if !hasChild && m.tookRow(a, child.Value) || m.mayComeFromBase(a, child.Value) {
 			return false
 		}
 		found = found || hasChild
 	}
 	return found
+}
+
+// mayComeFromBase reports whether an answer has taken the base, whose children are not known, while a row was absent.
+func (m *Model) mayComeFromBase(a Answer, row string) bool {
+	tookBase := len(a.Took) == 0 && a.Column == "" && !a.Both
+	return tookBase && !m.hasRow(a.Before, row)
 }
 
 func (m *Model) tookRow(a Answer, row string) bool {
