@@ -17,9 +17,6 @@ import (
 // MaxFileSize is the most bytes that one call stores or fetches.
 const MaxFileSize = 64 << 20
 
-// RenewedFolder holds the only files that Put writes again, to give them a later time.
-const RenewedFolder = "inbox/"
-
 // A Bucket is a flat set of named files with read-after-write consistency. It is
 // safe for concurrent use. Names are relative to the remote's prefix and must
 // pass [CheckName]. The caller must not change data that it has passed in: an
@@ -27,8 +24,9 @@ const RenewedFolder = "inbox/"
 type Bucket interface {
 	// Put stores a file whole, and durably, before it returns. It is meant for
 	// names that are only ever given one content: an attempt may be repeated,
-	// and may be applied late, even after a Delete. Outside RenewedFolder it need
-	// not replace a file that is there, so that a host may forbid that.
+	// and may be applied late, even after a Delete. It need not replace a file
+	// that is there, so that a host may forbid that. If [NotApplied] is true of
+	// the error, the call stored nothing and never will.
 	Put(ctx context.Context, name string, data []byte) error
 
 	// Get fetches a file or a range of it. It returns ErrNotFound for a missing

@@ -33,9 +33,17 @@ var (
 	ErrUnsafeHost = errors.New("the host doesn't keep to the condition of a write, so it could lose commits")
 )
 
-// NotApplied reports whether an error from Swap proves that the attempt changed
+// A lateRefusal is that of a write of which another attempt may have been applied.
+type lateRefusal struct{ error }
+
+func (e lateRefusal) Unwrap() error { return e.error }
+
+// NotApplied reports whether an error from Swap or Put proves that the call changed
 // nothing on the host and never will.
 func NotApplied(err error) bool {
+	if errors.As(err, &lateRefusal{}) {
+		return false
+	}
 	return isAny(err, ErrConflict, ErrThrottled, ErrNotSent, ErrDenied, ErrTooLarge, ErrInvalid)
 }
 

@@ -199,8 +199,19 @@ func (r *retrier) jitter(d time.Duration) time.Duration {
 }
 
 func (r *retrier) change(ctx context.Context, what string, upload int, do func(context.Context) error) error {
-	_, err := repeat(ctx, r, call[struct{}]{what: what, write: true, upload: int64(upload),
-		do: func(ctx context.Context) (struct{}, error) { return struct{}{}, do(ctx) }}, nil)
+	var inDoubt atomic.Int32
+	attempt := func(ctx context.Context) (struct{}, error) {
+		inDoubt.Add(1)
+		err := do(ctx)
+		if NotApplied(err) && !errors.Is(err, ErrThrottled) { // an overloaded host may have stored what it then refuses
+			inDoubt.Add(-1)
+		}
+		return struct{}{}, err
+	}
+	_, err := repeat(ctx, r, call[struct{}]{what: what, write: true, upload: int64(upload), do: attempt}, nil)
+	if NotApplied(err) && inDoubt.Load() > 0 {
+		return lateRefusal{err}
+	}
 	return err
 }
 

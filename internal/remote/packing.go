@@ -24,6 +24,8 @@ const packers = 4
 type packer struct {
 	client *Client
 	book   *notebook
+	// keepsTicket is set if the caller would post a small pack as its own ticket.
+	keepsTicket bool
 	// names are all the chunks, in order. A pack starts at each of starts, and wherever the one before is full.
 	names  []chunk.Hash
 	starts map[chunk.Hash]bool
@@ -191,10 +193,11 @@ func (p *packer) sendFull(ctx context.Context, d *draft, id format.ID) error {
 	return p.begin(ctx, d, fileOf(format.FileName{Epoch: p.book.Epoch, ID: id}, data), data)
 }
 
-// sendLast returns the pack instead, if it is small enough for a record.
+// sendLast returns the pack instead, if it is small enough for a record, or is the only one and may become a ticket.
 func (p *packer) sendLast(ctx context.Context, d *draft) ([]byte, error) {
 	data, err := d.encode()
-	if err != nil || len(data) <= MaxInline {
+	mayBeTicket := p.keepsTicket && len(d.names) == len(p.names) && !p.client.Link.MayCut(int64(len(data)))
+	if err != nil || len(data) <= MaxInline || mayBeTicket {
 		return data, err
 	}
 	return nil, p.begin(ctx, d, p.client.newFile(p.book.Epoch, data), data)

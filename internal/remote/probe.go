@@ -7,13 +7,14 @@ import (
 	"time"
 
 	"tabletrail/internal/bucket"
-	"tabletrail/internal/remote/format"
 )
 
 // A host's conditional writes are tested before it first takes work: when it is empty, is recovered, is named as the
 // home, or has a manifest that was copied to it. They are tested again if it refuses true conditions.
 
 const (
+	// probePrefix starts the name of a test's file. Its folder is the one in which a key for syncing may replace and delete.
+	probePrefix = "inbox/probe-"
 	// copyLag is how much later than its swap a manifest must have been stored to count as a copy. A slower swap only costs a test.
 	copyLag = 10 * time.Second
 	// mostRefusals is how many swaps a host may refuse while its manifest stays as it is, as it may when rivals overlap.
@@ -40,7 +41,7 @@ func (client *Client) TestHost(ctx context.Context) error {
 }
 
 func (client *Client) probe(ctx context.Context) error {
-	return bucket.Probe(ctx, client.Bucket, format.InboxFolder+"probe-"+client.NewID().String())
+	return bucket.Probe(ctx, client.Bucket, probePrefix+client.NewID().String())
 }
 
 // testEmptyHost tests a host that was empty. If a rival has put a database there meanwhile, that rival's test has passed.

@@ -4,7 +4,9 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"time"
 
+	"tabletrail/internal/bucket"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/remote/transfer"
@@ -19,7 +21,7 @@ const MaxInline = 4 << 10
 type Parcel struct {
 	// Files are on the host, and durable.
 	Files []format.File
-	// Rest is the last pack, if that is small enough for a record and has not been sent.
+	// Rest is the last pack, if that is small and has not been sent.
 	Rest []byte
 
 	book *notebook
@@ -57,11 +59,13 @@ func (client *Client) Pack(ctx context.Context, chunks iter.Seq2[chunk.Hash, err
 
 // PackOrGoOn is Pack that goes on where an earlier command was cut short, and that a later one can go on from. The
 // files may then be of an earlier epoch. The caller calls the parcel's Forget once the log has decided it.
+// It also keeps back a lone pack that is small enough to be its own ticket.
 func (client *Client) PackOrGoOn(ctx context.Context, chunks iter.Seq2[chunk.Hash, error], epoch uint64) (Parcel, error) {
 	p, err := client.newPacker(chunks)
 	if err != nil {
 		return Parcel{}, err
 	}
+	p.keepsTicket = true
 	return p.runOrGoOn(ctx, epoch)
 }
 
@@ -112,6 +116,21 @@ func (client *Client) putNew(ctx context.Context, f format.File, data []byte) er
 func (client *Client) Ship(ctx context.Context, commits []*history.Commit, epoch uint64) (Parcel, error) {
 	return client.Pack(ctx, SignedContentsOf(client.Repo.Graph, commits, false), epoch)
 }
+
+// PostPack uploads a request's only pack to the inbox of v, as its own ticket.
+func (client *Client) PostPack(ctx context.Context, q *Request, v *View, base format.Mark, pack []byte) (format.Ticket, error) {
+	posting := format.Posting{Folder: v.Inbox.Folder, Searched: q.Searched, Base: base, Size: int64(len(pack)), Sum: format.Checksum(pack)}
+	t := format.PackTicket(q.ID, v.Epoch, posting)
+	err := client.Bucket.Put(ctx, t.Entry.File.String(), pack)
+	client.Options.Trace("posted %s: %v", t.Entry.File, err)
+	if mayBeStored(err) {
+		q.PostedAt = time.Now()
+	}
+	return t, err
+}
+
+// mayBeStored reports whether the host has a file whose upload ended so, or may yet get it.
+func mayBeStored(err error) bool { return !bucket.NotApplied(err) || needsChecking(err) }
 
 // SendEntry uploads what is left of a parcel, and returns the entry for it and its packs.
 func (client *Client) SendEntry(ctx context.Context, request format.ID, p Parcel, epoch uint64) (format.Entry, []format.File, error) {

@@ -51,7 +51,7 @@ func (b *Client) write(ctx context.Context, op Op, name string, expect bucket.Ve
 	if err := bucket.CheckWrite(name, data); err != nil {
 		return "", err
 	}
-	c := Call{Op: op, Key: b.prefix + name, Version: expect, Body: data, Once: op == Put && !strings.HasPrefix(name, bucket.RenewedFolder)}
+	c := Call{Op: op, Key: b.prefix + name, Version: expect, Body: data, Once: op == Put}
 	a, err := b.do(ctx, c, "")
 	if errors.Is(err, errIsThere) { // an earlier attempt has stored it
 		return "", nil

@@ -24,6 +24,7 @@ type id [10]byte
 
 type manifest struct {
 	generation, epoch uint64
+	inbox             uint64
 	lander            id
 	snapshot          []extent
 	snapshotIsList    bool
@@ -123,7 +124,7 @@ func readManifest(data []byte) (m manifest, err error) {
 	r.Uint() // how far the joining is claimed
 	r.Int()  // since when
 	r.Uint() // the effort since
-	skipFields(r)
+	m.inbox = readInboxFolder(r)
 	m.stretch = readStretch(r)
 	return m, r.End("the manifest")
 }
@@ -192,16 +193,33 @@ func readEntries(r *wire.Reader) (entries []entry) {
 	return entries
 }
 
-func skipFields(r *wire.Reader) {
+// readInboxFolder reads the manifest's fields.
+func readInboxFolder(r *wire.Reader) (folder uint64) {
+	const inboxTag = 9
 	for range r.Count() {
-		r.Uint()
-		r.Text()
+		if tag, data := r.Uint(), r.Text(); tag == inboxTag {
+			folder = wire.NewReader([]byte(data)).Uint()
+		}
 	}
+	return folder
 }
 
 func readExtent(r *wire.Reader) extent {
-	e := extent{name: fmt.Sprintf("%s%d-%x", packsFolder, r.Uint(), readID(r)), offset: int64(r.Uint()), size: int64(r.Uint())}
+	base := fmt.Sprintf("%d-%x", r.Uint(), readID(r))
+	e := extent{name: packsFolder + base, offset: int64(r.Uint()), size: int64(r.Uint())}
+	if e.size == 0 {
+		return readPosted(r, fmt.Sprintf("%s%d/%s", packsFolder, e.offset, base))
+	}
 	copy(e.sum[:], r.Raw(len(e.sum)))
+	return e
+}
+
+// readPosted reads the rest of a pack that was its own ticket, given how its name starts.
+func readPosted(r *wire.Reader, start string) extent {
+	end := fmt.Sprintf("%d-%d-%x", r.Uint(), r.Uint(), readID(r))
+	e := extent{size: int64(r.Uint())}
+	copy(e.sum[:], r.Raw(len(e.sum)))
+	e.name = fmt.Sprintf("%s-%d-%x-%s", start, e.size, e.sum, end)
 	return e
 }
 

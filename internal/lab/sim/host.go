@@ -11,36 +11,24 @@ import (
 	"tabletrail/internal/storage/chunk"
 )
 
-const (
-	manifestName = "manifest"
-	inboxFolder  = "inbox/"
-)
+const manifestName = "manifest"
 
 // A host is a bucket that does exactly as it is asked, whenever a request arrives. Only its clock may be wrong.
 type host struct {
 	// name is that of the remote on every laptop.
-	name  string
-	audit *auditor
-	// The inbox is kept apart, so that listing it doesn't cost a look at every pack.
-	inbox, rest *bucket.Memory
-	skew        time.Duration
-	swappedAt   time.Time
+	name      string
+	audit     *auditor
+	files     *bucket.Memory
+	skew      time.Duration
+	swappedAt time.Time
 }
 
 func newHost(w *World, name string) *host {
-	h := &host{name: name, inbox: bucket.NewMemory(), rest: bucket.NewMemory()}
+	h := &host{name: name, files: bucket.NewMemory()}
 	h.audit = newAuditor(w, h)
 	now := func() time.Time { return time.Now().Add(h.skew).Truncate(time.Second) }
-	h.inbox.SetClock(now)
-	h.rest.SetClock(now)
+	h.files.SetClock(now)
 	return h
-}
-
-func (h *host) folder(name string) *bucket.Memory {
-	if strings.HasPrefix(name, inboxFolder) {
-		return h.inbox
-	}
-	return h.rest
 }
 
 // A request is one attempt at one of the five calls.
@@ -72,7 +60,7 @@ func (w *World) hostOf(p *process) *host {
 func (w *World) serve(from *process, q request) (a answer) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	ctx, files := context.Background(), w.hostOf(from).folder(q.name)
+	ctx, files := context.Background(), w.hostOf(from).files
 	switch q.verb {
 	case "get":
 		a.object, a.err = files.Get(ctx, q.name, q.options)
@@ -127,7 +115,7 @@ func swapIfUnchanged(ctx context.Context, files bucket.Bucket, q request) (bucke
 // Files returns the names of the host's files under a folder.
 func (w *World) Files(folder string) (names []string) {
 	w.locked(func() {
-		for _, f := range must.Get(w.home.folder(folder).List(context.Background(), folder)).Files {
+		for _, f := range must.Get(w.home.files.List(context.Background(), folder)).Files {
 			names = append(names, f.Name)
 		}
 	})
@@ -141,9 +129,10 @@ func (w *World) postBadTicket(d dice) {
 	if packs := w.Files(packsFolder); len(packs) > 0 {
 		pack = w.serve(nil, request{verb: "get", name: packs[uint64(d.with("which"))%uint64(len(packs))]}).object.Data
 	}
-	var generation, epoch uint64
+	var generation, epoch, folder uint64
 	w.locked(func() {
 		generation, epoch = w.home.audit.manifest.generation, w.home.audit.manifest.epoch
+		folder = w.home.audit.manifest.inbox
 		w.note("bad tickets", d)
 	})
 	if generation == 0 { // no laptop stores a pack before the manifest
@@ -163,7 +152,12 @@ func (w *World) postBadTicket(d dice) {
 		pack = withoutChunk(pack, d.with("chunk"))
 	}
 	sum := chunk.Sum(pack)
-	ticket := fmt.Sprintf("%s%d/%d-%020x-%s-%d-%x-%t-0-%020x", inboxFolder, generation/256, generation, uint64(d.with("request")), name, max(len(pack), 1), sum[:16], kind == 8, 0)
+	says := fmt.Sprintf("%s-%d-%x-%d-0-%020x", name, max(len(pack), 1), sum[:16], generation, 0)
+	if d.with("own ticket")%3 == 0 {
+		w.serve(nil, request{verb: "put", name: fmt.Sprintf("%s%d/%s", packsFolder, folder, says), data: pack})
+		return
+	}
+	ticket := fmt.Sprintf("%s%d/ticket-%s-%020x-%t", packsFolder, folder, says, uint64(d.with("request")), kind == 8)
 	switch kind {
 	case 0:
 		name += "0"

@@ -144,7 +144,7 @@ func (w *World) spoilJoined(d dice) {
 		return
 	}
 	name := names[d.with("which")%dice(len(names))]
-	got, err := w.home.rest.Get(context.Background(), name, bucket.GetOptions{})
+	got, err := w.home.files.Get(context.Background(), name, bucket.GetOptions{})
 	if err != nil {
 		return
 	}

@@ -20,26 +20,26 @@ func fileOfSlice(name string) string {
 // take either. Bytes that no slice has are zero.
 func (h *host) readRange(name string, o bucket.GetOptions) ([]byte, error) {
 	ctx := context.Background()
-	whole, err := h.rest.Get(ctx, name, o)
+	whole, err := h.files.Get(ctx, name, o)
 	if err == nil {
 		return whole.Data, nil
 	}
 	var data []byte
 	parts := map[string]int{}
-	for _, f := range must.Get(h.rest.List(ctx, name+".")).Files {
+	for _, f := range must.Get(h.files.List(ctx, name+".")).Files {
 		var start, end int
 		if _, err := fmt.Sscanf(f.Name[len(name):], ".%d-%d", &start, &end); err != nil || int64(end-start) != f.Size {
 			return nil, fmt.Errorf("%s is no slice of %d bytes", f.Name, f.Size)
 		}
 		data = append(data, make([]byte, max(0, end-len(data)))...)
-		copy(data[start:], must.Get(h.rest.Get(ctx, f.Name, bucket.GetOptions{})).Data)
+		copy(data[start:], must.Get(h.files.Get(ctx, f.Name, bucket.GetOptions{})).Data)
 		parts[f.Name] = start
 	}
 	if len(parts) == 0 {
 		return nil, err
 	}
 	for slice, start := range parts {
-		if !bytes.HasPrefix(data[start:], must.Get(h.rest.Get(ctx, slice, bucket.GetOptions{})).Data) {
+		if !bytes.HasPrefix(data[start:], must.Get(h.files.Get(ctx, slice, bucket.GetOptions{})).Data) {
 			return nil, fmt.Errorf("the slices of %s disagree", name)
 		}
 	}

@@ -37,6 +37,8 @@ type Storm struct {
 	Linger  time.Duration
 	// Lids is the share that are closed the moment that they are saved, even if they are landing.
 	Lids float64
+	// KillLander, if set, is the time from the start at which the lander is killed.
+	KillLander time.Duration
 	// Limits hold from the storm's start. If Recovery is set, the host is as usual again that long after it.
 	Limits   Limits
 	Recovery time.Duration
@@ -96,6 +98,9 @@ func (s Storm) Play(t *testing.T) (out Stormed) {
 		if s.Recovery > 0 {
 			w.Go(quiet+s.Recovery, w.recover)
 		}
+		if s.KillLander > 0 {
+			w.Go(quiet+s.KillLander, w.killLander)
+		}
 		out.Requests = -w.requests()
 		if s.Office {
 			_, err := first.Sync()
@@ -137,6 +142,18 @@ func (s Storm) Play(t *testing.T) (out Stormed) {
 		slices.Sort(times)
 	}
 	return out
+}
+
+// killLander waits until there is one.
+func (w *World) killLander() {
+	for range 100 {
+		if lander := w.Lander(); lander != nil {
+			lander.Kill()
+			return
+		}
+		async.Pause(w.ctx, 100*time.Millisecond)
+	}
+	w.Failf("there was no lander to kill")
 }
 
 // recover makes the host as it usually is.
@@ -184,8 +201,8 @@ func (out *Stormed) report(w *World, to io.Writer) {
 		var recent []time.Duration
 		w.locked(func() { recent, told = slices.Sorted(slices.Values(out.Saved[told:])), len(out.Saved) })
 		if lander := w.Lander(); lander != nil {
-			fmt.Fprintf(to, "at %v: %d saved, the last %d with p50 %v and p99 %v; %s lands, %d files in the inbox\n", time.Since(w.began).Round(time.Second)-quiet,
-				told, len(recent), Percentile(recent, 50), Percentile(recent, 99), lander.Name, len(w.Files(inboxFolder)))
+			fmt.Fprintf(to, "at %v: %d saved, the last %d with p50 %v and p99 %v; %s lands\n", time.Since(w.began).Round(time.Second)-quiet,
+				told, len(recent), Percentile(recent, 50), Percentile(recent, 99), lander.Name)
 		}
 	}
 }

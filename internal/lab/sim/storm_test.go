@@ -14,6 +14,7 @@ var (
 	linger   = flag.Duration("linger", time.Second, "how long the others stay once they are saved")
 	swapGap  = flag.Duration("swap-gap", 0, "the least time that the host allows between swaps")
 	lids     = flag.Float64("lids", 0, "the share that are closed the moment that they are saved")
+	killAt   = flag.Duration("kill-lander", 0, "the time at which the lander is killed")
 	failing  = flag.Float64("failing", 0.02, "the share of requests that fail")
 	stalling = flag.Float64("stalling", 0, "the share of requests that are never answered")
 	recovery = flag.Duration("recovery", 0, "the time after which the host's delays, caps and failures are as usual again")
@@ -42,7 +43,7 @@ func stormOfFlags() Storm {
 	s := Storm{
 		Seed: *firstSeed, Laptops: *laptops, Pushers: *pushers, Window: *window, Staying: *staying, Linger: *linger, Lids: *lids,
 		Behind: *behind, Link: map[string]Link{"field": Field, "3g": ThreeG, "edge": Edge}[*link], SwapGap: *swapGap, Log: logTo(),
-		Limits: *limits, Recovery: *recovery, CommitBytes: *size,
+		Limits: *limits, Recovery: *recovery, CommitBytes: *size, KillLander: *killAt,
 	}
 	s.Office = *office
 	s.MergeCost = *perMerge

@@ -19,6 +19,7 @@ const (
 	tagThrottled = 3
 	tagUnread    = 4
 	tagSlow      = 5
+	tagInbox     = 9
 
 	tagTime      = 1
 	tagTips      = 2
@@ -55,6 +56,7 @@ func (m *Manifest) writeFields(w *wire.Writer) {
 	}
 	writeFields(w, []field{
 		{tagHome, string(m.Home.Encode())}, flag(tagThrottled, m.Lander.Throttled), {tagUnread, string(unread)}, flag(tagSlow, m.Lander.Slow),
+		{tagInbox, string(m.Inbox.encode())},
 	}, m.fields)
 }
 
@@ -77,6 +79,10 @@ func (m *Manifest) readFields(r *wire.Reader) {
 			m.Lander.Throttled = true
 		case tagSlow:
 			m.Lander.Slow = true
+		case tagInbox:
+			inner := wire.NewReader([]byte(f.data))
+			m.Inbox = readInbox(inner)
+			r.Require(inner.End("a field") == nil)
 		case tagUnread:
 			inner := wire.NewReader([]byte(f.data))
 			m.Unread = ReadQueue(inner)

@@ -14,8 +14,9 @@ type Inventory struct {
 
 // A Searched file has the size that it had then, which tells one that was still being copied.
 type Searched struct {
-	FileName
-	Size int64
+	Epoch uint64
+	ID    ID
+	Size  int64
 }
 
 func (v Inventory) write(w *wire.Writer) {
@@ -31,7 +32,7 @@ func (v Inventory) write(w *wire.Writer) {
 func readInventory(r *wire.Reader) Inventory {
 	v := Inventory{Below: r.Uint()}
 	for range r.Items(len(ID{})) {
-		v.Files = append(v.Files, Searched{FileName: FileName{r.Uint(), ReadID(r)}, Size: r.Int()})
+		v.Files = append(v.Files, Searched{Epoch: r.Uint(), ID: ReadID(r), Size: r.Int()})
 	}
 	return v
 }
@@ -39,5 +40,5 @@ func readInventory(r *wire.Reader) Inventory {
 // SearchedOf returns the entry for a listed file, if that is a pack or an index file.
 func SearchedOf(f bucket.File) (Searched, bool) {
 	name, ok := ParseFileName(f.Name)
-	return Searched{FileName: name, Size: f.Size}, ok
+	return Searched{Epoch: name.Epoch, ID: name.ID, Size: f.Size}, ok
 }

@@ -54,6 +54,7 @@ type Manifest struct {
 	// Time is when the last swap was made, by the host's clock, in Unix seconds. Like the lander, it is only a hint.
 	Time     int64
 	Lander   Lander
+	Inbox    Inbox
 	Joining  Joining
 	Snapshot Snapshot
 	Home     Home
@@ -96,6 +97,7 @@ func (m *Manifest) FollowedBy(rec *Record) *Manifest {
 	}
 	next.Generation++
 	rec.Generation = next.Generation
+	next.Inbox = m.Inbox.after(rec)
 	next.Joining.Effort += rec.Effort()
 	next.Tail = append(slices.Clone(m.Tail), rec)
 	return &next

@@ -2,7 +2,6 @@ package format
 
 import (
 	"encoding/hex"
-	"fmt"
 	"math"
 	"strings"
 
@@ -117,12 +116,19 @@ type File struct {
 type FileName struct {
 	Epoch uint64
 	ID    ID
+	// Posted is set for a pack that was its own ticket.
+	Posted Posting `json:",omitzero"`
 }
 
-// FilesFolder holds the packs and the index files.
+// FilesFolder holds the packs, the index files and the inbox's folders.
 const FilesFolder = "packs/"
 
-func (n FileName) String() string { return fmt.Sprintf("%s%d-%s", FilesFolder, n.Epoch, n.ID) }
+func (n FileName) String() string {
+	if n.IsPosted() {
+		return n.postedName()
+	}
+	return FilesFolder + n.base()
+}
 
 // A Digest is half of a SHA-256.
 type Digest [16]byte
@@ -138,15 +144,43 @@ func Checksum(data []byte) Digest {
 func (f File) write(w *wire.Writer) {
 	w.Uint(f.Epoch)
 	w.Raw(f.ID[:])
+	if f.IsPosted() {
+		f.Posted.write(w)
+		return
+	}
 	w.Uint(uint64(f.Offset))
 	w.Uint(uint64(f.Size))
 	w.Raw(f.Sum[:])
 }
 
+// write puts 0 where another file has its size.
+func (p Posting) write(w *wire.Writer) {
+	for _, n := range []uint64{p.Folder, 0, p.Searched, p.Base.Generation} {
+		w.Uint(n)
+	}
+	w.Raw(p.Base.ID[:])
+	w.Uint(uint64(p.Size))
+	w.Raw(p.Sum[:])
+}
+
+func readPosting(r *wire.Reader, folder uint64) Posting {
+	p := Posting{Folder: folder, Searched: r.Uint(), Base: Mark{Generation: r.Uint(), ID: ReadID(r)}}
+	p.Size = int64(r.Below(bucket.MaxFileSize + 1))
+	copy(p.Sum[:], r.Raw(len(p.Sum)))
+	r.Require(p.Size > 0)
+	return p
+}
+
 func readFile(r *wire.Reader) File {
-	f := File{FileName: FileName{r.Uint(), ReadID(r)}, Offset: int64(r.Below(bucket.MaxFileSize)), Size: int64(r.Below(bucket.MaxFileSize + 1))}
+	name := FileName{Epoch: r.Uint(), ID: ReadID(r)}
+	place := r.Uint()
+	size := int64(r.Below(bucket.MaxFileSize + 1))
+	if size == 0 {
+		return PackTicket(name.ID, name.Epoch, readPosting(r, place)).Entry.File
+	}
+	r.Require(place < bucket.MaxFileSize)
+	f := File{FileName: name, Offset: int64(place), Size: size}
 	copy(f.Sum[:], r.Raw(len(f.Sum)))
-	r.Require(f.Size > 0)
 	return f
 }
 

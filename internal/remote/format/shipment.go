@@ -2,7 +2,6 @@ package format
 
 import (
 	"fmt"
-	"path"
 	"strconv"
 	"strings"
 
@@ -186,26 +185,23 @@ func ShipmentsOf(records []*Record) (shipments []Shipment) {
 // Nameable reports whether a swap of m may begin to name the shipment.
 func (s Shipment) Nameable(m *Manifest) bool { return s.List.Epoch >= m.Floor }
 
-// A shipment's ticket asks the lander to name it. It is posted only once the shipment is whole, and holds what the
-// record is to say.
-const (
-	shipmentTicketPrefix = "files-"
-	// MostTicketed bounds the files that a lander names in one swap, which keeps the manifest small.
-	MostTicketed = 256
-)
+// MostTicketed bounds the files that a lander names in one swap, which keeps the manifest small.
+const MostTicketed = 256
 
-// TicketName returns the name of the ticket of the shipment n, as of a generation.
-func (n FileName) TicketName(generation uint64) string {
-	return FolderOf(generation) + shipmentTicketPrefix + n.base()
+// TicketName returns the name of a ticket that asks the lander to name the shipment n, in a folder of the inbox and as
+// of a generation. It is posted only once the shipment is whole, and holds what the record is to say.
+func (n FileName) TicketName(folder, generation uint64) string {
+	return fmt.Sprintf("%sfiles-%s-%d", InboxPrefix(folder), n.base(), generation)
 }
 
 // ParseShipmentTicket reads a file's name, and reports whether it is that of a shipment's ticket.
 func ParseShipmentTicket(name string) (n FileName, ok bool) {
-	base, ok := strings.CutPrefix(path.Base(name), shipmentTicketPrefix)
-	if !ok {
+	folder, parts := splitPosted(name)
+	if len(parts) != 4 {
 		return n, false
 	}
-	return ParseListName(ShipmentsFolder + base)
+	n = FileName{Epoch: parseNumber(parts[1]), ID: ParseID(parts[2])}
+	return n, n.TicketName(folder, parseNumber(parts[3])) == name
 }
 
 // DecodeShipmentTicket reads the ticket of the shipment with a name, and reports whether it is sound.

@@ -4,40 +4,17 @@ import (
 	"cmp"
 	"encoding/hex"
 	"fmt"
-	"path"
 	"slices"
-	"strconv"
 	"strings"
-	"time"
 
 	"tabletrail/internal/bucket"
 )
 
-// The inbox holds empty files whose names say everything. Nothing in it is ever needed to read the database, so
-// anyone may delete any of it at any time.
-const (
-	InboxFolder = bucket.RenewedFolder
-	// A bucket that keeps versions walks a marker for every deleted file that a listing passes. So the inbox has a folder
-	// for each folderSpan generations. For the first folderOverlap of them, files may still be live in the one before.
-	folderSpan    = 256
-	folderOverlap = 16
+// TicketHorizon is by how many records the log may grow before a ticket is void. No lander reads further back for verdicts.
+const TicketHorizon = 1000
 
-	// LeastPoll is the shortest time between two reads of the manifest or of the inbox.
-	LeastPoll = 40 * time.Millisecond
-	// LanderLife is the age, by the host's clock, at which a lander's last swap shows that it has gone.
-	LanderLife = 6 * time.Second
-
-	// Landers pass over what has not been renewed for ticketLife, by the host's clock. That is never proof that a
-	// ticket can't land.
-	TicketLife = 10 * time.Second
-	RenewEvery = 3 * time.Second
-	// A ticket is void once the log has grown by more than ticketHorizon records, so no lander reads further back
-	// for verdicts.
-	TicketHorizon = 1000
-)
-
-// A Ticket asks whoever is the lander to put an entry in the queue. It is posted only once the host has acknowledged
-// all of the entry's files, and its name holds all that the lander needs.
+// A Ticket asks whoever is the lander to put an entry in the queue, and its name holds all that the lander needs. A
+// small pack is its own first ticket. Any other is an empty file, posted once the host has all of the entry's files.
 type Ticket struct {
 	// Searched is a generation up to which the log has neither an entry for the request nor a verdict on it.
 	Searched uint64
@@ -46,23 +23,37 @@ type Ticket struct {
 	Base Mark
 }
 
-// FolderOf returns the inbox's folder for a generation.
-func FolderOf(generation uint64) string {
-	return fmt.Sprintf("%s%d/", InboxFolder, generation/folderSpan)
+// A Posting is the rest of the name of a pack that is its own ticket. The file's id is then its request's.
+type Posting struct {
+	Folder, Searched uint64
+	Base             Mark
+	Size             int64
+	Sum              Digest
 }
 
-// LiveFolders returns those that a lander lists.
-func LiveFolders(generation uint64) []string {
-	return slices.Compact([]string{FolderOf(generation), FolderOf(generation - min(generation, folderOverlap))})
+// PackTicket returns the ticket that a pack is, once it has been stored under the name of the entry's file.
+func PackTicket(request ID, epoch uint64, p Posting) Ticket {
+	f := File{FileName: FileName{Epoch: epoch, ID: request, Posted: p}, Size: p.Size, Sum: p.Sum}
+	return Ticket{Searched: p.Searched, Entry: Entry{Request: request, File: f}, Base: p.Base}
 }
 
-func (t Ticket) String() string { return FolderOf(t.Searched) + t.baseName() }
+// IsPosted reports whether the file is a pack that was its own ticket.
+func (n FileName) IsPosted() bool { return n.Posted.Size > 0 }
 
-const ticketName = "%d-%x-%d-%x-%d-%x-%t-%d-%x"
+func (n FileName) postedName() string {
+	p := n.Posted
+	return fmt.Sprintf("%s%d-%s-%d-%s-%d-%d-%s", InboxPrefix(p.Folder), n.Epoch, n.ID, p.Size, p.Sum, p.Searched, p.Base.Generation, p.Base.ID)
+}
 
-func (t Ticket) baseName() string {
+// Name returns the name of an empty ticket in a folder of the inbox.
+func (t Ticket) Name(folder uint64) string {
 	e, f := t.Entry, t.Entry.File
-	return fmt.Sprintf(ticketName, t.Searched, e.Request[:], f.Epoch, f.ID[:], f.Size, f.Sum[:], e.IsList, t.Base.Generation, t.Base.ID[:])
+	name := fmt.Sprintf("%sticket-%d-%s-%d-%s-%d-%d-%s-%s-%t",
+		InboxPrefix(folder), f.Epoch, f.ID, f.Size, f.Sum, t.Searched, t.Base.Generation, t.Base.ID, e.Request, e.IsList)
+	if f.IsPosted() {
+		name += fmt.Sprintf("-%d-%d", f.Posted.Folder, f.Posted.Searched)
+	}
+	return name
 }
 
 // Compare gives the order in which tickets are queued.
@@ -75,32 +66,61 @@ func (t Ticket) Compare(u Ticket) int {
 	)
 }
 
-// ParseTicket reads a file's name, and reports whether it is a ticket's.
-func ParseTicket(name string) (t Ticket, ok bool) {
-	parts := strings.Split(path.Base(name), "-")
-	if len(parts) != 9 {
+// ListedTicket reports whether a file is a ticket of either kind. A pack that is not whole, as while it is copied, is none.
+func ListedTicket(f bucket.File) (Ticket, bool) {
+	if t, ok := parsePackTicket(f.Name); ok {
+		return t, f.Size == t.Entry.File.Size
+	}
+	return parseEmptyTicket(f.Name)
+}
+
+// sharedParts is how many parts the names of both kinds of ticket have in common.
+const sharedParts = 7
+
+func readSharedParts(folder uint64, parts []string) Ticket {
+	p := Posting{Folder: folder, Searched: parseNumber(parts[4])}
+	p.Size = int64(min(max(parseNumber(parts[2]), 1), bucket.MaxFileSize))
+	sum, _ := hex.DecodeString(parts[3]) // if it fails, the name differs
+	copy(p.Sum[:], sum)
+	p.Base = Mark{Generation: parseNumber(parts[5]), ID: ParseID(parts[6])}
+	return PackTicket(ParseID(parts[1]), parseNumber(parts[0]), p)
+}
+
+func parsePackTicket(name string) (t Ticket, ok bool) {
+	folder, parts := splitPosted(name)
+	if len(parts) != sharedParts {
 		return t, false
 	}
-	// A part that can't be read is left zero, and the name then differs.
-	f := &t.Entry.File
-	t.Searched, _ = strconv.ParseUint(parts[0], 10, 64)
-	t.Entry.Request = ParseID(parts[1])
-	f.Epoch, _ = strconv.ParseUint(parts[2], 10, 64)
-	f.ID = ParseID(parts[3])
-	f.Size, _ = strconv.ParseInt(parts[4], 10, 64)
-	sum, _ := hex.DecodeString(parts[5])
-	copy(f.Sum[:], sum)
-	t.Entry.IsList, _ = strconv.ParseBool(parts[6])
-	t.Base.Generation, _ = strconv.ParseUint(parts[7], 10, 64)
-	t.Base.ID = ParseID(parts[8])
-	return t, t.baseName() == path.Base(name) && f.Size > 0 && f.Size <= bucket.MaxFileSize
+	t = readSharedParts(folder, parts)
+	return t, t.Entry.File.String() == name
+}
+
+func parseEmptyTicket(name string) (t Ticket, ok bool) {
+	folder, parts := splitPosted(name)
+	if len(parts) < 1+sharedParts+2 {
+		return t, false
+	}
+	t = readSharedParts(folder, parts[1:])
+	rest := parts[1+sharedParts:]
+	t.Entry.Request = ParseID(rest[0])
+	t.Entry.IsList = rest[1] == "true"
+	posted := &t.Entry.File.Posted
+	if len(rest) == 4 {
+		posted.Folder = parseNumber(rest[2])
+		posted.Searched = parseNumber(rest[3])
+	} else {
+		*posted = Posting{}
+	}
+	return t, t.Name(folder) == name
 }
 
 // ParseFileName reads a file's name, and reports whether it is that of a pack or an index file.
 func ParseFileName(name string) (n FileName, ok bool) {
-	epoch, rest, _ := strings.Cut(strings.TrimPrefix(name, FilesFolder), "-")
-	n.Epoch, _ = strconv.ParseUint(epoch, 10, 64)
-	n.ID = ParseID(rest)
+	if t, ok := parsePackTicket(name); ok {
+		return t.Entry.File.FileName, true
+	}
+	epoch, id, _ := strings.Cut(strings.TrimPrefix(name, FilesFolder), "-")
+	n = FileName{Epoch: parseNumber(epoch), ID: ParseID(id)}
 	return n, n.String() == name
 }
 
@@ -110,22 +130,4 @@ func ParseID(text string) (i ID) {
 		i = ID(b)
 	}
 	return i
-}
-
-// OfferName is the file by which a laptop that is caught up asks to be the lander.
-func OfferName(generation uint64, laptop ID) string {
-	return FolderOf(generation) + offerPrefix + laptop.String()
-}
-
-const offerPrefix = "offer-"
-
-// ParseOffer reads a file's name, and reports whether it is an offer's.
-func ParseOffer(name string) (laptop ID, ok bool) {
-	laptop = ParseID(strings.TrimPrefix(path.Base(name), offerPrefix))
-	return laptop, path.Base(name) == offerPrefix+laptop.String()
-}
-
-// IsLive reports whether a file of the inbox was renewed lately, by the host's clock.
-func IsLive(f bucket.File, listing bucket.Listing) bool {
-	return listing.Now.Sub(f.Modified) <= TicketLife
 }

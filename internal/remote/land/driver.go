@@ -64,15 +64,15 @@ type driver struct {
 	mergerWake chan struct{}
 
 	// What runs in the background, and ends in an event. A nil task is one that isn't running.
-	reading       *async.Task[time.Duration]
-	catchingUp    *async.Task[caughtUp]
-	counting      *async.Task[struct{}]
-	updating      *async.Task[struct{}]
-	ticket, offer notice
-	merges        merges
+	reading    *async.Task[time.Duration]
+	catchingUp *async.Task[caughtUp]
+	counting   *async.Task[struct{}]
+	updating   *async.Task[struct{}]
+	posting    *async.Task[struct{}]
+	offering   *async.Task[struct{}]
+	merges     merges
 	// What runs in the background, and is only waited for at the end.
 	checkpoint checkpoint
-	deletes    []*async.Task[struct{}]
 }
 
 func newDriver(client *remote.Client, j job) *driver {
@@ -133,11 +133,17 @@ func (d *driver) start(ctx context.Context) error {
 		d.inbox.close(d.own.request.ID)
 		d.gate.hasBase(ctx, v, d.own.ticket())
 	}
+	near := d.client.IsNear(v)
+	if d.own != nil && near && !v.HasLander() && len(d.own.parcel.Rest) > remote.MaxInline { // it is likely to need no ticket
+		if err := d.own.makeEntry(ctx, v.Epoch); err != nil {
+			return err
+		}
+	}
 	if err := d.observe(ctx, policy.ManifestSeen{}); err != nil {
 		return err
 	}
 	missed := v.Generation - min(v.Generation, d.client.Mirror.Fetched.Generation)
-	d.push(policy.Started{Saved: d.own == nil, Near: d.client.IsNear(v), Missed: missed})
+	d.push(policy.Started{Saved: d.own == nil, Near: near, Missed: missed})
 	return nil
 }
 
@@ -166,12 +172,9 @@ func (d *driver) do(ctx context.Context, action policy.Action) error {
 
 func (d *driver) doInInbox(ctx context.Context, action policy.Action) {
 	switch action.(type) {
-	case policy.WithdrawTicket:
-		d.deletes = append(d.deletes, d.ticket.withdraw(ctx, d.client))
 	case policy.PostOffer:
-		d.offer.post(ctx, d.client, format.OfferName(d.view.Generation, d.me))
-	case policy.WithdrawOffer:
-		d.deletes = append(d.deletes, d.offer.withdraw(ctx, d.client))
+		offer := format.Offer{Generation: d.view.Generation, Laptop: d.me}
+		d.offering = d.postNotice(ctx, offer.Name(d.view.Inbox.Folder))
 	case policy.CountTickets:
 		d.counting = async.Start(func() (struct{}, error) { return struct{}{}, d.inbox.listOnce(ctx) })
 	case policy.WatchInbox:
@@ -230,11 +233,11 @@ func (d *driver) await(ctx context.Context) error {
 		d.push(policy.Updated{})
 		_, err := async.Take(&d.updating)
 		return err
-	case <-d.ticket.writing.Ended():
-		d.ticket.writing = nil
+	case <-d.posting.Ended():
+		d.posting = nil
 		d.push(policy.TicketPosted{})
-	case <-d.offer.writing.Ended():
-		d.offer.writing = nil
+	case <-d.offering.Ended():
+		d.offering = nil
 		d.push(policy.OfferPosted{})
 	case <-d.merges.task.Ended():
 		d.push(policy.Tick{})
@@ -253,14 +256,9 @@ func (d *driver) await(ctx context.Context) error {
 
 func (d *driver) push(e policy.Event) { d.events = append(d.events, e) }
 
-// stop lets an update end, gives the deletes a moment, and then ends all that runs in the background by calling cancel.
+// stop lets an update end, and then ends all that runs in the background by calling cancel.
 func (d *driver) stop(cancel func()) {
 	d.updating.Join()
-	timer := time.AfterFunc(format.LeastPoll+3*d.client.RoundTrip(), cancel)
-	defer timer.Stop()
-	for _, deleting := range d.deletes {
-		deleting.Join()
-	}
 	cancel()
 	d.wake.Stop()
 	d.inbox.unwatch()
@@ -270,8 +268,8 @@ func (d *driver) stop(cancel func()) {
 	d.reading.Join()
 	d.catchingUp.Join()
 	d.counting.Join()
-	d.ticket.writing.Join()
-	d.offer.writing.Join()
+	d.posting.Join()
+	d.offering.Join()
 	d.checkpoint.task.Join()
 	d.swapper.flushing.Join()
 	d.client.JoinEntries()

@@ -18,7 +18,7 @@ func (d *driver) unsaved() bool { return d.own != nil && d.own.request.SavedAt =
 func (d *driver) observe(ctx context.Context, seen policy.ManifestSeen) error {
 	v := d.client.Current()
 	d.view = v
-	d.inbox.generation.Store(v.Generation)
+	d.inbox.follow(v)
 	if err := d.findVerdict(ctx); err != nil {
 		return err
 	}
@@ -132,11 +132,25 @@ func (d *driver) prepareEntry(ctx context.Context) error {
 }
 
 func (d *driver) postTicket(ctx context.Context) error {
-	if err := d.own.makeEntry(ctx, d.view.Epoch); err != nil {
+	if d.own.hasEntry() {
+		d.posting = d.postNotice(ctx, d.own.ticketToPost().Name(d.view.Inbox.Folder))
+		return nil
+	}
+	if err := d.own.postPack(ctx, d.view); err != nil {
 		return err
 	}
-	d.ticket.post(ctx, d.client, d.own.ticketToPost().String())
-	return nil
+	d.push(policy.TicketPosted{})
+	return d.noteWork(ctx)
+}
+
+// postNotice writes an empty file in the background. A failure only means that nobody acts on it, and the laptop then
+// finds the lander stalled.
+func (d *driver) postNotice(ctx context.Context, name string) *async.Task[struct{}] {
+	return async.Start(func() (struct{}, error) {
+		err := d.client.Bucket.Put(ctx, name, nil)
+		d.client.Options.Trace("posted %s: %v", name, err)
+		return struct{}{}, err
+	})
 }
 
 // swap makes one record of the batch and the tickets.

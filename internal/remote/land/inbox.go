@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,40 +18,38 @@ import (
 )
 
 const (
-	// crowd is the number of files from which a listing is so long that it gets in the way of swaps.
-	crowd = 96
-	// mostListings may be on their way at once, evenly spread, so that a ticket is seen soon even if each is slow.
+	// mostListings of one folder may be on their way at once, evenly spread, so that a ticket is seen soon even if each is slow.
 	mostListings = 6
-	// A laptop that is closed once it is saved leaves its ticket, which every listing then carries. The lander removes
-	// one that it has queued at leftoverAge, by which a waiting owner would have renewed it, and any file that has expired.
-	leftoverAge = format.RenewEvery + time.Second
-	// After lonelyListings with no other laptop's ticket, it lists half as often.
+	// gapPerName keeps the listings of a folder to about a quarter of a field link.
+	gapPerName = time.Millisecond
+	// A listing of up to shortListing files takes hardly longer than an empty one.
+	shortListing = 96
+	// After lonelyListings with no other laptop's ticket, the lander lists half as often.
 	lonelyListings = 6
-	// mostSweeps is how many it removes for one listing, which spares its uplink.
-	mostSweeps = 8
+	// firstFolders is how many of the newest folders a laptop lists when it takes over. What waits in others is posted again.
+	firstFolders = 2
 )
 
 // An inbox is what a laptop that lands, or is about to, knows of the tickets that wait.
 type inbox struct {
 	client *remote.Client
 	// changed is signalled when there may be something new to do.
-	changed chan struct{}
-	// generation is the newest that the laptop has seen, which says where tickets are.
-	generation atomic.Uint64
-	running    sync.WaitGroup
-	shipments  shipmentTickets
-	stop       func()
+	changed   chan struct{}
+	running   sync.WaitGroup
+	shipments shipmentTickets
+	stop      func()
 
 	mu sync.Mutex
+	// folders are those in which a live ticket may yet turn up. The last is the one that the manifest names.
+	folders []*folder
 	// tickets are the live ones, by request.
 	tickets map[format.ID]listedTicket
 	// closed are the requests and offers that need no more attention: in the log, or this laptop's own.
 	closed map[format.ID]bool
-	offers []format.ID
-	swept  map[string]bool
-	// listings counts those on their way. The last one had files.
-	listings, files int
-	// listTime is about how long one takes, and quickest the least that one took. heldUp is what a short one took more.
+	// offers count only from the generation offersFrom.
+	offers     []listedOffer
+	offersFrom uint64
+	// listTime is about how long a listing takes, and quickest the least that one took. heldUp is what a short one took more.
 	listTime, quickest, heldUp time.Duration
 	everListed                 bool
 	// ended counts the listings that have, and sawOthers is set once one had another laptop's ticket.
@@ -59,9 +57,22 @@ type inbox struct {
 	sawOthers bool
 }
 
+type folder struct {
+	number uint64
+	// leftAt is when the inbox was seen to have moved on, and listedAt when the last listing began.
+	leftAt, listedAt time.Time
+	// listings counts those on their way. The last one had files.
+	listings, files int
+}
+
 type listedTicket struct {
 	format.Ticket
 	listedAt time.Time
+}
+
+type listedOffer struct {
+	format.Offer
+	endsAt time.Time
 }
 
 func newInbox(client *remote.Client) *inbox {
@@ -70,43 +81,86 @@ func newInbox(client *remote.Client) *inbox {
 		changed: make(chan struct{}, 1),
 		tickets: map[format.ID]listedTicket{},
 		closed:  map[format.ID]bool{},
-		swept:   map[string]bool{},
 	}
+}
+
+// follow learns from a manifest where tickets are posted.
+func (in *inbox) follow(v *remote.View) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.offersFrom = v.Inbox.OffersFrom
+	if v.Inbox.Folder > 0 && (len(in.folders) > 0 || v.HasLander()) {
+		in.moveTo(v.Inbox.Folder - 1)
+	}
+	in.moveTo(v.Inbox.Folder)
+}
+
+// moveTo adds a folder, unless it is known. The lock must be held.
+func (in *inbox) moveTo(number uint64) {
+	if len(in.folders) > 0 {
+		last := in.folders[len(in.folders)-1]
+		if number <= last.number {
+			return
+		}
+		last.leftAt = time.Now()
+	}
+	in.folders = append(in.liveFolders(), &folder{number: number})
+}
+
+// liveFolders forgets those that the inbox left long ago. The lock must be held.
+func (in *inbox) liveFolders() []*folder {
+	in.folders = slices.DeleteFunc(in.folders, func(f *folder) bool {
+		return !f.leftAt.IsZero() && time.Since(f.leftAt) > format.TicketLife
+	})
+	return in.folders
+}
+
+// newestFolders forgets all others.
+func (in *inbox) newestFolders() []*folder {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	live := in.liveFolders()
+	in.folders = live[max(0, len(live)-firstFolders):]
+	return slices.Clone(in.folders)
 }
 
 // watch keeps listing the inbox, until unwatch.
 func (in *inbox) watch(ctx context.Context) {
 	ctx, in.stop = context.WithCancel(ctx)
+	in.newestFolders()
 	in.running.Go(func() {
-		var listedAt time.Time
 		for ctx.Err() == nil {
-			if in.startListing(time.Since(listedAt)) {
-				listedAt = time.Now()
-				in.running.Go(func() { in.list(ctx) })
-			}
+			in.startListings(ctx)
 			_ = async.Sleep(ctx, max(format.LeastPoll, in.client.RoundTrip()/2)) // the loop's condition sees its error
 		}
 	})
 }
 
-// startListing reports whether another listing is due, and counts it if so.
-func (in *inbox) startListing(sinceLast time.Duration) bool {
+func (in *inbox) startListings(ctx context.Context) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	due := in.listings < mostListings && sinceLast >= in.listTime/mostListings
+	for _, f := range slices.Backward(in.liveFolders()) {
+		if f.listings < mostListings && time.Since(f.listedAt) >= in.gap(f) {
+			f.listings++
+			f.listedAt = time.Now()
+			in.running.Go(func() { in.listInWatch(ctx, f) })
+		}
+	}
+}
+
+// gap returns the least time from a folder's last listing to its next. The lock must be held.
+func (in *inbox) gap(f *folder) time.Duration {
+	gap := max(in.listTime/mostListings, time.Duration(f.files)*gapPerName)
+	if !f.leftAt.IsZero() { // only slow uploads still end there, so each gap is twice the last
+		gap = max(gap, f.listedAt.Sub(f.leftAt))
+	}
 	if !in.everListed {
-		due = due && sinceLast >= in.client.RoundTrip()<<in.listings/4
+		gap = max(gap, in.client.RoundTrip()<<f.listings/4)
 	}
 	if !in.sawOthers && in.ended >= lonelyListings {
-		due = due && sinceLast >= in.client.RoundTrip()
+		gap = max(gap, in.client.RoundTrip())
 	}
-	if in.files > crowd {
-		due = in.listings == 0 && (len(in.tickets) <= crowd || sinceLast > format.RenewEvery)
-	}
-	if due {
-		in.listings++
-	}
-	return due
+	return gap
 }
 
 func (in *inbox) unwatch() {
@@ -122,97 +176,79 @@ func (in *inbox) unwatch() {
 	in.everListed = false
 }
 
-// listFolders lists the folders in which there may be a live ticket.
-func (in *inbox) listFolders(ctx context.Context) (bucket.Listing, error) {
-	folders := format.LiveFolders(in.generation.Load())
-	listings := make([]bucket.Listing, len(folders))
-	group, ctx := errgroup.WithContext(ctx)
-	for i, folder := range folders {
-		group.Go(func() (err error) {
-			listings[i], err = in.client.Bucket.List(ctx, folder)
+// listOnce notes the tickets and offers that wait.
+func (in *inbox) listOnce(ctx context.Context) error {
+	var group errgroup.Group
+	for _, f := range in.newestFolders() {
+		group.Go(func() error {
+			_, err := in.list(ctx, f)
 			return err
 		})
 	}
-	err := group.Wait()
-	all := listings[0]
-	for _, more := range listings[1:] {
-		all.Files = append(all.Files, more.Files...)
-	}
-	return all, err
+	return group.Wait()
 }
 
-// listOnce notes the tickets that wait, and leaves the inbox as it is.
-func (in *inbox) listOnce(ctx context.Context) error {
-	listing, err := in.listFolders(ctx)
+// list notes the tickets and offers in a folder, and returns its live files.
+func (in *inbox) list(ctx context.Context, f *folder) ([]bucket.File, error) {
+	listing, err := in.client.Bucket.List(ctx, format.InboxPrefix(f.number))
+	if err != nil {
+		return nil, err
+	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	for _, f := range listing.Files {
-		in.take(f, listing)
+	f.files = len(listing.Files)
+	live := slices.DeleteFunc(listing.Files, func(file bucket.File) bool { return !format.IsLive(file, listing) })
+	for _, file := range live {
+		if t, ok := format.ListedTicket(file); ok {
+			in.takeTicket(t)
+		} else if o, ok := format.ParseOffer(file.Name); ok {
+			in.takeOffer(o, listing.Now.Sub(file.Modified))
+		}
 	}
-	in.offers = nil
-	return err
+	return live, nil
 }
 
-// list is one listing of the watch.
-func (in *inbox) list(ctx context.Context) {
+func (in *inbox) listInWatch(ctx context.Context, f *folder) {
 	began := time.Now()
-	listing, err := in.listFolders(ctx)
+	live, err := in.list(ctx, f)
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.listings--
+	f.listings--
 	if err != nil {
 		return
 	}
 	in.everListed = true
 	in.ended++
-	in.files = len(listing.Files)
-	in.noteTime(time.Since(began))
-	in.offers = nil
-	sweeps := 0
-	for _, f := range listing.Files {
-		needed := in.take(f, listing) && !in.takeShipment(ctx, f)
-		if needed || in.swept[f.Name] || sweeps == mostSweeps {
-			continue
-		}
-		sweeps++
-		in.swept[f.Name] = true
-		in.running.Go(func() { _ = in.client.Bucket.Delete(bucket.Aside(ctx), f.Name) }) // if it stays, it only makes listings longer
+	took := time.Since(began)
+	in.listTime = (3*cmp.Or(in.listTime, took) + took) / 4
+	in.quickest = min(cmp.Or(in.quickest, took), took)
+	if f.files <= shortListing {
+		in.heldUp = max(took-in.quickest, time.Millisecond)
+	}
+	for _, file := range live {
+		in.takeShipment(ctx, file)
 	}
 	async.Signal(in.changed)
 }
 
-// noteTime learns from a listing that has ended. The lock must be held.
-func (in *inbox) noteTime(took time.Duration) {
-	in.listTime = (3*cmp.Or(in.listTime, took) + took) / 4
-	in.quickest = min(cmp.Or(in.quickest, took), took)
-	if in.files <= crowd {
-		in.heldUp = max(took-in.quickest, time.Millisecond)
-	}
-}
-
-// take notes what a listed file asks for, and reports whether its owner may still need it. The lock must be held.
-func (in *inbox) take(f bucket.File, listing bucket.Listing) (needed bool) {
-	if !format.IsLive(f, listing) {
-		return false
-	}
-	if laptop, ok := format.ParseOffer(f.Name); ok {
-		in.offers = append(in.offers, laptop)
-		return true
-	}
-	t, ok := format.ParseTicket(f.Name)
+// takeTicket notes a live ticket. The lock must be held.
+func (in *inbox) takeTicket(t format.Ticket) {
 	request := t.Entry.Request
-	if !ok {
-		return true
-	}
 	if in.closed[request] {
-		return listing.Now.Sub(f.Modified) <= leftoverAge
+		return
 	}
 	in.sawOthers = true
 	// A request's later ticket has been searched further, or names a pack that was uploaded again.
 	if known, ok := in.tickets[request]; !ok || known.Compare(t) <= 0 {
 		in.tickets[request] = listedTicket{Ticket: t, listedAt: time.Now()}
 	}
-	return true
+}
+
+// takeOffer notes a live offer. The lock must be held.
+func (in *inbox) takeOffer(o format.Offer, age time.Duration) {
+	if !slices.ContainsFunc(in.offers, func(known listedOffer) bool { return known.Offer == o }) {
+		in.offers = append(in.offers, listedOffer{Offer: o, endsAt: time.Now().Add(format.TicketLife - age)})
+	}
 }
 
 // listed returns the tickets that are not known to be closed.
@@ -234,16 +270,17 @@ func (in *inbox) close(request format.ID) {
 	delete(in.tickets, request)
 }
 
-// offer returns a laptop that asks to be the lander, or the zero id.
+// offer returns the laptop that last asked to be the lander, or the zero id.
 func (in *inbox) offer() format.ID {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	for _, offer := range in.offers {
-		if !in.closed[offer] {
-			return offer
-		}
+	in.offers = slices.DeleteFunc(in.offers, func(o listedOffer) bool {
+		return in.closed[o.Laptop] || o.Generation < in.offersFrom || time.Now().After(o.endsAt)
+	})
+	if len(in.offers) == 0 {
+		return format.ID{}
 	}
-	return format.ID{}
+	return slices.MaxFunc(in.offers, func(a, b listedOffer) int { return cmp.Compare(a.Generation, b.Generation) }).Laptop
 }
 
 // describeListings says how listings go. It tells of each that was held up just once.

@@ -28,11 +28,11 @@ type shipmentTicket struct {
 	closed bool
 }
 
-// takeShipment notes a live file of the inbox, if it is a shipment's ticket, and reports whether that is closed.
-func (in *inbox) takeShipment(ctx context.Context, f bucket.File) (closed bool) {
+// takeShipment notes a live file of the inbox, if it is a shipment's ticket.
+func (in *inbox) takeShipment(ctx context.Context, f bucket.File) {
 	name, ok := format.ParseShipmentTicket(f.Name)
 	if !ok {
-		return false
+		return
 	}
 	all := &in.shipments
 	all.mu.Lock()
@@ -45,7 +45,6 @@ func (in *inbox) takeShipment(ctx context.Context, f bucket.File) (closed bool) 
 		in.running.Go(func() { in.readShipment(ctx, f.Name, name) })
 	}
 	all.tickets[name].listedAt = time.Now()
-	return all.tickets[name].closed
 }
 
 func (in *inbox) readShipment(ctx context.Context, file string, name format.FileName) {

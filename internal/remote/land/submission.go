@@ -57,10 +57,10 @@ func (s *submission) pack(ctx context.Context, epoch uint64) (remote.Parcel, err
 	return s.client.PackOrGoOn(ctx, remote.SignedContentsOf(s.client.Repo.Graph, s.commits, toMain, asks), epoch)
 }
 
-// upload packs and sends the commits, unless they are few enough to go in a record.
+// upload packs and sends the commits, unless they fit one small pack. How that is sent depends on who lands.
 func (s *submission) upload(ctx context.Context, epoch uint64) (err error) {
 	s.parcel, err = s.pack(ctx, epoch)
-	if err != nil || len(s.parcel.Files) == 0 && len(s.parcel.Rest) <= remote.MaxInline {
+	if err != nil || len(s.parcel.Files) == 0 {
 		return err
 	}
 	return s.makeEntry(ctx, epoch)
@@ -83,6 +83,18 @@ func (s *submission) makeEntry(ctx context.Context, epoch uint64) error {
 	if isNew { // packs that have waited in the queue are read like any others, since they may be what holds it up
 		s.client.AdoptEntry(entry, s.work())
 	}
+	return nil
+}
+
+// postPack sends the pack that upload has kept back, as its own ticket.
+func (s *submission) postPack(ctx context.Context, v *remote.View) (err error) {
+	s.posted, err = s.client.PostPack(ctx, s.request, v, s.base, s.parcel.Rest)
+	if err != nil {
+		return err
+	}
+	s.entry = s.posted.Entry
+	s.packs = []format.File{s.entry.File}
+	s.client.AdoptEntry(s.entry, s.work())
 	return nil
 }
 
@@ -110,13 +122,9 @@ func (s *submission) ticket() format.Ticket {
 	return format.Ticket{Searched: s.request.Searched, Entry: s.entry, Base: s.base}
 }
 
-// ticketToPost returns the ticket to write now. From this call on, anyone may queue the request. A renewal keeps its
-// name for as long as it can, and so its place in the line and one line in each listing.
+// ticketToPost returns the empty ticket to write now. From this call on, anyone may queue the request.
 func (s *submission) ticketToPost() format.Ticket {
-	fresh := s.ticket()
-	if fresh.Entry != s.posted.Entry || format.FolderOf(fresh.Searched) != format.FolderOf(s.posted.Searched) {
-		s.posted = fresh
-	}
+	s.posted = s.ticket()
 	s.request.PostedAt = time.Now()
 	return s.posted
 }

@@ -34,6 +34,9 @@ func (s *swapper) swap(ctx context.Context, v *remote.View, request *remote.Requ
 	m.Unread = slices.Concat(m.Unread, unread)
 	next.Throttled = s.client.IsThrottled(v)
 	m.Lander = stamp(next, v)
+	if next.ID == (format.ID{}) || next.Merges && !next.Leaving {
+		m.Inbox.OffersFrom = m.Generation + 1
+	}
 	var claim []remote.Stretch
 	if next.ID != s.me {
 		claim = s.client.ClaimJoining(v, m)

@@ -53,7 +53,7 @@ func (n *naming) search(ctx context.Context, v *remote.View) (bool, error) {
 	return false, nil
 }
 
-// askLander keeps a ticket in the inbox for as long as a lander is likely to take it. Landers sweep it away.
+// askLander keeps a ticket in the inbox for as long as a lander is likely to take it.
 func (n *naming) askLander(ctx context.Context) (named bool, err error) {
 	client := n.client
 	began := time.Now()
@@ -61,7 +61,7 @@ func (n *naming) askLander(ctx context.Context) (named bool, err error) {
 	for v := client.Current(); v.HasLander() && !v.Outdated && time.Since(began) < ticketPatience; {
 		if time.Since(postedAt) > format.RenewEvery {
 			postedAt = time.Now()
-			if err := client.Bucket.Put(ctx, n.List.TicketName(v.Generation), n.Ticket()); err != nil {
+			if err := client.Bucket.Put(ctx, n.List.TicketName(v.Inbox.Folder, v.Generation), n.Ticket()); err != nil {
 				return false, err
 			}
 		}

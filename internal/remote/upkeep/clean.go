@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tabletrail/internal/base/async"
+	"tabletrail/internal/bucket"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
@@ -76,7 +77,7 @@ type cleaner struct {
 	read map[format.FileName]bool
 	// asked are the packs of live tickets, which are not abandoned however old they are.
 	asked map[format.FileName]bool
-	// expired are the inbox's other files.
+	// expired are the inbox's notices that no lander heeds any more.
 	expired []string
 }
 
@@ -137,12 +138,10 @@ func (c *cleaner) survey(ctx context.Context, v *remote.View) (*rewrite, error) 
 		return nil, err
 	}
 	listing, err := c.client.Bucket.List(ctx, format.FilesFolder)
-	if err == nil {
-		err = c.listInbox(ctx)
-	}
 	if err != nil {
 		return nil, err
 	}
+	c.noteTickets(listing)
 	c.listed = map[format.FileName]transfer.File{}
 	c.listedAt = listing.Now
 	c.read = log.names
@@ -210,12 +209,15 @@ func (c *cleaner) fence(ctx context.Context, v *remote.View, change *rewrite) er
 	if !more || err != nil {
 		return err
 	}
-	if err = async.Sleep(ctx, wait); err == nil {
-		err = c.listInbox(ctx)
+	if err := async.Sleep(ctx, wait); err != nil {
+		return err
 	}
-	if err == nil {
-		_, err = c.raise(ctx, nil, c.o.Grace)
+	listing, err := c.client.Bucket.List(ctx, format.FilesFolder)
+	if err != nil {
+		return err
 	}
+	c.noteTickets(listing)
+	_, err = c.raise(ctx, nil, c.o.Grace)
 	return err
 }
 
@@ -352,18 +354,16 @@ func (c *cleaner) foresee(v *remote.View, change *rewrite) {
 	c.doomed(names, floor)
 }
 
-func (c *cleaner) listInbox(ctx context.Context) error {
-	listing, err := c.client.Bucket.List(ctx, format.InboxFolder)
+func (c *cleaner) noteTickets(listing bucket.Listing) {
 	c.asked = map[format.FileName]bool{}
 	c.expired = nil
 	for _, f := range listing.Files {
-		_, isOffer := format.ParseOffer(f.Name)
-		switch t, isTicket := format.ParseTicket(f.Name); {
-		case isTicket && format.IsLive(f, listing):
+		if !format.IsLive(f, listing) {
+			if format.IsNotice(f.Name) {
+				c.expired = append(c.expired, f.Name)
+			}
+		} else if t, ok := format.ListedTicket(f); ok {
 			c.asked[t.Entry.File.FileName] = true
-		case (isTicket || isOffer) && !format.IsLive(f, listing):
-			c.expired = append(c.expired, f.Name)
 		}
 	}
-	return err
 }

@@ -27,7 +27,8 @@ func (log *wholeLog) latecomersAmong(files []bucket.File) []bucket.File {
 	below := log.firstOwnEpoch()
 	return slices.DeleteFunc(slices.Clone(files), func(listed bucket.File) bool {
 		f, ok := format.SearchedOf(listed)
-		return !ok || f.Epoch >= below || searched[f] || log.names[f.FileName]
+		name, _ := format.ParseFileName(listed.Name)
+		return !ok || f.Epoch >= below || searched[f] || log.names[name]
 	})
 }
 

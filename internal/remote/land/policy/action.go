@@ -24,17 +24,11 @@ type LimitDownloads struct {
 	Requests int
 }
 
-// PostTicket writes or renews the ticket for this laptop's work.
+// PostTicket posts a ticket for this laptop's work. The first may be its pack, and then makes the work ready to be queued.
 type PostTicket struct{}
 
-// WithdrawTicket removes that ticket.
-type WithdrawTicket struct{}
-
-// PostOffer writes or renews this laptop's offer to lead.
+// PostOffer posts this laptop's offer to lead.
 type PostOffer struct{}
-
-// WithdrawOffer removes that offer.
-type WithdrawOffer struct{}
 
 // CountTickets counts the tickets that wait, and come before this laptop's.
 type CountTickets struct{}
@@ -45,7 +39,7 @@ type WatchInbox struct{}
 // UnwatchInbox ends that.
 type UnwatchInbox struct{}
 
-// PrepareEntry makes this laptop's work ready to be queued.
+// PrepareEntry makes this laptop's work ready to be queued, with no ticket.
 type PrepareEntry struct{}
 
 // MergeOwn catches up, and makes a batch of this laptop's work alone.
@@ -84,9 +78,7 @@ func (ReadManifest) isAction()   {}
 func (CatchUp) isAction()        {}
 func (LimitDownloads) isAction() {}
 func (PostTicket) isAction()     {}
-func (WithdrawTicket) isAction() {}
 func (PostOffer) isAction()      {}
-func (WithdrawOffer) isAction()  {}
 func (CountTickets) isAction()   {}
 func (WatchInbox) isAction()     {}
 func (UnwatchInbox) isAction()   {}

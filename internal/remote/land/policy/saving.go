@@ -42,15 +42,17 @@ func (s *State) stepCandidate() {
 		s.become(Waiting)
 		return
 	}
+	// Others may be starting too. Whichever of them swaps first can then queue them all.
+	needsTicket := s.sawRivals || !s.onPoorLink()
+	if needsTicket {
+		s.keepTicket()
+	}
 	if !s.entryPrepared && !s.work.Own {
 		s.entryPrepared = true
 		s.emit(PrepareEntry{})
 		return
 	}
-	// Others may be starting too. Whichever of them swaps first can then queue them all.
-	// A swap that can go at once must not wait for a connection that a listing has taken.
-	if s.sawRivals || !s.onPoorLink() {
-		s.keepTicket()
+	if needsTicket { // a swap that can go at once must not wait for a connection that a listing has taken
 		s.watch(s.watching || s.sawRivals || !s.work.Own)
 	}
 	s.catchUpBesideSearch()
@@ -101,9 +103,6 @@ func (s *State) keepTicket() {
 func (s *State) becomeSaved() {
 	s.saved = true
 	s.emit(ReportSaved{})
-	if !s.ticket.firstAt.IsZero() || s.ticket.posting {
-		s.emit(WithdrawTicket{})
-	}
 	if s.leads() {
 		s.becomeLander()
 	} else {

@@ -136,10 +136,7 @@ func (s *State) become(role Role) {
 		s.work.Batch = false
 		s.emit(StopMerging{})
 	}
-	if !s.offer.firstAt.IsZero() {
-		s.offer = notice{}
-		s.emit(WithdrawOffer{})
-	}
+	s.offer = notice{posting: s.offer.posting}
 	if role == Waiting || role == Landing {
 		s.limitDownloads(firstDownloads)
 	}
