@@ -40,7 +40,8 @@ func (c *connection) exchange(ctx context.Context, q request) answer {
 		return a
 	}
 	c.world.locked(func() {
-		clear(c.idle)
+		c.usual.idle = 0
+		c.aside.idle = 0
 		c.world.result.Counts["drops: requests cut by "+string(drops.Kind)]++
 	})
 	switch drops.Kind {

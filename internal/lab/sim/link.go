@@ -82,8 +82,7 @@ var errBroken = errors.New("the connection broke")
 // A connection is a process's bucket. Each call is one attempt.
 type connection struct {
 	*process
-	// idle counts the open connections that are free. Those under true are aside. A new one costs two round trips.
-	idle map[bool]int
+	usual, aside pool
 	// sent holds the requests of the moment sentAt, so that equal ones get different fates.
 	sent   map[dice]uint64
 	sentAt time.Time
@@ -133,7 +132,7 @@ func (c *connection) attempt(ctx context.Context, q request) answer {
 		return answer{err: errBroken}
 	}
 	if fault != Cut {
-		c.world.locked(func() { c.idle[bucket.IsAside(ctx)]++ })
+		c.world.locked(c.poolFor(ctx).add)
 	}
 	return a
 }
@@ -188,21 +187,6 @@ func (c *connection) befall(q request, d dice) (fault Fault) {
 	w.note("faults: "+fault.String(), d)
 	w.logf(c.String(), "%s %s will be %v", q.verb, q.name, fault)
 	return fault
-}
-
-func (c *connection) connect(ctx context.Context) bool {
-	cold := false
-	c.world.locked(func() {
-		aside := bucket.IsAside(ctx)
-		cold = c.idle[aside] == 0
-		c.idle[aside] = max(c.idle[aside]-1, 0)
-	})
-	if !cold {
-		return true
-	}
-	bucket.TraceOf(ctx).Dialing()
-	defer bucket.TraceOf(ctx).Connected()
-	return async.Pause(ctx, 2*c.laptop.Link.RoundTrip)
 }
 
 // send takes a request to the host, and reports whether there is an answer.

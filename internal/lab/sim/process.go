@@ -246,7 +246,7 @@ func (p *process) Read(b []byte) (int, error) {
 }
 
 func (p *process) connect(ctx context.Context) (*remote.Client, error) {
-	b := bucket.Retry(&connection{process: p, sent: map[dice]uint64{}, idle: map[bool]int{}}, bucket.RetryOptions{Seed: uint64(p.dice) | 1, Local: p.laptop.unhedged})
+	b := bucket.Retry(&connection{process: p, sent: map[dice]uint64{}}, bucket.RetryOptions{Seed: uint64(p.dice) | 1, Local: p.laptop.unhedged})
 	return remote.New(p.repo, p.host.name, b, remote.Options{
 		Random:       p,
 		JoinAfter:    p.world.JoinAfter,
