@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"tabletrail/internal/base/async"
 	"tabletrail/internal/base/remedy"
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/remote/format"
@@ -51,11 +52,30 @@ func (v *View) HasLander() bool {
 
 // ReadManifest reads the manifest, and returns a view that is at least as new as any swap that ended before the call.
 func (client *Client) ReadManifest(ctx context.Context) (*View, error) {
-	return client.readManifest(ctx, true)
+	return client.readManifest(ctx, client.GetManifest, true)
 }
 
+// ReadManifestTwice is ReadManifest by two requests, of which the first to be answered counts. So a failure costs no
+// time, and two connections are open afterwards. The other request goes on until it or ctx ends.
+func (client *Client) ReadManifestTwice(ctx context.Context) (*View, error) {
+	return client.readManifest(ctx, client.getManifestTwice, true)
+}
+
+func (client *Client) getManifestTwice(ctx context.Context, unless bucket.Version) (bucket.Object, error) {
+	get := func() (bucket.Object, error) { return client.GetManifest(ctx, unless) }
+	one, other := async.Start(get), async.Start(get)
+	select {
+	case <-one.Ended():
+		return one.Wait()
+	case <-other.Ended():
+		return other.Wait()
+	}
+}
+
+type manifestGetter func(ctx context.Context, unless bucket.Version) (bucket.Object, error)
+
 // readManifest is ReadManifest. One answer of a link or a proxy proves no damage, so it may ask again.
-func (client *Client) readManifest(ctx context.Context, mayAskAgain bool) (*View, error) {
+func (client *Client) readManifest(ctx context.Context, get manifestGetter, mayAskAgain bool) (*View, error) {
 	client.mu.Lock()
 	known := client.latest
 	least := client.newest
@@ -65,7 +85,7 @@ func (client *Client) readManifest(ctx context.Context, mayAskAgain bool) (*View
 	if known != nil {
 		unchanged = known.Version
 	}
-	got, err := client.GetManifest(ctx, unchanged)
+	got, err := get(ctx, unchanged)
 	v := &View{Version: got.Version, hostTime: got.Now, ReadAt: time.Now(), lag: time.Second + time.Since(began), stored: got.Modified}
 	switch {
 	case errors.Is(err, bucket.ErrNotModified):
@@ -80,7 +100,7 @@ func (client *Client) readManifest(ctx context.Context, mayAskAgain bool) (*View
 	default:
 		v.Manifest, err = format.DecodeManifest(got.Data)
 		if format.IsDamage(err) && mayAskAgain && len(got.Data) <= format.MaxManifest {
-			return client.readManifest(ctx, false)
+			return client.readManifest(ctx, client.GetManifest, false)
 		}
 		if err == nil {
 			v.delay, err = client.delaySeenIn(ctx, v)

@@ -131,6 +131,8 @@ func (d *driver) start(ctx context.Context) error {
 		d.own.request.Searched = v.Generation
 		d.swapper.own = d.own.request.ID
 		d.inbox.close(d.own.request.ID)
+	}
+	if d.own != nil && !v.HasLander() { // or else the upload needs the connections more
 		d.gate.hasBase(ctx, v, d.own.ticket())
 	}
 	near := d.client.IsNear(v)

@@ -61,6 +61,8 @@ func (s *State) stepCandidate() {
 		s.poll()
 	case s.work.Own && (s.onPoorLink() || s.isPassedOver() && !s.work.Listed):
 		s.swap(Swap{})
+	case s.work.Own && s.work.Offer != format.ID{} && s.work.Offer != s.host.Lander:
+		s.swap(Swap{Lander: s.work.Offer, Merges: true})
 	case s.work.Own:
 		s.swap(Swap{Lander: s.config.Me})
 	}
