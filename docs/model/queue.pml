@@ -16,6 +16,7 @@
  *   PUSH     a laptop pushes C
  *   AGAIN    A's laptop syncs A a second time
  *   TURN     the inbox turns to a new folder, in which no earlier ticket is listed
+ *   GIVE_UP  B's laptop loses the host, and may say "not saved"
  *   DISK     the first lander's disk fails
  *   READER   in that lander's place, a laptop that fetches and then syncs
  *
@@ -78,6 +79,7 @@ bit damaged, restored, disk_failed;
 
 /* The work that has been called saved, and that no restore has taken back. */
 byte told_saved;
+bit told_unsaved; /* of B */
 
 /* A batch is the merges that one swap will carry. */
 typedef Batch {
@@ -111,7 +113,7 @@ inline copy_batch(to, from) {
 
 /* ---- The rules ---- */
 
-/* A ticket is posted only once its pack is durable. */
+/* An empty ticket is posted only once its pack is durable. A pack that is its own ticket can't be listed before. */
 #ifdef NO_DURABLE_FIRST
 #define IS_DURABLE(pack) true
 #else
@@ -138,6 +140,14 @@ inline copy_batch(to, from) {
 #define IS_SAVED(request) ((tickets & PACKS_OF(BIT(request))) != 0)
 #else
 #define IS_SAVED(request) HAS(log.queued, request)
+#endif
+
+/* It says "not saved" only if it has posted no ticket, and no pack that is one is on its way. */
+#ifdef NO_UPLOAD_IN_DOUBT
+#define GIVE_UP
+#define MAY_LAND(request) ((tickets & PACKS_OF(BIT(request))) != 0)
+#else
+#define MAY_LAND(request) (is_ticket || (tickets & PACKS_OF(BIT(request))) != 0)
 #endif
 
 /* A request gets at most one entry. */
@@ -265,7 +275,7 @@ inline copy_batch(to, from) {
 /* ---- The promises ---- */
 
 hidden byte missing_file, missing_commit, lost_commit, wrong_count, saved_untruly, queued_twice, decided_twice;
-hidden byte condemned, fetched_too_little, up_to_date_untruly, left_unsaved, left_unmerged;
+hidden byte condemned, fetched_too_little, up_to_date_untruly, left_unsaved, left_unmerged, unsaved_untruly;
 #define NEVER(broken, condition) broken = (condition); assert(!broken)
 
 #define IS_DAMAGED(request) (damaged && (request) == SYNC_A)
@@ -292,8 +302,11 @@ inline upload(request) {
   uploading = uploading | pack
 }
 
+#define GOES_ON (request != SYNC_B || !told_unsaved)
+
 proctype owner(byte request) {
   byte pack;
+  bit is_ticket; /* the pack on its way is its own ticket */
   atomic {
     request != A_AGAIN || HAS(log.queued, SYNC_A) && !WITHIN(A, log.trunk) ->
     if
@@ -307,13 +320,20 @@ proctype owner(byte request) {
     :: request == SYNC_A -> damaged = true; holds[request] = 0; printf("A's pack is damaged\n")
     :: skip
     fi;
+    if
+    :: is_ticket = true
+    :: skip
+    fi;
     upload(request);
     printf("request %d asks for %d, and packs %d\n", request, asks[request], holds[request])
   }
   do
-  :: d_step { uploading & pack -> uploading = uploading & ~pack; stored = stored | pack }
-  :: d_step { IS_DURABLE(pack) && !(tickets & pack) && MAY_POST(request) -> tickets = tickets | pack; printf("request %d posts a ticket\n", request) }
-  :: d_step { floor && pack & FIRST_EPOCH & ~uploading && !HAS(log.queued, request) -> upload(request) }
+  :: d_step { uploading & pack -> uploading = uploading & ~pack; stored = stored | pack; tickets = tickets | is_ticket * pack; is_ticket = false }
+  :: d_step { GOES_ON && IS_DURABLE(pack) && !(tickets & pack) && MAY_POST(request) -> tickets = tickets | pack; printf("request %d posts a ticket\n", request) }
+  :: d_step { GOES_ON && floor && pack & FIRST_EPOCH & ~uploading && !HAS(log.queued, request) -> upload(request) }
+#ifdef GIVE_UP
+  :: d_step { request == SYNC_B && !told_unsaved && !MAY_LAND(request) -> told_unsaved = true; printf("B's laptop says not saved\n") }
+#endif
   :: atomic {
        IS_SAVED(request) ->
        printf("request %d says saved\n", request);
@@ -341,6 +361,7 @@ proctype pusher() {
 
 inline enqueue(request, epoch) {
   printf("request %d is queued\n", request);
+  NEVER(unsaved_untruly, request == SYNC_B && told_unsaved);
   NEVER(queued_twice, HAS(log.queued, request));
   log.queued = log.queued | BIT(request);
   log.files = log.files | PACK(request, epoch);
@@ -541,6 +562,6 @@ init {
   :: timeout -> break
   od;
   /* Nobody has anything left to do, and the owners have long gone. */
-  NEVER(left_unsaved, !restored && !WITHIN(BIT(SYNC_A) | BIT(SYNC_B), told_saved));
+  NEVER(left_unsaved, !restored && !WITHIN(BIT(SYNC_A) | BIT(SYNC_B), told_saved | told_unsaved << SYNC_B));
   NEVER(left_unmerged, QUEUE(log) != 0)
 }
