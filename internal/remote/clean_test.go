@@ -102,7 +102,7 @@ func TestCleanRemovesAbandonedFilesAfterTheGrace(t *testing.T) {
 		o.Must(o.Host.Put(t.Context(), "packs/README", []byte("not ours")))
 		kept := len(o.files())
 		o.abandon()
-		o.Must(o.Host.Put(t.Context(), someTicket.String(), nil))
+		o.Must(o.Host.Put(t.Context(), someTicket.Name(0), nil))
 		before := o.files()
 		if c := o.clean(time.Hour); c.Removed.Files+c.Tickets != 0 || c.Spared.Files != 1 || string(o.files()["manifest"]) != string(before["manifest"]) {
 			t.Fatalf("within the grace: %+v, or a swap with nothing to free", c)
@@ -189,7 +189,7 @@ func TestCleanSparesThePackOfALiveTicket(t *testing.T) {
 	inOffice(t, func(t *testing.T, o *office) {
 		o.Must(o.Host.Put(t.Context(), someTicket.Entry.File.String(), []byte("a pack")))
 		link := &sim.Tap{Bucket: o.Host, Before: func(string, string) error {
-			return o.Host.Put(t.Context(), someTicket.String(), nil)
+			return o.Host.Put(t.Context(), someTicket.Name(0), nil)
 		}}
 		if c, err := o.Via(link).Clean(upkeep.CleanOptions{}); err != nil || c.Spared.Files != 1 {
 			t.Fatal(c, err)

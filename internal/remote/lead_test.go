@@ -7,6 +7,7 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/lab/sim"
+	"tabletrail/internal/remote/format"
 	"tabletrail/internal/remote/land"
 )
 
@@ -112,7 +113,7 @@ func TestTicketOfAKilledSyncLandsWholeOrExpires(t *testing.T) {
 			w.Go(0, func() { _, _ = killed.Sync() })
 			time.Sleep(2 * time.Second)
 			killed.Kill()
-			w.want(len(w.Files("inbox/")) == 1, "the inbox has %v", w.Files("inbox/"))
+			w.want(len(w.Files("packs/0/")) == 1, "the inbox has %v", w.Files("packs/0/"))
 			time.Sleep(wait)
 			w.sync(next, land.Landed)
 			w.Calm()
@@ -122,17 +123,18 @@ func TestTicketOfAKilledSyncLandsWholeOrExpires(t *testing.T) {
 	}
 }
 
-// A laptop may be closed the moment that it is saved, and then never removes its ticket. Every listing carries those.
-func TestLanderRemovesTicketsThatWereLeft(t *testing.T) {
+func TestTicketsAreNeverDeletedAndNoFolderGetsLong(t *testing.T) {
 	t.Parallel()
 	playTeam(t, sim.Config{Large: true}, 110, func(w team) {
-		for _, l := range w.laptops[10:] {
-			l.Sabotage = func(verb, _ string) (sim.Fault, bool) { return sim.Dropped, verb == "delete" }
-		}
+		deletes := w.Count("delete requests")
 		w.trickle(w.laptops[:10], 10*time.Millisecond, 4*time.Second)
 		time.Sleep(time.Second)
 		w.trickle(w.laptops[10:], 200*time.Millisecond, 4*time.Second)
 		time.Sleep(20 * time.Second)
-		w.want(len(w.Files("inbox/")) < 40, "after 100 syncs in 20 s, the inbox has %d files", len(w.Files("inbox/")))
+		for folder := range uint64(4) {
+			files := len(w.Files(format.InboxPrefix(folder)))
+			w.want(files > 0 && files < 40, "after 100 syncs in 20 s, folder %d has %d files", folder, files)
+		}
+		w.want(w.Count("delete requests") == deletes, "a sync deleted a file")
 	})
 }

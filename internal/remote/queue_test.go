@@ -210,7 +210,7 @@ func TestLanderQueuesNoTicketThatBuildsOnLostWork(t *testing.T) {
 		posted := make(chan struct{})
 		var once sync.Once
 		link := &sim.Tap{Bucket: o.Host, Before: func(kind, name string) error {
-			if kind == "put" && strings.HasPrefix(name, format.InboxFolder) {
+			if kind == "put" && strings.HasPrefix(name, format.InboxPrefix(0)) {
 				once.Do(func() { close(posted) })
 			}
 			if kind == "get" && name != format.ManifestName {

@@ -15,10 +15,10 @@ import (
 )
 
 func sampleLog() ([]Span, []*Record) {
-	f := File{FileName{3, ID{1}}, 10, 200, Digest{2}}
+	f := File{FileName{Epoch: 3, ID: ID{1}}, 10, 200, Digest{2}}
 	return []Span{{f, 1, 1, 16}, {f, 0, 17, 20}}, []*Record{
 		{Generation: 21, ID: ID{3}, Packs: []File{f}, Inline: []byte("pack"), Moves: []Move{{"main", chunk.Hash{4}}, {Ref: "review/a"}}},
-		{Generation: 22, Verdicts: []Verdict{{Request: ID{5}, Outcome: InReview, Branch: "review/b", Clashes: 2, Held: 3}, {Request: ID{6}, Outcome: SetAside, Reason: "torn"}}, Entries: []Entry{{Request: ID{7}, File: f}}},
+		{Generation: 22, Verdicts: []Verdict{{Request: ID{5}, Outcome: InReview, Branch: "review/b", Clashes: 2, Held: 3}, {Request: ID{6}, Outcome: SetAside, Reason: "torn"}}, Entries: []Entry{{Request: ID{7}, File: f}, postedPack.Entry}},
 	}
 }
 
@@ -80,21 +80,40 @@ func FuzzIndex(f *testing.F) {
 	})
 }
 
+var postedPack = PackTicket(ID{1}, 2, Posting{Folder: 3, Searched: 7, Base: Mark{4, ID{5}}, Size: 9, Sum: Digest{6}})
+
+func sampleTickets() map[string]Ticket {
+	again := postedPack
+	again.Searched++
+	large := Ticket{7, Entry{Request: ID{1}, File: File{FileName: FileName{Epoch: 2, ID: ID{3}}, Size: 9}, IsList: true}, Mark{4, ID{5}}}
+	return map[string]Ticket{postedPack.Entry.File.String(): postedPack, again.Name(8): again, large.Name(8): large}
+}
+
+func TestATicketsNameSaysAllOfIt(t *testing.T) {
+	for name, want := range sampleTickets() {
+		if got, ok := ListedTicket(bucket.File{Name: name, Size: 9}); !ok || got != want {
+			t.Errorf("%s was read as %+v", name, got)
+		}
+	}
+}
+
 func FuzzTicket(f *testing.F) {
-	f.Add(Ticket{7, Entry{Request: ID{1}, File: File{FileName: FileName{2, ID{3}}, Size: 9}}, Mark{4, ID{5}}}.String())
-	f.Add(FileName{2, ID{3}}.String())
-	f.Add(OfferName(7, ID{4}))
+	for name := range sampleTickets() {
+		f.Add(name)
+	}
+	f.Add(FileName{Epoch: 2, ID: ID{3}}.String())
+	f.Add(Offer{7, ID{4}}.Name(1))
 	f.Fuzz(func(t *testing.T, name string) {
-		asked, isTicket := ParseTicket(name)
+		asked, isTicket := ListedTicket(bucket.File{Name: name, Size: 9})
 		_, isFile := ParseFileName(name)
-		if isFile && bucket.CheckName(name) != nil || isTicket && bucket.CheckName(asked.String()) != nil || isTicket && (isFile || bucket.CheckName(asked.Entry.File.String()) != nil) {
+		if isFile && (bucket.CheckName(name) != nil || IsNotice(name)) || isTicket && bucket.CheckName(asked.Entry.File.String()) != nil {
 			t.Fatalf("%q was accepted", name)
 		}
 	})
 }
 
 func FuzzList(f *testing.F) {
-	name := FileName{3, ID{1}}
+	name := FileName{Epoch: 3, ID: ID{1}}
 	f.Add(EncodeList([]File{{FileName: name, Size: 9}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		packs, err := DecodeList(data, name)
@@ -132,7 +151,7 @@ func TestOversizedFilesAreRefusedInLittleMemory(t *testing.T) {
 }
 
 func FuzzShipment(f *testing.F) {
-	name := FileName{3, ID{1}}
+	name := FileName{Epoch: 3, ID: ID{1}}
 	s, list := NewShipment(name, []value.File{{Size: 9}, {Size: PieceSize}})
 	f.Add(list)
 	f.Add(s.Ticket())

@@ -13,76 +13,93 @@ import (
 	"tabletrail/internal/remote/format"
 )
 
-// countedLists is a host that counts its listings.
-type countedLists struct {
+// countedNames is a host that counts the names that it lists.
+type countedNames struct {
 	bucket.Bucket
-	lists atomic.Int64
+	names atomic.Int64
 }
 
-func (c *countedLists) List(ctx context.Context, prefix string) (bucket.Listing, error) {
-	c.lists.Add(1)
-	return c.Bucket.List(ctx, prefix)
+func (c *countedNames) List(ctx context.Context, prefix string) (bucket.Listing, error) {
+	listing, err := c.Bucket.List(ctx, prefix)
+	c.names.Add(int64(len(listing.Files)))
+	return listing, err
 }
 
-func entryOf(request format.ID) format.Entry {
-	return format.Entry{Request: request, File: format.File{FileName: format.FileName{ID: request}, Size: 1}}
+// postPack stores a pack whose name says that it has 4 bytes.
+func postPack(t *testing.T, host bucket.Bucket, folder uint64, n int, pack string) {
+	ticket := format.PackTicket(format.ID{1, byte(n), byte(n >> 8)}, 0, format.Posting{Folder: folder, Searched: 1, Size: 4})
+	must.Do(host.Put(t.Context(), ticket.Entry.File.String(), []byte(pack)))
+}
+
+func viewOf(in format.Inbox) *remote.View {
+	return &remote.View{Manifest: &format.Manifest{Inbox: in}}
 }
 
 // In a crowd, listings are so long that they would keep the lander's swaps from getting through.
 func TestLanderListsSeldomOnlyInACrowd(t *testing.T) {
-	for tickets, want := range map[int]struct{ least, most int64 }{crowd: {50, 200}, 1200: {2, 4}} {
+	for tickets, want := range map[int]struct{ least, most int64 }{96: {50, 200}, 1200: {2, 6}} {
 		synctest.Test(t, func(t *testing.T) {
-			host := &countedLists{Bucket: bucket.NewMemory()}
+			host := &countedNames{Bucket: bucket.NewMemory()}
 			for n := range tickets {
-				who := format.ID{1, byte(n), byte(n >> 8)}
-				waiting := format.Ticket{Searched: 1, Entry: entryOf(who)}
-				must.Do(host.Put(t.Context(), waiting.String(), nil))
+				postPack(t, host, 0, n, "pack")
 			}
 			in := newInbox(&remote.Client{Bucket: host})
+			in.follow(viewOf(format.Inbox{}))
 			in.watch(t.Context())
-			time.Sleep(2*format.RenewEvery + time.Second)
+			time.Sleep(7 * time.Second)
 			in.unwatch()
-			if lists := host.lists.Load(); lists < want.least || lists > want.most {
+			if lists := host.names.Load() / int64(tickets); lists < want.least || lists > want.most {
 				t.Errorf("with %d tickets there were %d listings, want %d to %d", tickets, lists, want.least, want.most)
 			}
 		})
 	}
 }
 
-func TestRenewalKeepsItsNameUntilTheLogHasMovedFar(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		client := &remote.Client{Bucket: bucket.NewMemory(), Options: remote.Options{Trace: t.Logf}}
-		s := &submission{client: client, request: &remote.Request{ID: format.ID{1}}, entry: entryOf(format.ID{1})}
-		var posted notice
-		renew := func(searched uint64) bucket.Listing {
-			time.Sleep(format.RenewEvery)
-			s.request.Searched = searched
-			posted.post(t.Context(), client, s.ticketToPost().String())
-			posted.writing.Join()
-			return must.Get(client.Bucket.List(t.Context(), format.InboxFolder))
-		}
-		first := renew(1).Files[0].Name
-		for searched := range uint64(10) {
-			if l := renew(2 + searched); len(l.Files) != 1 || l.Files[0].Name != first || !format.IsLive(l.Files[0], l) {
-				t.Fatalf("after a renewal of %s, the inbox has %v", first, l.Files)
+func TestLanderFindsASlowUploadInAFolderThatTheInboxHasLeft(t *testing.T) {
+	for _, delay := range []time.Duration{100 * time.Millisecond, time.Second, 4 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			host := bucket.NewMemory()
+			in := newInbox(&remote.Client{Bucket: host})
+			in.follow(viewOf(format.Inbox{}))
+			in.watch(t.Context())
+			defer in.unwatch()
+			for folder := range uint64(5) {
+				in.follow(viewOf(format.Inbox{Folder: folder}))
 			}
-		}
-		if l := renew(format.TicketHorizon / 2); len(l.Files) != 2 {
-			t.Fatalf("half way to the horizon, the inbox has %v", l.Files)
-		}
-	})
+			time.Sleep(delay)
+			postPack(t, host, 0, 1, "pack")
+			time.Sleep(delay + format.LeastPoll)
+			if len(in.listed()) != 1 {
+				t.Errorf("an upload that was %v late was not found in as long again", delay)
+			}
+		})
+	}
 }
 
-func TestListingFindsATicketAcrossTheTurnOfAFolderAndNoOlderOne(t *testing.T) {
+func TestAListingHasOnlyNewAndWholeTickets(t *testing.T) {
+	host := &countedNames{Bucket: bucket.NewMemory()}
+	for folder := range 20 {
+		postPack(t, host, uint64(folder), folder, "pack")
+	}
+	postPack(t, host, 1, 99, "pa")
+	in := newInbox(&remote.Client{Bucket: host})
+	in.follow(viewOf(format.Inbox{Folder: 1}))
+	must.Do(in.listOnce(t.Context()))
+	if names, found := host.names.Load(), in.listed(); names != 2 || len(found) != 1 || found[0].Entry.Request != (format.ID{1, 1}) {
+		t.Errorf("%d names were listed, with the tickets %v", names, found)
+	}
+}
+
+func TestAnOfferEndsOnceALanderHasWantedNone(t *testing.T) {
 	host := bucket.NewMemory()
-	ticket := format.Ticket{Searched: 255, Entry: entryOf(format.ID{1})}
-	must.Do(host.Put(t.Context(), ticket.String(), nil))
-	for generation, want := range map[uint64]int{255: 1, 256: 1, 271: 1, 272: 0, 100_000: 0} {
+	offer := format.Offer{Generation: 7, Laptop: format.ID{1}}
+	must.Do(host.Put(t.Context(), offer.Name(0), nil))
+	for from, want := range map[uint64]format.ID{7: offer.Laptop, 8: {}} {
 		in := newInbox(&remote.Client{Bucket: host})
-		in.generation.Store(generation)
+		in.follow(viewOf(format.Inbox{OffersFrom: from}))
 		must.Do(in.listOnce(t.Context()))
-		if found := len(in.listed()); found != want {
-			t.Errorf("at generation %d a listing found %d tickets, want %d", generation, found, want)
+		if got := in.offer(); got != want {
+			t.Errorf("with offers from generation %d, that of generation 7 gave %v", from, got)
 		}
 	}
 }
