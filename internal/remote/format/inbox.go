@@ -19,9 +19,9 @@ const (
 	// LanderLife is the age, by the host's clock, at which a lander's last swap shows that it has gone.
 	LanderLife = 6 * time.Second
 
-	// Landers pass over what is older than TicketLife, by the host's clock. That is never proof that a ticket can't
-	// land. A laptop that still waits posts another after RenewEvery.
+	// TicketLife is the age, by that clock, from which landers pass a ticket over. That is never proof that it can't land.
 	TicketLife = 10 * time.Second
+	// RenewEvery is how often a laptop that still waits posts another.
 	RenewEvery = 3 * time.Second
 )
 

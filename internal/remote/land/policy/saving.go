@@ -59,13 +59,19 @@ func (s *State) stepCandidate() {
 	switch {
 	case s.manifestIsStale():
 		s.poll()
-	case s.work.Own && (s.onPoorLink() || s.isPassedOver() && !s.work.Listed):
-		s.swap(Swap{})
-	case s.work.Own && s.work.Offer != format.ID{} && s.work.Offer != s.host.Lander:
-		s.swap(Swap{Lander: s.work.Offer, Merges: true})
 	case s.work.Own:
-		s.swap(Swap{Lander: s.config.Me})
+		s.swap(s.candidatesSwap())
 	}
+}
+
+func (s *State) candidatesSwap() Swap {
+	switch {
+	case s.onPoorLink() || s.isPassedOver() && !s.work.Listed:
+		return Swap{}
+	case s.work.Offer != format.ID{} && s.work.Offer != s.host.Lander:
+		return Swap{Lander: s.work.Offer, Merges: true}
+	}
+	return Swap{Lander: s.config.Me}
 }
 
 // catchUpBesideSearch starts the downloads while a candidate still looks for its work's base in the log. It waits a
