@@ -81,6 +81,9 @@ func (client *Client) readManifest(ctx context.Context, get manifestGetter, mayA
 	least := client.newest
 	began := time.Now()
 	client.mu.Unlock()
+	if known == nil && client.Repo != nil && !client.Options.OnlyChecks {
+		defer client.askAheadIfHome(ctx)()
+	}
 	var unchanged bucket.Version
 	if known != nil {
 		unchanged = known.Version
