@@ -57,6 +57,12 @@ type retrier struct {
 	swapStalls atomic.Int32 // stalled swaps since answers were last quick
 }
 
+// ListsEarly reports whether a bucket from Retry is a disk. A file there can be listed a moment before it is durable.
+func ListsEarly(b Bucket) bool {
+	r := retrierOf(b)
+	return r != nil && r.opt.Local
+}
+
 // retrierOf returns the bucket from Retry that b is, or that its method Unwrap leads to, or nil.
 func retrierOf(b Bucket) *retrier {
 	if wrapper, ok := b.(interface{ Unwrap() Bucket }); ok {

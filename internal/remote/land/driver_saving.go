@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tabletrail/internal/base/async"
+	"tabletrail/internal/bucket"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/remote/land/policy"
@@ -132,6 +133,11 @@ func (d *driver) prepareEntry(ctx context.Context) error {
 }
 
 func (d *driver) postTicket(ctx context.Context) error {
+	if !d.own.hasEntry() && bucket.ListsEarly(d.client.Bucket) {
+		if err := d.prepareEntry(ctx); err != nil {
+			return err
+		}
+	}
 	if d.own.hasEntry() {
 		d.posting = d.postNotice(ctx, d.own.ticketToPost().Name(d.view.Inbox.Folder))
 		return nil
