@@ -76,8 +76,8 @@ func TestCleanupFencesOffAPostedPackThatWasNeverQueued(t *testing.T) {
 }
 
 func TestARefusedPackIsNotSavedOnlyIfNoAttemptMayHaveStoredIt(t *testing.T) {
-	for first, unknown := range map[error]bool{bucket.ErrDenied: false, bucket.ErrNotSent: false, errors.New("the answer was lost"): true} {
-		inOffice(t, func(t *testing.T, o *office) {
+	inOffice(t, func(t *testing.T, o *office) {
+		for first, unknown := range map[error]bool{bucket.ErrDenied: false, bucket.ErrNotSent: false, errors.New("the answer was lost"): true} {
 			laptop := o.stale(1)[0]
 			o.Must(laptop.Commit(sim.Noise(7, -1000, packRows, 100)))
 			var puts atomic.Int64
@@ -93,8 +93,8 @@ func TestARefusedPackIsNotSavedOnlyIfNoAttemptMayHaveStoredIt(t *testing.T) {
 			if err == nil || errors.Is(err, remote.ErrUnknown) != unknown {
 				t.Errorf("after %q and a refusal, the sync ended with: %v", first, err)
 			}
-		})
-	}
+		}
+	})
 }
 
 func TestARecoveryFromALostLogFindsAPackThatWasItsOwnTicket(t *testing.T) {

@@ -18,10 +18,10 @@ busy() {
   done
   is_saved || touch ran-out
 }
-has_tickets() { (( $(http "$url/surveys?list-type=2&prefix=rivers/inbox/" | grep -o '<Key>' | wc -l) >= 3 )); }
+has_tickets() { (( $(http "$url/surveys?list-type=2&prefix=rivers/packs/0/" | grep -o '<Key>' | wc -l) >= 4 )); } # Ana's and theirs
 rule link hold 'PUT .*/manifest'; begin ana sync; caught link
 save c1 "INSERT INTO t VALUES (3, 'town')"
-rule link hold 'GET .*inbox'; within 15 eval 'test -e link.caught || is_saved' || broke "she never lists"
+rule link hold 'GET .*prefix=rivers%2Fpacks'; within 15 eval 'test -e link.caught || is_saved' || broke "she never lists"
 touch syncs; for n in 1 2 3; do busy $n & others="${others:-} $!"; done
 within 15 eval 'has_tickets || is_saved' || broke "no ticket"
 lift link; wait $others
