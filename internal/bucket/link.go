@@ -75,6 +75,7 @@ func (e *latency) add(d time.Duration) {
 		e.spread = d / 4
 		return
 	}
+	d = min(d, stallScale*max(e.limit(), leastPatience)) // or one short sleep would make all later stalls as long
 	e.spread += ((d - e.mean).Abs() - e.spread) / 4
 	e.mean += (d - e.mean) / 8
 }
