@@ -45,6 +45,9 @@ func (client *Client) askForMarker(ctx context.Context, home format.Home) (bool,
 // askAheadIfHome asks what a laptop at a new address would otherwise ask after its first read of the manifest, if that
 // is as it expects. The function that it returns waits for the answer, or gives it up if that read has failed.
 func (client *Client) askAheadIfHome(ctx context.Context) (end func()) {
+	if client.Repo == nil || client.Options.OnlyChecks {
+		return func() {}
+	}
 	client.mu.Lock()
 	identity := client.Identity
 	client.mu.Unlock()

@@ -81,12 +81,11 @@ func (client *Client) readManifest(ctx context.Context, get manifestGetter, mayA
 	least := client.newest
 	began := time.Now()
 	client.mu.Unlock()
-	if known == nil && client.Repo != nil && !client.Options.OnlyChecks {
-		defer client.askAheadIfHome(ctx)()
-	}
 	var unchanged bucket.Version
 	if known != nil {
 		unchanged = known.Version
+	} else {
+		defer client.askAheadIfHome(ctx)()
 	}
 	got, err := get(ctx, unchanged)
 	v := &View{Version: got.Version, hostTime: got.Now, ReadAt: time.Now(), lag: time.Second + time.Since(began), stored: got.Modified}
