@@ -75,7 +75,8 @@ func TestBatchThatWouldDropSavedWorkFailsItsCheck(t *testing.T) {
 
 func TestNothingIsBuiltOnABatchThatRestsOnADroppedOne(t *testing.T) {
 	for _, won := range []bool{true, false} {
-		first, second, third := &Batch{}, &Batch{refs: history.Refs{repo.MainBranch: {2}}}, &Batch{}
+		first, third := &Batch{}, &Batch{}
+		second := &Batch{refs: history.Refs{repo.MainBranch: {2}}}
 		m := Merger{ahead: []*Batch{first, second}, growing: third}
 		first.won.Store(won)
 		first.Drop()
