@@ -278,15 +278,13 @@ func (o *overwriting) present(row []value.Value, sources []int) []value.Value {
 // followed to a former key. Such rows are somebody else's if anybody else has added rows.
 func (o *overwriting) searchLoads(head *origin.Record, committed tree.Tree) error {
 	w := o.im.work
-	commits, err := w.Repo.Graph.Ancestry().MissingOf(history.Editing(history.RefTo(head.Layout)), w.Head)
-	if err != nil {
+	first, err := w.Repo.Graph.First(history.Editing(history.RefTo(head.Layout)), w.Head, func(c *history.Commit) bool {
+		return c.Author != o.im.who.Author && o.mayAdd(c, head.Layout)
+	})
+	if first == nil {
 		return err
 	}
-	at := slices.IndexFunc(commits, func(c *history.Commit) bool { return c.Author != o.im.who.Author && o.mayAdd(c, head.Layout) })
-	if at < 0 {
-		return nil
-	}
-	s := step{when: "in rows that may have been added " + origin.Credit(commits[at]), isOthers: true}
+	s := step{when: "in rows that may have been added " + origin.Credit(first), isOthers: true}
 	for change, err := range tree.Diff(o.current, o.rows) {
 		if err == nil && change.Old != nil && !o.written[maphash.Bytes(o.seed, change.Key)] {
 			row, rowErr := origin.Row(o.layout, committed, change.Key)

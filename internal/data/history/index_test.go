@@ -61,7 +61,12 @@ func answers(g *history.Graph, ours, theirs []*history.Commit, key []byte, since
 		}
 		return passed
 	}
+	var first chunk.Hash
+	if c := must.Get(g.First(history.EditingRows(key), theirs[0], editsRow)); c != nil {
+		first = c.Hash
+	}
 	return fmt.Sprintln(
+		first,
 		only(history.EditingRows(key), editsRow),
 		only(history.MadeBetween(since, time.Time{}), func(c *history.Commit) bool { return !c.Time.Before(since) }),
 		only(history.HashedBetween(chunk.Hash{}, chunk.Hash{0x40}), func(c *history.Commit) bool { return c.Hash[0] < 0x40 }),

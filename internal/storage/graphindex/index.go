@@ -167,6 +167,21 @@ func (x *Index) Place(height uint64, h chunk.Hash, memo *Memo) (_ Place, found b
 	return Place{Position: int(n >> 1), Closed: n&1 == 1}, true, nil
 }
 
+// ByHeight calls visit for each node, from the lowest, for as long as that returns true and no error.
+func (x *Index) ByHeight(visit func(height uint64, position int) (bool, error)) error {
+	cursor := x.places.Cursor()
+	for cursor.Next() {
+		n, _ := binary.Uvarint(cursor.Value())
+		if int(n>>1) >= x.Len {
+			continue
+		}
+		if more, err := visit(binary.BigEndian.Uint64(cursor.Key()), int(n>>1)); !more || err != nil {
+			return err
+		}
+	}
+	return cursor.Err()
+}
+
 // At returns the node at a position.
 func (x *Index) At(position int) (Node, error) {
 	value, _, err := x.row.Get(positionKey(position))
