@@ -87,6 +87,7 @@ func (s *Session) engine(ctx context.Context) (*engine, error) {
 	e.state = s.txn.state
 	e.conn.SetInterrupt(ctx)
 	e.tables.Begin(ctx, e.state.Editor)
+	e.tables.Lazy = e.state.past
 	return e, nil
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"tabletrail/internal/data/merge/counts"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/query/scan"
 	"tabletrail/internal/repo"
 )
 
@@ -19,6 +20,8 @@ type State struct {
 	// Editor holds the tables. It may be replaced, for instance by one with another catalog.
 	Editor *table.Editor
 
+	// past is set for a revision that is not built. Work.Data and Editor then have no rows: see whole.
+	past scan.Lazy
 	// added holds what the transaction has added to counts. It joins Work's facts when the state is saved.
 	added counts.Recorder
 	// inserts is emptied by whatever changes rows without a write.Writer.
@@ -61,7 +64,7 @@ func (s *State) Part(name string) Part { return s.parts[name] }
 
 func (s *State) clone() *State {
 	work := *s.Work
-	clone := &State{Work: &work, Editor: s.Editor.Clone(), added: s.added.Clone(), inserts: s.inserts, parts: maps.Clone(s.parts)}
+	clone := &State{Work: &work, Editor: s.Editor.Clone(), past: s.past, added: s.added.Clone(), inserts: s.inserts, parts: maps.Clone(s.parts)}
 	for name, part := range s.parts {
 		clone.parts[name] = part.Clone()
 	}

@@ -10,7 +10,6 @@ import (
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/query/write"
 	"tabletrail/internal/repo"
-	"tabletrail/internal/storage/chunk"
 )
 
 // A transaction is all that a session has done and not yet saved. Every call runs in one.
@@ -40,12 +39,8 @@ func (s *Session) start(ctx context.Context, lock bool) (t *transaction, err err
 		work, err = s.repo.View()
 	}
 	if err == nil && s.options.At != "" {
-		if work.Head, err = work.Resolve(s.options.At); err == nil {
-			work.Merge = chunk.Hash{}
-			work.Data, err = s.repo.Graph.Snapshot(ctx, work.Head)
-		}
-	}
-	if err == nil {
+		t.first, err = stateAt(ctx, work, s.options.At)
+	} else if err == nil {
 		t.first, err = newState(ctx, work)
 	}
 	t.state = t.first

@@ -77,7 +77,11 @@ func (e *engine) virtual(name string) *Virtual {
 
 func (e *engine) source(v *Virtual) scan.Source {
 	source := scan.Source{Rows: func(ctx context.Context, given []value.Value) iter.Seq2[scan.Row, error] {
-		return v.Rows(ctx, e.state, given)
+		state, err := e.state.whole(ctx)
+		if err != nil {
+			return func(yield func(scan.Row, error) bool) { yield(scan.Row{}, err) }
+		}
+		return v.Rows(ctx, state, given)
 	}}
 	for i, c := range v.Columns {
 		source.Columns = append(source.Columns, table.Column{Name: c.Name, Type: c.Type, Collate: c.Collate})

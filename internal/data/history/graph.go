@@ -37,7 +37,8 @@ type Graph struct {
 	rekeyings sync.Map
 	// unnamed has the hash of the tables that were built for each commit which names none.
 	unnamed sync.Map
-	// catalog is the one that was asked for last.
+	// catalog and version are those that were asked for last.
+	version  atomic.Pointer[Version]
 	catalog  atomic.Pointer[table.Catalog]
 	scanners sync.Pool
 

@@ -37,18 +37,22 @@ func (g *Graph) newSourceList(catalog *table.Catalog) *sourceList {
 // sourcesAlong returns the list for a route. A table that a commit holds whole has only what follows that.
 func (g *Graph) sourcesAlong(r route, catalog *table.Catalog) (*sourceList, error) {
 	list := g.newSourceList(catalog)
+	return list, list.addRoute(r)
+}
+
+func (list *sourceList) addRoute(r route) error {
 	for _, c := range r.undo {
 		if err := list.add(c); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	list.count(list.undone)
 	for _, c := range r.redo {
 		if err := list.add(c); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return list, nil
+	return nil
 }
 
 func (list *sourceList) count(lengths []int) {
@@ -57,7 +61,7 @@ func (list *sourceList) count(lengths []int) {
 	}
 }
 
-// add appends what a commit of the list's catalog applies: what it borrows, and then its own.
+// add appends what a commit applies to the tables that it declares alike: what it borrows, and then its own.
 func (list *sourceList) add(c *Commit) error {
 	list.count(list.starts)
 	for _, r := range c.Borrowed {
@@ -65,17 +69,22 @@ func (list *sourceList) add(c *Commit) error {
 			return err
 		}
 	}
+	if len(c.tables) == 0 {
+		return nil
+	}
+	alike, err := list.alikeIn(c)
 	for _, t := range c.tables {
-		switch {
-		case t.position >= len(list.tables) || t.IsZero():
-		case t.Whole:
-			list.tables[t.position] = nil
-		default:
-			sources := list.tables[t.position]
-			list.tables[t.position] = append(sources, source{t.Root, len(sources) - list.starts[t.position]})
+		if t.position >= len(alike) || alike[t.position] < 0 || t.IsZero() {
+			continue
+		}
+		at := alike[t.position]
+		if t.Whole {
+			list.tables[at] = nil
+		} else {
+			list.tables[at] = append(list.tables[at], source{t.Root, len(list.tables[at]) - list.starts[at]})
 		}
 	}
-	return nil
+	return err
 }
 
 func (list *sourceList) addRun(r Run) error {

@@ -58,23 +58,29 @@ func withRandomRow(t *testing.T, r *rand.Rand, data table.Snapshot, name string)
 	return must.Get(e.Snapshot(t.Context()))
 }
 
+// reshapingLine writes a line of commits that edit three tables, and now and then reshape one.
+func reshapingLine(t *testing.T, r *rand.Rand, g *history.Graph) []*history.Commit {
+	data := g.Env.Empty()
+	var line []*history.Commit
+	for n := range 120 {
+		name := []string{"x", "y", "z"}[r.IntN(3)]
+		if data.Catalog.Table(name) == nil || r.IntN(8) == 0 {
+			data = reshaped(t, r, data, name, n)
+		}
+		if data.Catalog.Table(name) != nil {
+			data = withRandomRow(t, r, data, name)
+		}
+		line = append(line, must.Get(g.Write(t.Context(), history.Draft{Parents: line[max(0, n-1):], Data: data})))
+	}
+	return line
+}
+
 func TestTablesAreBuiltBackwardsAcrossChangesOfSchema(t *testing.T) {
 	for seed := range uint64(30) {
 		r := rand.New(rand.NewPCG(seed, 5))
 		written := &chunk.Memory{}
 		g := history.New(table.NewEnv(written, t.TempDir, nil))
-		data := g.Env.Empty()
-		var line []*history.Commit
-		for n := range 120 {
-			name := []string{"x", "y", "z"}[r.IntN(3)]
-			if data.Catalog.Table(name) == nil || r.IntN(8) == 0 {
-				data = reshaped(t, r, data, name, n)
-			}
-			if data.Catalog.Table(name) != nil {
-				data = withRandomRow(t, r, data, name)
-			}
-			line = append(line, must.Get(g.Write(t.Context(), history.Draft{Parents: line[max(0, n-1):], Data: data})))
-		}
+		line := reshapingLine(t, r, g)
 		head := line[len(line)-1]
 		for back := 1; back < 50; back += 6 {
 			copied := &chunk.Memory{}

@@ -30,6 +30,8 @@ type Registry struct {
 	// Limited says that the statement being prepared has a LIMIT, min or max, and so may want only the first rows of an order.
 	Limited bool
 	Stats   *Stats
+	// Lazy, if it is set after Begin, has the rows, and the editor only their catalog.
+	Lazy Lazy
 
 	ctx    context.Context
 	editor *table.Editor
@@ -68,6 +70,7 @@ func (r *Registry) End() {
 	}
 	r.ctx = nil
 	r.editor = nil
+	r.Lazy = nil
 	r.joins = nil
 	r.Limited = false
 }

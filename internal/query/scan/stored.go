@@ -26,7 +26,7 @@ type stored struct {
 
 // entries returns the entries of the table's path number n.
 func (t *stored) entries(n int) (*tree.Editor, error) {
-	rows, err := t.registry.editor.Table(t.Name)
+	rows, err := t.registry.table(t.Name)
 	if err != nil {
 		return nil, err
 	}
@@ -38,6 +38,9 @@ func (t *stored) entries(n int) (*tree.Editor, error) {
 
 // Size estimates the number of a table's rows.
 func (r *Registry) Size(l *table.Layout) (int64, error) {
+	if r.Lazy != nil {
+		return r.Lazy.Size(r.ctx, l)
+	}
 	rows, err := (&stored{Layout: l, registry: r}).entries(0)
 	if err != nil {
 		return 0, err
@@ -49,7 +52,7 @@ func (r *Registry) Size(l *table.Layout) (int64, error) {
 
 // Count returns the number of rows in a table, and reads none.
 func (r *Registry) Count(name string) (int64, error) {
-	rows, err := r.editor.Table(name)
+	rows, err := r.table(name)
 	if err != nil {
 		return 0, r.fail(err)
 	}
@@ -126,10 +129,8 @@ func (c *cursor) start() error {
 	if c.done {
 		return nil
 	}
-	if c.walked != c.toVisit.path {
-		if err := c.open(); err != nil {
-			return err
-		}
+	if err := c.openRange(); err != nil {
+		return err
 	}
 	if c.plan.ordered && slices.ContainsFunc(c.predicates[:c.plan.fixed], func(t predicate) bool { return t.unsure }) {
 		return c.startSorted()
