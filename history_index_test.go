@@ -73,12 +73,36 @@ func compareIndexes(t *testing.T, dir string, seed uint64) {
 		q.graph.SharedDigests = true
 		q.checkAncestries()
 	})
+	checkOldRows(t, dir)
 	for line := range uint64(3) {
 		got := interrogate(t, dir, seed, func(q *inquiry) { q.index(rand.New(rand.NewPCG(seed, line)), line) })
 		for _, question := range slices.Sorted(maps.Keys(want)) {
 			if got[question] != want[question] {
 				t.Errorf("%s\nwith index %d:\n%s\nwith none, and every digest shared:\n%s", question, line, got[question], want[question])
 				return
+			}
+		}
+	}
+}
+
+// checkOldRows builds each row of each commit by itself, and holds it against the commit's tables in a second copy.
+func checkOldRows(t *testing.T, dir string) {
+	whole := must(tabletrail.Open(dir))
+	defer whole.Close()
+	db := must(tabletrail.Open(dir))
+	defer db.Close()
+	g := db.Repo().Graph
+	w := must(db.Repo().View())
+	check(g.Index(t.Context(), w.Head))
+	for _, c := range must(g.Ancestry().Missing(must(w.Heads())...)) {
+		for position, want := range must(whole.Repo().Graph.Snapshot(t.Context(), c)).Tables() {
+			for row := want.Rows.Cursor(); row.Next() && !want.Keyless(); {
+				fresh := history.New(g.Env)
+				fresh.AdoptIndex(g.IndexRoot())
+				got, _, err := must(must(fresh.Version(c)).Rows(t.Context(), position, row.Key())).Get(row.Key())
+				if !history.SameRow(got, row.Value()) {
+					t.Errorf("at %s, row %x of %s is %x, want %x: %v", nameOf(c), row.Key(), want.Name, got, row.Value(), err)
+				}
 			}
 		}
 	}
