@@ -63,6 +63,7 @@ So the reader goes through the packs from the last, and the writer makes the las
 ## Wrong guesses
 
 - **That the answers within one command can be trusted.** I left out a last listing, to save a round trip. But a lid can be closed for days in the middle of a command, and a host that was restored meanwhile gave a false `saved`. An upload of several requests now ends in a listing. One of a single request doesn't.
+  At first I sent again whatever that listing lacked, and the simulation found a sync that failed because cleanup kept taking it. The laptop now looks at the floor first.
 - **That a slice of a wrong size can be sent again.** A write replaces nothing, so the host said yes and kept the bad one. That was a second false `saved`. Such a file now gets a new name. The simulation found neither, since it restores no host and damages no pack.
 - **That a slow answer means a narrow link.** With a round trip of 3.2 s the gauge fell to one slice at a time, and a sync of 10 s had not ended after 150. The 3 s now stretch to three round trips, or to one and a half times a lone small write.
 - **That a part's speed can be judged by all that shared the link with it.** Counting the parts that started later made the window swing, up to parts of 62 KB that took 9 s. They now count only when it shrinks.

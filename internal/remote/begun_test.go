@@ -12,6 +12,7 @@ import (
 	"tabletrail/internal/lab/sim"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
+	"tabletrail/internal/remote/land"
 	"tabletrail/internal/remote/upkeep"
 	"tabletrail/internal/repo"
 )
@@ -143,6 +144,27 @@ func TestAnUploadStartsAgainIfASliceIsCutShort(t *testing.T) {
 		o.Must(o.Host.Put(t.Context(), short, []byte("TT")))
 		o.Via(farAway(o.Host, 999)).Save(nil)
 		o.Must(o.Host.Put(t.Context(), short, []byte("TT"))) // as on a host that replaces no file
+		o.ExpectHost(o.saved...)
+	})
+}
+
+func TestAnUploadStartsAgainIfCleanupTakesItMeanwhile(t *testing.T) {
+	inOffice(t, func(t *testing.T, o *office) {
+		janitor := o.Copy()
+		cleaned := &sim.Tap{Bucket: o.Host, Before: func(kind, name string) (err error) {
+			if kind == "list" && strings.HasPrefix(name, format.FilesFolder+"0-") {
+				_, err = janitor.Clean(upkeep.CleanOptions{})
+			}
+			return err
+		}}
+		o.saved = append(o.saved, sim.Noise(1, 1000, 40, 1000))
+		o.Must(o.Commit(o.saved[1]))
+		o.Must(o.Run(func(ctx context.Context, r *repo.Repo) error {
+			client, err := remote.New(r, repo.Origin, cleaned, remote.Options{LargestSlice: 10_000})
+			o.Must(err)
+			_, err = land.Sync(ctx, client, land.Options{Who: sim.Who()})
+			return err
+		}))
 		o.ExpectHost(o.saved...)
 	})
 }

@@ -54,8 +54,8 @@ type draft struct {
 // mostRounds bounds how often packs are sent that a listing then lacks.
 const mostRounds = 3
 
-// run returns once the host has every pack. If that rests on several answers, it ends in a listing, since the laptop may
-// have slept for days between them, and the host may have been restored.
+// run returns once the host has every pack, or has a floor over them that lets no swap name them. If the first rests on
+// several answers, it ends in a listing: the laptop may have slept for days between them, while the host was restored.
 func (p *packer) run(ctx context.Context) (Parcel, error) {
 	for range mostRounds {
 		parcel, err := p.round(ctx)
@@ -64,6 +64,10 @@ func (p *packer) run(ctx context.Context) (Parcel, error) {
 		}
 		found, err := p.find(ctx, parcel.Files)
 		if err != nil || slices.EqualFunc(found, parcel.Files, func(f transfer.File, sent format.File) bool { return f.Is(sent.Size) }) {
+			return parcel, err
+		}
+		v, err := p.client.ReadManifest(ctx)
+		if err != nil || !parcel.Nameable(v.Manifest) {
 			return parcel, err
 		}
 	}
