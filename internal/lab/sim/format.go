@@ -197,7 +197,9 @@ func readEntries(r *wire.Reader) (entries []entry) {
 func readInboxFolder(r *wire.Reader) (folder uint64) {
 	const inboxTag = 9
 	for range r.Count() {
-		if tag, data := r.Uint(), r.Text(); tag == inboxTag {
+		tag := r.Uint()
+		data := r.Text()
+		if tag == inboxTag {
 			folder = wire.NewReader([]byte(data)).Uint()
 		}
 	}
