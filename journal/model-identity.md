@@ -103,6 +103,7 @@ The first rows are of a merge that was half built. The commits are those of the 
 | 383e6065 | 70,288 from 310,000,001, cut short | plain | 8, which are below |
 | b16c8e3f | 10,000 from 320,000,001 | about all five hard things | 8, which are below |
 | 26851429 | 10,000 from 360,000,001 | about all five hard things | 5, which are below |
+| 13e3db9c | 5,000 from 380,000,001 | about all five hard things | 1, which is below |
 
 No sweep of 100,000 has yet been clean on this merge. The 27,005 clean stories were luck: the next sweep failed one story in 9,000.
 One from 340,000,001 was cut off without a count, and had no failure by then.
@@ -127,6 +128,7 @@ These were faults of the product.
 | 360007872 | a row twice | Both sides' queries made the same copy of a parent. Its child was left out of their tangle, so `base` orphaned it, and the next answer brought the copy back. | mended |
 | 360005422 | another parent | The base knew neither a child's reference nor a parent's code, and the two unknowns counted as equal. | mended |
 | 360003897, 360007013 | `trail_held` lacked a row | A recount that ended level was sought under the merged key, and not under its own. | mended |
+| 380001011 | another parent | A tangle brought back a sample and its jar. The sample's key followed a site that another answer had moved, and the jar's reference didn't. | mended |
 
 For the recount I also tried a simpler rule, that it clashes with a new key as any edit does. That made a child clash for following its parent, and did nothing for a table's new key. So the recount is now sought through the base's moves, or by its ID.
 

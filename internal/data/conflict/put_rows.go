@@ -73,18 +73,7 @@ func (o *Open) requireAllUnedited(ctx context.Context, placements []*placement) 
 
 // placementsOf returns what puts some of a conflict's rows as a side has them.
 func (o *Open) placementsOf(ctx context.Context, c *record.Conflict, members []record.Member, chosen choice) (placements []*placement, err error) {
-	merged, err := o.mergedReader(ctx)
-	if err != nil {
-		return nil, err
-	}
-	targets, err := o.targetsAmong(members, chosen.side)
-	if err != nil {
-		return nil, err
-	}
-	given := func(r reference) bool {
-		_, found := targets[r.target()]
-		return found
-	}
+	var following []*placement
 	for _, m := range members {
 		p := &placement{table: m.Table, Change: rowops.Change{Now: m.Sides[chosen.side]}}
 		p.lacking = sidesLacking(m)
@@ -98,14 +87,62 @@ func (o *Open) placementsOf(ctx context.Context, c *record.Conflict, members []r
 			p.Now.Data, err = rowops.WithMisfits(m.Table, p.Was.Data, p.Now)
 			p.Now.Key = p.Was.Key
 		case chosen.how != record.ByValue:
-			p.Now, err = o.withParentsNow(ctx, merged, m.Table, p.Now, given)
+			following = append(following, p)
 		}
 		if err != nil {
 			return nil, err
 		}
 		placements = append(placements, p)
 	}
-	return placements, nil
+	targets, err := o.targetsAmong(members, chosen.side)
+	if err != nil {
+		return nil, err
+	}
+	return placements, o.followParents(ctx, following, func(r reference) *placement {
+		if n, found := targets[r.target()]; found {
+			return placements[n]
+		}
+		return nil
+	})
+}
+
+// followParents gives some of a conflict's rows the references that they must have by now. among returns a parent that
+// is put with them, or nil. That one's key may hold a reference too, and so pass a change on.
+func (o *Open) followParents(ctx context.Context, rows []*placement, among func(reference) *placement) error {
+	merged, err := o.mergedReader(ctx)
+	if err != nil {
+		return err
+	}
+	parentNow := func(r reference) ([]value.Value, error) {
+		parent := among(r)
+		if parent == nil {
+			return o.parentNow(ctx, merged, r)
+		}
+		_, now, err := rowops.TargetsOf(r.link, rowops.Change{Now: parent.Now})
+		if err != nil || r.link.AsParent(now) == r.link.AsParent(r.values) {
+			return nil, err
+		}
+		return now, nil
+	}
+	shown := make([]rowops.Row, len(rows))
+	for n, p := range rows {
+		shown[n] = p.Now
+	}
+	for range o.editor.Catalog().Links() {
+		changed := false
+		for n, p := range rows {
+			now, err := o.redirected(p.table, shown[n], parentNow)
+			if err != nil {
+				return err
+			}
+			changed = changed || !now.Equal(p.Now)
+			p.Now = now
+		}
+		if !changed {
+			break
+		}
+	}
+	return nil
 }
 
 func sidesLacking(m record.Member) (lacking [3]bool) {
