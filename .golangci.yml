@@ -60,6 +60,7 @@ linters:
           allow:
             - tabletrail/internal/base
             - tabletrail/internal/storage/chunk
+            - tabletrail/internal/storage/delta
             - tabletrail/internal/storage/wire
             - tabletrail/internal/storage/tree
         table:

@@ -209,7 +209,7 @@ func open(dir string, o Options) (*Repo, error) {
 		return nil, err
 	}
 	r := &Repo{Dir: dir, FS: o.fs(), Store: chunks, Env: table.NewEnv(chunks, chunks.TempDir, o.Checks)}
-	r.Env.Trees.ReadInPlace(chunks.GetInto)
+	r.Env.Trees.ReviseWith(chunks)
 	r.Env.CheckViews = o.Views
 	r.Env.RenameInView = o.Renamer
 	r.Env.DrawDefault = o.Defaults

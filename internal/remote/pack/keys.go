@@ -6,7 +6,7 @@ import (
 
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/remote/pack/column"
-	"tabletrail/internal/storage/tree"
+	"tabletrail/internal/storage/delta"
 )
 
 const (
@@ -46,7 +46,7 @@ func newKeyWriter(classes []value.Class, keys int) *keyWriter {
 
 func (k *keyWriter) add(key []byte) {
 	first, start := 0, 0
-	common := tree.CommonPrefix(k.last, key)
+	common := delta.CommonPrefix(k.last, key)
 	rises := len(k.stepsAt) > 0 && bytes.Compare(key[common:], k.last[common:]) > 0
 	for rises && first < len(k.parts)-1 && k.parts[first].end <= common {
 		start = k.parts[first].end

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/value"
-	"tabletrail/internal/storage/tree"
+	"tabletrail/internal/storage/delta"
 )
 
 // leastKept is how many bytes of a text must stay for its edit to be written as a rewording.
@@ -28,7 +28,7 @@ func textOf(cell []byte) []byte {
 // reword reports whether a cell is mostly the text that it replaces.
 func reword(was, cell []byte) (r rewording, ok bool) {
 	old, text := textOf(was), textOf(cell)
-	r.start = tree.CommonPrefix(old, text)
+	r.start = delta.CommonPrefix(old, text)
 	for r.start+r.end < min(len(old), len(text)) && old[len(old)-1-r.end] == text[len(text)-1-r.end] {
 		r.end++
 	}

@@ -10,7 +10,6 @@ import (
 	"slices"
 
 	"tabletrail/internal/base/disk"
-	"tabletrail/internal/storage/chunk"
 )
 
 // Freed is what a collection gained.
@@ -218,10 +217,7 @@ func (c *collection) prepare(ctx context.Context, e effort) error {
 		}
 	}
 	slices.Reverse(going) // oldest first
-	added, err := c.copies.rewrite(ctx, going, func(p *pack, h chunk.Hash) (bool, error) {
-		i, _, ok := p.search(h)
-		return ok && c.live[p].has(i), nil
-	})
+	added, err := c.copies.rewrite(ctx, going, func(p *pack, number int, _ entry) bool { return c.live[p].has(number) })
 	c.packs, c.bring = slices.Concat(added, c.packs), append(c.bring, fileNames(added)...)
 	c.freed.Bytes = totalSize(c.start.journal.packs) - totalSize(c.packs)
 	return err
@@ -242,8 +238,8 @@ func (c *collection) keep(p *pack, dead []byte, changed bool) error {
 		c.bring = append(c.bring, name)
 	}
 	c.packs = append(c.packs, info)
-	// Only find may be called on it.
-	masked := &pack{packInfo: info, opened: p.opened, index: p.index, dead: dead, check: p.check}
+	// It shares the files of p, and is never closed.
+	masked := &pack{packInfo: info, dir: p.dir, opened: p.opened, index: p.index, dead: dead, check: p.check}
 	masked.frugal.Store(p.frugal.Load())
 	c.kept = append(c.kept, masked)
 	return nil

@@ -76,6 +76,8 @@ var scenarios = []struct {
 	{"collect", []step{grow(0, 100, false), grow(200, 240, false), grow(0, 98, false), grow(200, 210, true)}, []step{collect}},
 	{"trim", unevenPacks, []step{trim}},
 	{"revive", []step{grow(0, 30, false), grow(50, 52, false)}, []step{revive}},
+	{"patches", []step{grow(0, 40, false)}, []step{revise(0, 40, 1), revise(0, 30, 2), collect}},
+	{"patches of the dead", []step{grow(0, 30, false), grow(50, 52, false)}, []step{reviseTheDead}},
 }
 
 // prepare returns a disk on which the steps have run, all durable.
@@ -175,6 +177,8 @@ func TestScenariosReachWhatTheyAreNamedFor(t *testing.T) {
 			"collect":             gone && strings.Contains(fmt.Sprint(fileNames(after.journal.packs)), maskSuffix),
 			"trim":                gone && strings.Contains(fmt.Sprint(fileNames(after.journal.packs)), maskSuffix),
 			"revive":              gone && len(s.current().retired) > 0,
+			"patches":             gone && patchesIn(after.sources()) != nil,
+			"patches of the dead": gone && patchesIn(after.sources()) != nil,
 		}
 		if !reached[sc.name] {
 			t.Errorf("%s: went from %s to %s", sc.name, fileNames(before.journal.packs), fileNames(after.journal.packs))

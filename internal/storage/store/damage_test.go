@@ -164,10 +164,19 @@ func TestFormatIsPinned(t *testing.T) {
 	j := &journal{header: header{head{fileID{1}, 2, 3, h}, []packInfo{{fileID{4}, 5, 6, 7, fileID{8}, 9}}}}
 	j.data = j.encode()
 	d := (&Store{limits: &tiny}).newDraft()
-	must.Do(d.add(h, encodeRecord(nil, h, []byte("x")), true))
+	must.Do(d.add(entry{h, extent{hasRefs: true}}, encodeRecord(nil, h, []byte("x"))))
 	data := append(j.data, must.Get(j.encodeBatch(h, sources{d}))...)
 	data = append(data, j.receipt(len(data))...)
-	if got := fmt.Sprint(len(data), " ", chunk.Sum(data).Short()); got != "238 33771e50c392" {
+	if got := fmt.Sprint(len(data), " ", chunk.Sum(data).Short()); got != "238 1a9af96682d0" {
+		t.Errorf("got %s; a change of format takes a new version", got)
+	}
+}
+
+func TestPatchFormatIsPinned(t *testing.T) {
+	data := editionOf(leaf(1), 2)
+	e := entry{chunk.Sum(data), extent{off: 8, size: 9, isPatch: true}}
+	record := encodePatch(new([]byte), e.hash, data, &base{chunk.Sum(leaf(1)), leaf(1), address{1, 2, 1000}})
+	if got := fmt.Sprint(len(record), " ", chunk.Sum(e.appendTo(record)).Short()); got != "60 c3b55567b63b" {
 		t.Errorf("got %s; a change of format takes a new version", got)
 	}
 }

@@ -10,7 +10,7 @@
 //	tidy.lock   held while joining packs or collecting
 //	tmp/        a folder for each open Store that needed one, and the lock that shows it is alive
 //
-// Five rules keep it safe:
+// Six rules keep it safe:
 //
 //  1. A journal keeps every whole batch, and one with a torn tail never grows again. A new journal gets its name only
 //     once it and all that it names are durable. Files are removed only once that name is durable too.
@@ -20,6 +20,8 @@
 //  4. A collection hides every dead chunk, even in a pack that it keeps. So a chunk that was stored with all its
 //     descendants is never found without them.
 //  5. A mirror is made only once its journal's name is durable, and gets only bytes that the journal has synced.
+//  6. A chunk may be stored as a patch of one that is stored whole. Whatever keeps or publishes a patch keeps a whole
+//     copy of that base, so of two copies the whole one stays.
 //
 // docs/format.md has the bytes.
 package store

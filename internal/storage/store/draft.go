@@ -48,29 +48,32 @@ func (d *draft) path() string { return filepath.Join(d.spool.scratch.dir, d.spoo
 
 func (d *draft) shard(h chunk.Hash) *shard { return &d.shards[int(h[0])*len(d.shards)/256] }
 
-// add stores a record, unless the draft has the chunk. On failure the draft is as it was.
-func (d *draft) add(h chunk.Hash, record []byte, hasRefs bool) error {
+// add stores a record under the hash and flags of e, unless the draft has the chunk. On failure the draft is as it was.
+func (d *draft) add(e entry, record []byte) error {
 	if d.spool.size.Load() >= d.limits.packBytes || d.count.Load() >= d.limits.packChunks {
 		return errDraftFull
 	}
 	if err := d.spool.flush(d.limits.buffer); err != nil {
 		return err
 	}
-	sh := d.shard(h)
+	sh := d.shard(e.hash)
 	sh.Lock()
 	defer sh.Unlock()
-	if _, ok := sh.index.find(h); ok {
+	if _, ok := sh.index.find(e.hash); ok {
 		return nil
 	}
-	sh.index.add(entry{h, extent{d.spool.append(record), uint32(len(record)), hasRefs}})
+	e.off = d.spool.append(record)
+	e.size = uint32(len(record))
+	sh.index.add(e)
 	d.count.Add(1)
 	return nil
 }
 
-// weight returns how many bytes the draft would add to a journal, and whether it has gone to disk.
-func (d *draft) weight() (size int64, spilled bool) {
-	return d.spool.size.Load() + d.count.Load()*entrySize, d.spool.started.Load() > 0
-}
+// weight returns how many bytes the draft would add to a journal.
+func (d *draft) weight() int64 { return d.spool.size.Load() + d.count.Load()*entrySize }
+
+// spilled reports whether the draft has gone to disk, so that it will become a pack.
+func (d *draft) spilled() bool { return d.spool.started.Load() > 0 }
 
 // seal turns a draft that has chunks, and takes no more, into a durable pack. Reading goes on meanwhile.
 func (d *draft) seal() (packInfo, error) {

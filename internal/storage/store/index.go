@@ -73,8 +73,8 @@ func (p *pack) search(h chunk.Hash) (int, extent, bool) {
 		}
 		return p.interpolate(h)
 	}
-	from, to := d.bounds(order.Uint64(h[:]))
 	want := tagOf(h[:])
+	from, to := d.bounds(order.Uint64(h[:]), want)
 	for i, tag := range d.tags[from:to] {
 		if tag != want {
 			continue

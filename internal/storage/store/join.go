@@ -5,8 +5,6 @@ import (
 	"context"
 	"path/filepath"
 	"slices"
-
-	"tabletrail/internal/storage/chunk"
 )
 
 const (
@@ -92,11 +90,16 @@ func (s *Store) joinSmall(ctx context.Context, many int) error {
 	joined := &copier{store: s}
 	defer joined.close()
 	all := asSources(start.packs)
-	added, err := joined.rewrite(ctx, old, func(p *pack, h chunk.Hash) (bool, error) {
-		src, _, err := all.best(h)
-		return src == source(p), err
+	var failure error
+	added, err := joined.rewrite(ctx, old, func(p *pack, number int, e entry) bool {
+		if p.hidden(number) {
+			return false
+		}
+		src, _, err := all.best(e.hash)
+		failure = cmp.Or(failure, err)
+		return src == source(p)
 	})
-	if err != nil {
+	if err = cmp.Or(failure, err); err != nil {
 		return err
 	}
 	kept := slices.DeleteFunc(slices.Clone(start.journal.packs), func(info packInfo) bool {

@@ -22,7 +22,7 @@ import (
 // a receipt after it is damage, and one without is a torn tail. The CRC of a batch or receipt also covers the salt and its own offset.
 const (
 	journalMagic  = "ttjournl"
-	formatVersion = 1
+	formatVersion = 2 // which adds patches
 
 	maxJournalSize = 64 << 20
 	headerStart    = len(journalMagic) + 4 + 4
@@ -71,7 +71,7 @@ func parseHeader(path string, data []byte) (h header, size int, err error) {
 	n, err := binary.Decode(data[start:end], order, &h.head)
 	list := data[start+n : end]
 	each := binary.Size(packInfo{})
-	if err != nil || version != formatVersion || len(list)%each != 0 {
+	if err != nil || version == 0 || len(list)%each != 0 {
 		return bad("the header is malformed")
 	}
 	h.packs = make([]packInfo, len(list)/each)

@@ -165,20 +165,37 @@ func (v *view) mendedSources(fsys disk.FS) sources {
 }
 
 // mendChunk returns a chunk of which some source has a record with at most one wrong bit, or else nil.
+// The base of a patch may have one too.
 func (list sources) mendChunk(h chunk.Hash) []byte {
-	for _, src := range list {
-		at, ok := src.find(h)
-		if !ok {
-			continue
+	if data := list.mendWhole(h); data != nil {
+		return data
+	}
+	for _, record := range list.mendedRecords(h) {
+		if base, ok := baseNamedBy(h, record); ok {
+			if data, ok := applyPatch(record, list.mendWhole(base), nil); ok && chunk.Sum(data) == h {
+				return data
+			}
 		}
-		e := entry{h, at}
-		record, err := src.record(e, new([]byte))
-		if err != nil {
-			continue
-		}
-		if data, ok := decodeRecord(h, mendRecord(e, record), nil); ok && chunk.Sum(data) == h {
+	}
+	return nil
+}
+
+func (list sources) mendWhole(h chunk.Hash) []byte {
+	for _, record := range list.mendedRecords(h) {
+		if data, ok := decodeRecord(h, record, nil); ok && chunk.Sum(data) == h {
 			return data
 		}
 	}
 	return nil
+}
+
+// mendedRecords returns a chunk's records, with nil for those that are beyond repair.
+func (list sources) mendedRecords(h chunk.Hash) (records [][]byte) {
+	for _, c := range list.copies(h) {
+		e := entry{h, c.at}
+		if record, err := c.in.record(e, new([]byte)); err == nil {
+			records = append(records, mendRecord(e, record))
+		}
+	}
+	return records
 }

@@ -148,9 +148,16 @@ func (p *pack) find(h chunk.Hash) (extent, bool) {
 	return at, ok && !p.hidden(i)
 }
 
+func (p *pack) checkExtent(at extent) error {
+	if !at.within(0, p.IndexAt) {
+		return damaged(p.path(), p.IndexAt, "the index points outside the file")
+	}
+	return nil
+}
+
 func (p *pack) record(e entry, buf *[]byte) ([]byte, error) {
-	if !e.within(0, p.IndexAt) {
-		return nil, damaged(p.path(), p.IndexAt, "the index points outside the file")
+	if err := p.checkExtent(e.extent); err != nil {
+		return nil, err
 	}
 	if record := p.ahead.find(p.opened[0], e.extent, p.IndexAt); record != nil {
 		return record, nil

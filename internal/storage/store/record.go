@@ -13,15 +13,18 @@ import (
 // A record is a chunk as it is stored, and an entry says where:
 //
 //	record: codec (1) | bytes | CRC-32 of the hash, the codec and the bytes (4)
-//	entry:  hash (32) | offset (8) | length (4), whose top bit is set if the chunk refers to others
+//	entry:  hash (32) | offset (8) | length (4), whose top bit is set if the chunk refers to others, and the next
+//	        if the record is a patch
 const (
 	codecPlain = 0
 	codecS2    = 1
+	codecPatch = 2
 
 	crcSize       = 4
 	maxRecordSize = 1 + chunk.MaxSize + crcSize
 	entrySize     = chunk.HashSize + 8 + 4
 	refsBit       = 1 << 31
+	patchBit      = 1 << 30
 )
 
 var order = binary.BigEndian
@@ -31,7 +34,10 @@ type extent struct {
 	off     int64
 	size    uint32
 	hasRefs bool
+	isPatch bool
 }
+
+func (s extent) end() int64 { return s.off + int64(s.size) }
 
 type entry struct {
 	hash chunk.Hash
@@ -42,12 +48,15 @@ func (e entry) appendTo(dst []byte) []byte {
 	if e.hasRefs {
 		e.size |= refsBit
 	}
+	if e.isPatch {
+		e.size |= patchBit
+	}
 	return order.AppendUint32(order.AppendUint64(append(dst, e.hash[:]...), uint64(e.off)), e.size)
 }
 
 func parseEntry(b []byte) entry {
 	size := order.Uint32(b[chunk.HashSize+8:])
-	return entry{chunk.Hash(b), extent{int64(order.Uint64(b[chunk.HashSize:])), size &^ refsBit, size&refsBit != 0}}
+	return entry{chunk.Hash(b), extent{int64(order.Uint64(b[chunk.HashSize:])), size &^ (refsBit | patchBit), size&refsBit != 0, size&patchBit != 0}}
 }
 
 // within reports whether the extent could be a record between two offsets.
@@ -78,7 +87,7 @@ func intact(h chunk.Hash, record []byte) bool {
 	return n > 0 && checksum(h[:], record[:n]) == order.Uint32(record[n:])
 }
 
-// decodeRecord returns the chunk, unless the record is damaged. It is in room if it fits, and else in fresh memory.
+// decodeRecord returns the chunk of a whole record, unless that is damaged. It is in room if it fits, and else in fresh memory.
 func decodeRecord(h chunk.Hash, record, room []byte) (data []byte, ok bool) {
 	if !intact(h, record) {
 		return nil, false
@@ -100,6 +109,11 @@ func decodeRecord(h chunk.Hash, record, room []byte) (data []byte, ok bool) {
 	return nil, false
 }
 
+func hasRefs(data []byte) bool {
+	_, refs, _, _ := chunk.Split(data)
+	return refs.Len() > 0
+}
+
 // refsOf returns the hashes in a chunk's header. Bytes without a header refer to nothing.
 func refsOf(data []byte) []chunk.Hash {
 	_, refs, _, _ := chunk.Split(data)
@@ -110,6 +124,10 @@ func refsOf(data []byte) []chunk.Hash {
 		}
 	}
 	return hashes
+}
+
+func badChecksum(src source, e entry) error {
+	return damaged(src.path(), e.off, "chunk "+e.hash.String()+" fails its checksum")
 }
 
 func damaged(path string, off int64, what string) error {

@@ -19,14 +19,12 @@ func (s *Store) rotate(v *view, next header, fresh []*draft, bring []string) (sh
 	var large []*draft
 	all := append(asSources(fresh), v.journal.withSoundRecords(s.fs)) // its mirror is about to go
 	for i, src := range all {
-		if d, ok := src.(*draft); ok {
-			if _, spilled := d.weight(); spilled {
-				large = append(large, d)
-				continue
-			}
+		if d, ok := src.(*draft); ok && d.spilled() {
+			large = append(large, d)
+			continue
 		}
 		for _, e := range inFileOrder(src) {
-			if all[:i].has(e.hash) {
+			if all[:i].hasWhole(e.hash) {
 				continue
 			}
 			if err := small.copy(src, e); err != nil {

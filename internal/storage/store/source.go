@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"io"
 	"iter"
@@ -43,12 +42,12 @@ func (list sources) has(h chunk.Hash) bool {
 	return false
 }
 
-// get returns the first sound copy of a chunk. If there is no copy at all, found is false and err is nil.
-func (list sources) get(h chunk.Hash, room []byte) (data []byte, found bool, err error) {
+// get returns the first sound copy of a chunk, as read does. If there is no copy at all, found is false and err is nil.
+func (list sources) get(h chunk.Hash, room []byte, b *base) (data []byte, found bool, err error) {
 	for _, src := range list {
 		if at, ok := src.find(h); ok {
 			found = true
-			if data, err = readInto(src, entry{h, at}, room); err == nil {
+			if data, err = list.read(src, entry{h, at}, room, b); err == nil {
 				break
 			}
 		}
@@ -57,39 +56,64 @@ func (list sources) get(h chunk.Hash, room []byte) (data []byte, found bool, err
 }
 
 // best returns the copy of a chunk that is worth keeping, or a nil source. It reads only if there is a choice.
+// A whole copy wins over a patch, since it may be the base of others.
 func (list sources) best(h chunk.Hash) (best source, where entry, err error) {
-	for _, src := range list {
-		at, ok := src.find(h)
-		if !ok {
-			continue
-		}
+	for _, c := range list.copies(h) {
 		if best != nil {
-			data, err := read(best, where)
+			data, err := list.read(best, where, nil, nil)
 			if err == nil && chunk.Sum(data) == h {
 				break
 			}
-			if err != nil && !errors.Is(err, chunk.ErrCorrupt) {
+			if err != nil && !isDamage(err) {
 				return nil, entry{}, err
 			}
 		}
-		best, where = src, entry{h, at}
+		best, where = c.in, entry{h, c.at}
 	}
 	return best, where, nil
 }
 
-// read returns the chunk at an entry, checked against its CRC.
-func read(src source, e entry) ([]byte, error) { return readInto(src, e, nil) }
+func isDamage(err error) bool {
+	return errors.Is(err, chunk.ErrCorrupt) || errors.Is(err, chunk.ErrMissing)
+}
 
-func readInto(src source, e entry, room []byte) ([]byte, error) {
+type location struct {
+	in source
+	at extent
+}
+
+// copies returns the whole copies of a chunk, and then the patches.
+func (list sources) copies(h chunk.Hash) []location {
+	var whole, patches []location
+	for _, src := range list {
+		switch at, ok := src.find(h); {
+		case ok && at.isPatch:
+			patches = append(patches, location{src, at})
+		case ok:
+			whole = append(whole, location{src, at})
+		}
+	}
+	return append(whole, patches...)
+}
+
+// read returns the chunk at an entry of one of the sources, checked against its CRC, and in room if it fits there.
+// Unless b is nil, it gets the chunk's base, or the chunk itself if that is whole.
+func (list sources) read(src source, e entry, room []byte, b *base) ([]byte, error) {
 	buf := buffers.Get().(*[]byte)
 	defer buffers.Put(buf)
 	record, err := src.record(e, buf)
 	if err != nil {
 		return nil, err
 	}
+	if e.isPatch {
+		return list.readPatch(src, e, record, room, b)
+	}
 	data, ok := decodeRecord(e.hash, record, room)
 	if !ok {
-		return nil, damaged(src.path(), e.off, "chunk "+e.hash.String()+" fails its checksum")
+		return nil, badChecksum(src, e)
+	}
+	if b != nil {
+		*b = base{e.hash, append(b.data[:0], data...), addressOf(src, e.extent)}
 	}
 	return data, nil
 }
@@ -104,9 +128,4 @@ func readSpan(src source, f io.ReaderAt, at extent, buf *[]byte) ([]byte, error)
 		err = damaged(src.path(), at.off, "the file ends too soon")
 	}
 	return nil, err
-}
-
-// inFileOrder returns a source's entries as they lie on disk, which keeps a tree's neighbours together in a copy.
-func inFileOrder(src source) []entry {
-	return slices.SortedFunc(src.entries(), func(a, b entry) int { return cmp.Compare(a.off, b.off) })
 }

@@ -69,10 +69,7 @@ func (s *Store) change(edit func(*state)) {
 // cut starts a new draft, and returns the others, which take no more chunks.
 func (s *Store) cut() (drafts []*draft) {
 	s.change(func(st *state) {
-		drafts = slices.DeleteFunc(slices.Clone(st.drafts), func(d *draft) bool {
-			size, _ := d.weight()
-			return size == 0
-		})
+		drafts = slices.DeleteFunc(slices.Clone(st.drafts), func(d *draft) bool { return d.weight() == 0 })
 		st.drafts = append([]*draft{s.newDraft()}, drafts...)
 	})
 	return drafts

@@ -50,6 +50,7 @@ type Store struct {
 	gate    gate
 	state   state
 	written atomic.Int64
+	recent  recentBases
 	// lavish is set by SpendMemory.
 	lavish atomic.Bool
 
@@ -164,15 +165,14 @@ func (s *Store) Refresh() error {
 }
 
 // Get implements chunk.Reader. An error for damage names the file and the offset.
-func (s *Store) Get(h chunk.Hash) ([]byte, error) { return s.GetInto(h, nil) }
+func (s *Store) Get(h chunk.Hash) ([]byte, error) { return s.get(h, nil, nil) }
 
-// GetInto is Get that returns the chunk in room if it fits there.
-func (s *Store) GetInto(h chunk.Hash, room []byte) ([]byte, error) {
+func (s *Store) get(h chunk.Hash, room []byte, b *base) ([]byte, error) {
 	defer s.gate.enter(h).RUnlock()
 	if s.state.view == nil {
 		return nil, ErrClosed
 	}
-	data, found, err := s.state.all.get(h, room)
+	data, found, err := s.state.all.get(h, room, b)
 	if !found {
 		return nil, notFound(h, s.state.view.packs)
 	}
@@ -242,10 +242,14 @@ func (s *Store) add(h chunk.Hash, data []byte) error {
 	buf := buffers.Get().(*[]byte)
 	defer buffers.Put(buf)
 	*buf = encodeRecord(*buf, h, data)
-	s.written.Add(int64(len(*buf)) + entrySize)
-	_, refs, _, _ := chunk.Split(data)
+	return s.addRecord(entry{h, extent{hasRefs: hasRefs(data)}}, *buf)
+}
+
+// addRecord stores a record under the hash and flags of e.
+func (s *Store) addRecord(e entry, record []byte) error {
+	s.written.Add(int64(len(record)) + entrySize)
 	for {
-		d, err := s.addRecord(h, *buf, refs.Len() > 0)
+		d, err := s.addToDraft(e, record)
 		if !errors.Is(err, errDraftFull) {
 			return err
 		}
@@ -255,13 +259,16 @@ func (s *Store) add(h chunk.Hash, data []byte) error {
 	}
 }
 
-func (s *Store) addRecord(h chunk.Hash, record []byte, hasRefs bool) (*draft, error) {
-	defer s.gate.enter(h).RUnlock()
+func (s *Store) addToDraft(e entry, record []byte) (*draft, error) {
+	defer s.gate.enter(e.hash).RUnlock()
 	if s.state.view == nil {
 		return nil, ErrClosed
 	}
 	d := s.state.drafts[0]
-	return d, d.add(h, record, hasRefs)
+	if e.isPatch && !d.spilled() {
+		return d, errNoPatch
+	}
+	return d, d.add(e, record)
 }
 
 // roll seals a full draft and starts another, unless someone else just did.

@@ -61,7 +61,7 @@ func (s *Store) update(fn func(chunk.Hash) (chunk.Hash, error)) (rotated bool, e
 	if st.view == nil {
 		return false, ErrClosed
 	}
-	if _, spilled := st.drafts[0].weight(); spilled { // the slow part, before the lock
+	if st.drafts[0].spilled() { // the slow part, before the lock
 		if _, err := sealAll(s.cut()); err != nil {
 			return false, err
 		}
@@ -121,8 +121,8 @@ func (s *Store) publish(v *view, root chunk.Hash) (rotated bool, err error) {
 	fresh := slices.Concat(drafts, rescued.drafts)
 	size := int64(len(v.journal.data) + batchStart + crcSize + receiptSize)
 	for _, d := range fresh {
-		n, spilled := d.weight()
-		size, rotated = size+n, rotated || spilled
+		size += d.weight()
+		rotated = rotated || d.spilled()
 	}
 	var shown bool
 	if rotated = rotated || v.journal.torn || size > s.limits.journal; rotated {

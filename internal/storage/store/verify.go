@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 
@@ -24,7 +23,7 @@ type Damage struct {
 func (s *Store) Verify(ctx context.Context) (count int, damaged []Damage, err error) {
 	var mu sync.Mutex
 	seen := map[chunk.Hash]struct{}{}
-	err = walk(ctx, s.Root(), func(h chunk.Hash) ([]chunk.Hash, error) {
+	err = walk(ctx, roots(s.Root()), func(h chunk.Hash) ([]chunk.Hash, error) {
 		data, err := s.getVerified(h)
 		refs := refsOf(data)
 		mu.Lock()
@@ -32,7 +31,7 @@ func (s *Store) Verify(ctx context.Context) (count int, damaged []Damage, err er
 		switch {
 		case err == nil:
 			count++
-		case errors.Is(err, chunk.ErrCorrupt) || errors.Is(err, chunk.ErrMissing):
+		case isDamage(err):
 			damaged = append(damaged, Damage{h, err})
 		default:
 			return nil, err

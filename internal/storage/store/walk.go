@@ -11,15 +11,20 @@ import (
 	"tabletrail/internal/storage/chunk"
 )
 
-// walk visits root, then the hashes that visit returns, level by level and on all cores. visit must remember what it
-// has seen. A zero root leads nowhere.
-func walk(ctx context.Context, root chunk.Hash, visit func(chunk.Hash) ([]chunk.Hash, error)) error {
-	const share = 64 // hashes that a worker takes at a time
+// roots returns where a walk from a root starts. A zero root leads nowhere.
+func roots(root chunk.Hash) []chunk.Hash {
 	if root.IsZero() {
-		return ctx.Err()
+		return nil
 	}
-	for level := []chunk.Hash{root}; len(level) > 0; {
-		found := make([][]chunk.Hash, min(runtime.GOMAXPROCS(0), (len(level)+share-1)/share))
+	return []chunk.Hash{root}
+}
+
+// walk visits some chunks, then those that visit returns, level by level and on all cores. visit must remember what it
+// has seen.
+func walk[T any](ctx context.Context, level []T, visit func(T) ([]T, error)) error {
+	const share = 64 // chunks that a worker takes at a time
+	for len(level) > 0 {
+		found := make([][]T, min(runtime.GOMAXPROCS(0), (len(level)+share-1)/share))
 		var taken atomic.Int64
 		work := func(ctx context.Context, worker int) error {
 			for ctx.Err() == nil {
@@ -42,7 +47,7 @@ func walk(ctx context.Context, root chunk.Hash, visit func(chunk.Hash) ([]chunk.
 		}
 		level = slices.Concat(found...)
 	}
-	return nil
+	return ctx.Err()
 }
 
 // inParallel starts no goroutine for one worker, since a long history is many narrow levels.

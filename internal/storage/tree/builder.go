@@ -190,6 +190,7 @@ func (b *builder) carry(o *oldLeaf, end int) {
 		}
 		l.last = append(l.last[:0], o.key...)
 		l.open.payload = append(l.open.payload, o.data[from.at:o.next.at]...)
+		l.open.carried(o.leaf.hash, o.next.at-from.at)
 		for i := from.ref; i < o.next.ref; i++ {
 			l.open.refs = append(l.open.refs, o.leaf.refs.At(i))
 		}

@@ -1,10 +1,8 @@
 package tree
 
 import (
-	"encoding/binary"
-	"math/bits"
-
 	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/delta"
 )
 
 // keyRoom is the capacity that a key buffer starts with, which suits most keys.
@@ -82,7 +80,7 @@ func (r *leafReader) read() {
 // than that with it is below target too, and one that shares less is above.
 func (r *leafReader) find(target []byte) (p place, exact bool) {
 	data := r.data
-	matched := commonPrefix(r.key, target)
+	matched := delta.CommonPrefix(r.key, target)
 	for p = r.next; p.at < len(data); {
 		shared := int(data[p.at])
 		length := int(data[p.at+1])
@@ -96,7 +94,7 @@ func (r *leafReader) find(target []byte) (p place, exact bool) {
 		}
 		if shared == matched {
 			suffix, rest := data[from:from+length], target[matched:]
-			same := commonPrefix(suffix, rest)
+			same := delta.CommonPrefix(suffix, rest)
 			if same == len(rest) || same < length && suffix[same] > rest[same] {
 				return p, same == length
 			}
@@ -157,19 +155,4 @@ func (r *leafReader) readBack(places []place) {
 	}
 	r.next = places[i]
 	r.read()
-}
-
-// commonPrefix returns how many bytes a and b start with in common.
-func commonPrefix(a, b []byte) int {
-	n := min(len(a), len(b))
-	i := 0
-	for ; i+8 <= n; i += 8 {
-		if x := binary.LittleEndian.Uint64(a[i:]) ^ binary.LittleEndian.Uint64(b[i:]); x != 0 {
-			return i + bits.TrailingZeros64(x)/8
-		}
-	}
-	for i < n && a[i] == b[i] {
-		i++
-	}
-	return i
 }

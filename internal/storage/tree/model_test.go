@@ -122,14 +122,19 @@ func forEachShape(t *testing.T, test func(*testing.T, shape, *rand.Rand)) {
 	}
 }
 
+// roomUser reads each leaf into the room that it is given, as a store on disk does.
+type roomUser struct{ plainReviser }
+
+func (r roomUser) GetToRevise(h chunk.Hash, room []byte) ([]byte, error) {
+	data, err := r.Get(h)
+	clear(room)
+	return append(room[:0], data...), err
+}
+
 func emptyTree() Tree {
 	chunks := &chunk.Memory{}
 	s := NewStore(chunks)
-	s.ReadInPlace(func(h chunk.Hash, room []byte) ([]byte, error) {
-		data, err := chunks.Get(h)
-		clear(room)
-		return append(room[:0], data...), err
-	})
+	s.ReviseWith(roomUser{plainReviser{chunks}})
 	return s.Open(chunk.Hash{})
 }
 

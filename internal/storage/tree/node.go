@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/delta"
 )
 
 // A node's payload is its level (0 for a leaf) and then one or more entries in rising key order:
@@ -89,7 +90,7 @@ func (n *node) footprint() int {
 
 // AppendEntry encodes an entry, less its value, after the one whose key is previous.
 func AppendEntry(dst, previous, key []byte, size int64) []byte {
-	shared := commonPrefix(previous, key)
+	shared := delta.CommonPrefix(previous, key)
 	if length := len(key) - shared; int64(shared|length)|size < 0x80 {
 		dst = append(dst, byte(shared), byte(length), byte(size))
 	} else {

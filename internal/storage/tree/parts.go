@@ -49,6 +49,3 @@ func (n Node) Entries() iter.Seq[LeafEntry] {
 		}
 	}
 }
-
-// CommonPrefix returns how many bytes two keys start with alike.
-func CommonPrefix(a, b []byte) int { return commonPrefix(a, b) }

@@ -17,21 +17,30 @@ const (
 type Store struct {
 	chunks        chunk.Store
 	inner, leaves cache
-	// getInto reads the leaves that a rewrite replaces.
-	getInto func(h chunk.Hash, room []byte) ([]byte, error)
+	reviser       Reviser
 }
+
+// A Reviser reads the leaves that a rewrite replaces, and stores what takes their place.
+type Reviser interface {
+	// GetToRevise may return the chunk in room, so that rewriting a tree makes little garbage.
+	GetToRevise(h chunk.Hash, room []byte) ([]byte, error)
+	// PutRevised is told of the chunk that data has most in common with, or zero.
+	PutRevised(data []byte, earlier chunk.Hash) (chunk.Hash, error)
+}
+
+type plainReviser struct{ chunk.Store }
+
+func (p plainReviser) GetToRevise(h chunk.Hash, _ []byte) ([]byte, error) { return p.Get(h) }
+
+func (p plainReviser) PutRevised(data []byte, _ chunk.Hash) (chunk.Hash, error) { return p.Put(data) }
 
 // NewStore returns a Store with an empty cache.
 func NewStore(chunks chunk.Store) *Store {
-	get := func(h chunk.Hash, _ []byte) ([]byte, error) { return chunks.Get(h) }
-	return &Store{chunks: chunks, inner: cache{budget: innerBudget}, leaves: cache{budget: leafBudget}, getInto: get}
+	return &Store{chunks: chunks, inner: cache{budget: innerBudget}, leaves: cache{budget: leafBudget}, reviser: plainReviser{chunks}}
 }
 
-// ReadInPlace gives the store a Get that may return a chunk in room, so that rewriting a tree makes little garbage.
-// Call it before first use.
-func (s *Store) ReadInPlace(getInto func(h chunk.Hash, room []byte) ([]byte, error)) {
-	s.getInto = getInto
-}
+// ReviseWith has rewrites go through a Reviser of the same chunk store. Call it before first use.
+func (s *Store) ReviseWith(r Reviser) { s.reviser = r }
 
 // LimitCache shrinks the cache to about this many bytes, for work that sweeps through trees and seldom comes back.
 func (s *Store) LimitCache(bytes int) {
@@ -74,7 +83,7 @@ func (s *Store) leafIn(l link, room []byte) (*node, error) {
 	if n := s.leaves.get(l.hash); n != nil {
 		return n, l.check(n)
 	}
-	data, err := s.getInto(l.hash, room)
+	data, err := s.reviser.GetToRevise(l.hash, room)
 	if err != nil {
 		return nil, err
 	}

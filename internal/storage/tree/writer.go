@@ -25,6 +25,24 @@ type body struct {
 	refs     []chunk.Hash
 	children []*draft // those whose hashes refs still lacks
 	encoded  []byte
+	// latest is the old leaf that entries were last carried over from, and largest the one that gave most.
+	latest, largest origin
+}
+
+type origin struct {
+	leaf  chunk.Hash
+	bytes int
+}
+
+// carried notes that so many of a leaf's bytes came from an old one.
+func (b *body) carried(leaf chunk.Hash, bytes int) {
+	if b.latest.leaf != leaf {
+		b.latest = origin{leaf: leaf}
+	}
+	b.latest.bytes += bytes
+	if b.latest.bytes > b.largest.bytes {
+		b.largest = b.latest
+	}
 }
 
 var bodies = sync.Pool{New: func() any { return &body{payload: make([]byte, 0, 6<<10)} }}
@@ -33,6 +51,8 @@ func newDraft(level uint8) *draft {
 	d := &draft{body: bodies.Get().(*body)}
 	d.payload = append(d.payload[:0], level)
 	d.refs = d.refs[:0]
+	d.latest = origin{}
+	d.largest = origin{}
 	d.waiting.Store(1)
 	return d
 }
@@ -110,7 +130,7 @@ func (w *writer) put(d *draft) (err error) {
 	clear(d.children)
 	d.children = d.children[:0]
 	d.encoded = append(chunk.AppendHeader(d.encoded[:0], chunk.KindNode, d.refs...), d.payload...)
-	if d.hash, err = w.store.chunks.Put(d.encoded); err != nil {
+	if d.hash, err = w.store.reviser.PutRevised(d.encoded, d.largest.leaf); err != nil {
 		return err
 	}
 	if w.isWorthCaching(d) {
