@@ -157,14 +157,18 @@ type census struct {
 	mask    []byte
 	dropped int   // chunks that are newly dead
 	dead    int64 // bytes
+	patches int64 // bytes of the live ones
 	going   bool
 }
 
 func (c *collection) count(p *pack) *census {
-	n := &census{pack: p, mask: make([]byte, (p.count()+7)/8), dead: p.size() - int64(len(packMagic))}
+	n := &census{pack: p, mask: make([]byte, (p.count()+7)/8), dead: p.size() - p.directorySize() - int64(len(packMagic))}
 	for i, e := range p.numbered {
 		if c.live[p].has(i) {
 			n.dead -= int64(e.size) + entrySize
+			if e.isPatch {
+				n.patches += int64(e.size) + entrySize
+			}
 			continue
 		}
 		n.mask[i/8] |= 1 << (i % 8)
@@ -179,12 +183,13 @@ func (n *census) deadShare() float64 { return float64(n.dead) / float64(n.pack.s
 
 // choose decides which packs go: the damaged ones, and the emptiest until the dead bytes are few enough and
 // more would not be cheap. To free one that is nine tenths dead is always worth it.
+// Patches count as dead, since their bases take about what they would take whole.
 // It returns the size of the live bytes and half of the spare ones.
 func (l *limits) choose(packs []*census, e effort) (allowed int64) {
 	var dead, live, copied int64
 	for _, n := range packs {
-		dead += n.dead
-		live += n.pack.size() - n.dead
+		dead += n.dead + n.patches
+		live += n.pack.size() - n.dead - n.patches
 	}
 	emptiest := slices.SortedStableFunc(slices.Values(packs), func(a, b *census) int { return cmp.Compare(b.deadShare(), a.deadShare()) })
 	for _, n := range emptiest {
@@ -240,6 +245,7 @@ func (c *collection) keep(p *pack, dead []byte, changed bool) error {
 	c.packs = append(c.packs, info)
 	// It shares the files of p, and is never closed.
 	masked := &pack{packInfo: info, dir: p.dir, opened: p.opened, index: p.index, dead: dead, check: p.check}
+	masked.directory.Store(p.directory.Load())
 	masked.frugal.Store(p.frugal.Load())
 	c.kept = append(c.kept, masked)
 	return nil

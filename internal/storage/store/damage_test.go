@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -161,21 +162,46 @@ func TestNewerFormat(t *testing.T) {
 
 func TestFormatIsPinned(t *testing.T) {
 	h := chunk.Sum([]byte("x"))
-	j := &journal{header: header{head{fileID{1}, 2, 3, h}, []packInfo{{fileID{4}, 5, 6, 7, fileID{8}, 9}}}}
+	j := &journal{header: header{head{fileID{1}, 2, 3, h}, []packInfo{{fileID{4}, 5, 6, 7, fileID{8}, 9, true}}}}
 	j.data = j.encode()
 	d := (&Store{limits: &tiny}).newDraft()
 	must.Do(d.add(entry{h, extent{hasRefs: true}}, encodeRecord(nil, h, []byte("x"))))
 	data := append(j.data, must.Get(j.encodeBatch(h, sources{d}))...)
 	data = append(data, j.receipt(len(data))...)
-	if got := fmt.Sprint(len(data), " ", chunk.Sum(data).Short()); got != "238 1a9af96682d0" {
+	if got := fmt.Sprint(len(data), " ", chunk.Sum(data).Short()); got != "239 e64c95320051" {
 		t.Errorf("got %s; a change of format takes a new version", got)
+	}
+}
+
+// A store of version 1 has no directories, and its journal's header doesn't say so.
+func TestVersion1IsReadAndBuiltOn(t *testing.T) {
+	fsys := prepare(t, []step{grow(0, 300, false)})
+	v := openTiny(t, fsys.PowerCut(0), dir).current().view
+	body := must.Get(binary.Append(nil, order, v.journal.head))
+	for _, p := range v.packs {
+		info := p.packInfo
+		info.HasDirectory = false
+		info.IndexCRC = crc32.ChecksumIEEE(p.index)
+		must.Do(must.Get(fsys.Edit(p.path())).Truncate(info.size()))
+		body = must.Get(binary.Append(body, order, info))
+		body = body[:len(body)-1]
+	}
+	data := append(order.AppendUint32(order.AppendUint32([]byte(journalMagic), 1), uint32(len(body))), body...)
+	must.Do(disk.WriteAtomic(fsys, v.journal.file, order.AppendUint32(data, crc32.ChecksumIEEE(data))))
+	must.Do(fsys.RemoveAll(mirrorOf(v.journal.file)))
+
+	s := wantWhole(t, fsys, dir, v.journal.Root)
+	for _, do := range []step{grow(400, 401, true), collect, revise(0, 280, 1), collect} {
+		var root chunk.Hash
+		must.Do(do(s, &root))
+		wantWhole(t, fsys, dir, s.Root())
 	}
 }
 
 func TestPatchFormatIsPinned(t *testing.T) {
 	data := editionOf(leaf(1), 2)
 	e := entry{chunk.Sum(data), extent{off: 8, size: 9, isPatch: true}}
-	record := encodePatch(new([]byte), e.hash, data, &base{chunk.Sum(leaf(1)), leaf(1), address{1, 2, 1000}})
+	record := tiny.encodePatch(new([]byte), e.hash, data, &base{chunk.Sum(leaf(1)), leaf(1), address{1, 2, 1000}})
 	if got := fmt.Sprint(len(record), " ", chunk.Sum(e.appendTo(record)).Short()); got != "60 c3b55567b63b" {
 		t.Errorf("got %s; a change of format takes a new version", got)
 	}

@@ -113,12 +113,20 @@ func (d *draft) seal() (packInfo, error) {
 }
 
 func (d *draft) writeIndex() (packInfo, error) {
-	info := packInfo{ID: d.id, IndexAt: d.spool.written, Count: uint32(d.count.Load())}
+	info := packInfo{ID: d.id, IndexAt: d.spool.written, Count: uint32(d.count.Load()), HasDirectory: true}
 	sum := crc32.NewIEEE()
 	w := bufio.NewWriterSize(io.MultiWriter(io.NewOffsetWriter(d.spool.file, info.IndexAt), sum), int(min(info.Count, 4096))*entrySize)
-	for e := range d.inHashOrder() {
-		_, _ = w.Write(e.appendTo(w.AvailableBuffer())) // Flush reports a failure
-	}
+	directory := encodeDirectory(int(info.Count), func(yield func(int, entry) bool) {
+		number := 0
+		for e := range d.inHashOrder() {
+			_, _ = w.Write(e.appendTo(w.AvailableBuffer())) // Flush reports a failure
+			if !yield(number, e) {
+				return
+			}
+			number++
+		}
+	})
+	_, _ = w.Write(directory)
 	err := w.Flush()
 	info.IndexCRC = sum.Sum32()
 	return info, err

@@ -16,7 +16,9 @@ func (p *pack) count() int { return len(p.index) / entrySize }
 
 func (p *pack) entry(i int) entry {
 	if p.frugal.Load() {
-		return parseEntry(p.readIndex(make([]byte, entrySize), i*entrySize))
+		buf := buffers.Get().(*[]byte)
+		defer buffers.Put(buf)
+		return parseEntry(p.entriesAt(i, 1, buf))
 	}
 	return parseEntry(p.index[i*entrySize:])
 }
@@ -61,7 +63,7 @@ func (p *pack) indexCRC() (sum uint32) {
 	for block := range p.blocks {
 		sum = crc32.Update(sum, crc32.IEEETable, block)
 	}
-	return sum
+	return crc32.Update(sum, crc32.IEEETable, p.storedDirectory)
 }
 
 // search returns the number of h's entry, and where its record lies.
@@ -69,21 +71,28 @@ func (p *pack) search(h chunk.Hash) (int, extent, bool) {
 	d := p.directory.Load()
 	if d == nil {
 		if p.searches.Add(1) == int64(64+p.count()/entriesPerSearch) && p.check() == nil { // one damaged entry would misplace many
-			p.directory.Store(newDirectory(p))
+			p.buildDirectory()
 		}
 		return p.interpolate(h)
 	}
 	want := tagOf(h[:])
-	from, to := d.bounds(order.Uint64(h[:]), want)
-	for i, tag := range d.tags[from:to] {
-		if tag != want {
+	for i, to := d.bounds(&h); i < to; i++ {
+		if d.tag(i) != want {
 			continue
 		}
-		if e := p.entry(from + i); e.hash == h {
-			return from + i, e.extent, true
+		if e := p.entry(i); e.hash == h {
+			return i, e.extent, true
 		}
 	}
 	return 0, extent{}, false
+}
+
+// buildDirectory makes sure that a pack whose index is sound has a directory.
+func (p *pack) buildDirectory() *directory {
+	if p.directory.Load() == nil {
+		p.directory.Store(directoryIn(encodeDirectory(p.count(), p.numbered), p.count()))
+	}
+	return p.directory.Load()
 }
 
 // entriesPerGuess is how many entries around a guess are read at once. In a pack of a million, the first guess is out by

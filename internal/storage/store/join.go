@@ -15,27 +15,19 @@ const (
 
 // toJoin picks the smallest packs, up to the last that is no larger than all those before it together.
 // So a chunk's pack at least doubles whenever it is copied, and the number of packs is logarithmic. It picks over
-// limits.join only if there are more than many, and then no more than it takes to make room.
+// limits.join only if there are more than many, and then just the smallest.
 func (l *limits) toJoin(packs []*pack, many int) []*pack {
 	packs = slices.DeleteFunc(slices.Clone(packs), l.isLarge)
 	slices.SortStableFunc(packs, func(a, b *pack) int { return cmp.Compare(a.size(), b.size()) })
 	if len(packs) <= many {
 		return doubling(packs, l.join)
 	}
-	if totalBytes(packs[:joinFrom]) <= l.join {
-		return packs[:joinFrom]
-	}
-	for most := 4 * l.join; most < l.packBytes; most *= 4 {
-		if picked := doubling(packs, most); picked != nil {
-			return picked
-		}
-	}
-	return doubling(packs, l.packBytes)
+	return packs[:joinFrom]
 }
 
 // isLarge reports whether a pack is a good part of the largest, so that joining it would cost much and gain little.
 func (l *limits) isLarge(p *pack) bool {
-	return p.size() > max(l.packBytes/4, l.join) || int64(p.Count) > l.packChunks/2
+	return p.size() > max(l.packBytes/8, l.join) || int64(p.Count) > l.packChunks/2
 }
 
 // doubling is toJoin for packs in order of size, of which it picks at most so many bytes.
@@ -55,13 +47,6 @@ func doubling(packs []*pack, most int64) []*pack {
 		return nil
 	}
 	return packs[:n]
-}
-
-func totalBytes(packs []*pack) (total int64) {
-	for _, p := range packs {
-		total += p.size()
-	}
-	return total
 }
 
 // join joins small packs if that is due, and nobody else is tidying. Writers wait only while it switches journals.

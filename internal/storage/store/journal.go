@@ -22,7 +22,7 @@ import (
 // a receipt after it is damage, and one without is a torn tail. The CRC of a batch or receipt also covers the salt and its own offset.
 const (
 	journalMagic  = "ttjournl"
-	formatVersion = 2 // which adds patches
+	formatVersion = 2 // which adds patches and directories
 
 	maxJournalSize = 64 << 20
 	headerStart    = len(journalMagic) + 4 + 4
@@ -71,11 +71,18 @@ func parseHeader(path string, data []byte) (h header, size int, err error) {
 	n, err := binary.Decode(data[start:end], order, &h.head)
 	list := data[start+n : end]
 	each := binary.Size(packInfo{})
+	if version == 1 {
+		each-- // it lacks HasDirectory
+	}
 	if err != nil || version == 0 || len(list)%each != 0 {
 		return bad("the header is malformed")
 	}
 	h.packs = make([]packInfo, len(list)/each)
-	_, _ = binary.Decode(list, order, h.packs) // the length is right
+	padded := make([]byte, binary.Size(packInfo{}))
+	for i := range h.packs {
+		copy(padded, list[i*each:][:each])
+		_, _ = binary.Decode(padded, order, &h.packs[i]) // the length is right
+	}
 	if slices.ContainsFunc(h.packs, func(p packInfo) bool { return p.Count == 0 || p.IndexAt < 0 || p.IndexAt > 1<<60 }) {
 		return bad("the header names an impossible pack")
 	}

@@ -52,8 +52,7 @@ func flagsOf(at extent) (flags uint32) {
 }
 
 func newSketch(p *pack) sketch {
-	s := sketch{newDirectory(p), make([]uint32, p.count())}
-	p.directory.Store(s.directory)
+	s := sketch{p.buildDirectory(), make([]uint32, p.count())}
 	for i, e := range p.numbered {
 		s.prints[i] = printOf(e.hash) | flagsOf(e.extent)
 	}
@@ -147,12 +146,15 @@ func (m *marker) locate(h chunk.Hash) (s spot, flags uint32, err error) {
 // onlyLikely returns the entry that may be h's, if the sketches leave just one. That is the chunk's if the store has it.
 // If it is missing, the odds of not noticing are about one in 10^12.
 func (m *marker) onlyLikely(h chunk.Hash) (only spot, flags uint32, ok bool) {
+	if m.sketches == nil {
+		return spot{}, 0, false
+	}
 	tag := tagOf(h[:])
 	rest := printOf(h)
-	for n, s := range m.sketches {
-		from, to := s.bounds(order.Uint64(h[:]), tag)
-		for i := from; i < to; i++ {
-			if s.tags[i] != tag || s.prints[i]&^flagMask != rest || m.packs[n].hidden(i) {
+	for n := range m.all.likely(&h) {
+		s := m.sketches[n]
+		for i, to := s.bounds(&h); i < to; i++ {
+			if s.tag(i) != tag || s.prints[i]&^flagMask != rest || m.packs[n].hidden(i) {
 				continue
 			}
 			if ok {

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -155,7 +154,7 @@ func (v *view) mendedSources(fsys disk.FS) sources {
 	for _, p := range v.packs {
 		index := p.index
 		if p.check() != nil {
-			frame := order.AppendUint32(bytes.Clone(index), p.IndexCRC)
+			frame := order.AppendUint32(slices.Concat(index, p.storedDirectory), p.IndexCRC)
 			mendBit(frame, crc32.ChecksumIEEE)
 			index = slices.Clip(frame[:len(index)])
 		}

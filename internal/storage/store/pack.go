@@ -16,8 +16,8 @@ import (
 	"tabletrail/internal/storage/chunk"
 )
 
-// A pack is records, then their entries in hash order. A mask has a bit for each entry, set if the chunk is dead.
-// The journal holds their sizes and checksums, so opening them reads nothing.
+// A pack is records, then their entries in hash order, then a directory of those. A mask has a bit for each entry, set if
+// the chunk is dead. The journal holds their sizes and checksums, so opening them reads nothing.
 const (
 	packMagic  = "ttpack\x00\x01"
 	packSuffix = ".pack"
@@ -39,12 +39,22 @@ type packInfo struct {
 	ID       fileID
 	IndexAt  int64
 	Count    uint32
-	IndexCRC uint32
+	IndexCRC uint32 // of the entries and the directory
 	Mask     fileID // zero if no chunk is dead
 	MaskCRC  uint32
+	// HasDirectory is what version 2 adds.
+	HasDirectory bool
 }
 
-func (i packInfo) size() int64   { return i.IndexAt + int64(i.Count)*entrySize }
+func (i packInfo) size() int64 { return i.IndexAt + int64(i.Count)*entrySize + i.directorySize() }
+
+func (i packInfo) directorySize() int64 {
+	if !i.HasDirectory {
+		return 0
+	}
+	return directorySize(int64(i.Count))
+}
+
 func (i packInfo) maskSize() int { return int((int64(i.Count) + 7) / 8) }
 
 // files returns the name of the pack, then that of its mask if it has one.
@@ -57,10 +67,10 @@ func (i packInfo) files() []string {
 
 type pack struct {
 	packInfo
-	dir         string
-	opened      []disk.File // as in files
-	index, dead []byte
-	unmap       []func()
+	dir                          string
+	opened                       []disk.File // as in files
+	index, storedDirectory, dead []byte
+	unmap                        []func()
 	// frugal is set if the index is read from the file, and not from its mapping.
 	frugal atomic.Bool
 	// broken is why the pack can't be used at all. It then seems empty, so that the store can still be repaired.
@@ -88,6 +98,13 @@ func openPack(fsys disk.FS, dir string, info packInfo) (*pack, error) {
 			return nil, err
 		}
 		p.broken = err
+		return p, nil
+	}
+	if info.HasDirectory {
+		size := int(info.Count) * entrySize
+		p.storedDirectory = p.index[size:]
+		p.index = p.index[:size]
+		p.directory.Store(directoryIn(p.storedDirectory, p.count()))
 	}
 	return p, nil
 }
@@ -122,6 +139,8 @@ func (p *pack) close() {
 		_ = f.Close()
 	}
 	p.index = nil
+	p.storedDirectory = nil
+	p.directory.Store(nil)
 	p.dead = nil
 	p.unmap = nil
 	p.opened = nil

@@ -20,10 +20,6 @@ const (
 	patchStart = lengthAt + 2
 )
 
-// patchPercent is the most that a patch may take of what its chunk would take whole. Each change to a leaf repeats the
-// earlier ones since its base, so past some size a new base is cheaper.
-const patchPercent = 50
-
 // A base is a chunk that is stored whole.
 type base struct {
 	hash chunk.Hash
@@ -57,14 +53,15 @@ func parseAddress(b []byte) address {
 	return address{order.Uint32(b), order.Uint32(b[4:]), order.Uint32(b[8:])}
 }
 
-// encodePatch builds a patch in buf, or returns nil if data is better stored whole.
-func encodePatch(buf *[]byte, h chunk.Hash, data []byte, b *base) []byte {
+// encodePatch builds a patch in buf, or returns nil if data is better stored whole. Each patch of a leaf repeats the
+// earlier changes since its base, so past some size a new base is cheaper.
+func (l *limits) encodePatch(buf *[]byte, h chunk.Hash, data []byte, b *base) []byte {
 	if len(b.data) == 0 || len(data) >= delta.MaxSize || hasRefs(data) || hasRefs(b.data) {
 		return nil
 	}
 	whole := int(b.at.size) * len(data) / len(b.data)
 	start := b.at.appendTo(append(append((*buf)[:0], codecPatch), b.hash[:]...))
-	record, ok := delta.Append(order.AppendUint16(start, uint16(len(data))), b.data, data, whole*patchPercent/100-patchStart)
+	record, ok := delta.Append(order.AppendUint16(start, uint16(len(data))), b.data, data, whole*l.patch/100-patchStart)
 	if !ok {
 		return nil
 	}

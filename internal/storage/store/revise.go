@@ -81,5 +81,5 @@ func (s *Store) patchFor(buf *[]byte, h chunk.Hash, data []byte, earlier chunk.H
 			return nil // whoever needs the earlier chunk reports that
 		}
 	}
-	return encodePatch(buf, h, data, &slot.base)
+	return s.limits.encodePatch(buf, h, data, &slot.base)
 }

@@ -34,8 +34,8 @@ func asSources[S source](list []S) sources {
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 func (list sources) has(h chunk.Hash) bool {
-	for _, src := range list {
-		if _, ok := src.find(h); ok {
+	for i := range list.likely(&h) {
+		if _, ok := list[i].find(h); ok {
 			return true
 		}
 	}
@@ -44,10 +44,10 @@ func (list sources) has(h chunk.Hash) bool {
 
 // get returns the first sound copy of a chunk, as read does. If there is no copy at all, found is false and err is nil.
 func (list sources) get(h chunk.Hash, room []byte, b *base) (data []byte, found bool, err error) {
-	for _, src := range list {
-		if at, ok := src.find(h); ok {
+	for i := range list.likely(&h) {
+		if at, ok := list[i].find(h); ok {
 			found = true
-			if data, err = list.read(src, entry{h, at}, room, b); err == nil {
+			if data, err = list.read(list[i], entry{h, at}, room, b); err == nil {
 				break
 			}
 		}
@@ -85,7 +85,8 @@ type location struct {
 // copies returns the whole copies of a chunk, and then the patches.
 func (list sources) copies(h chunk.Hash) []location {
 	var whole, patches []location
-	for _, src := range list {
+	for i := range list.likely(&h) {
+		src := list[i]
 		switch at, ok := src.find(h); {
 		case ok && at.isPatch:
 			patches = append(patches, location{src, at})

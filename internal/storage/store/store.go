@@ -31,10 +31,12 @@ type limits struct {
 	join       int64 // an update joins at most this many bytes of packs, unless there are very many
 	collect    int64 // less growth than this is never worth a collection
 	mapped     int64 // with more chunks than this, the packs' indexes are read and not mapped
+	patch      int   // a patch takes at most this percentage of what its chunk would take whole
 }
 
 var defaultLimits = limits{
 	journal: 512 << 10, buffer: 512 << 10, packBytes: 1 << 30, packChunks: 800_000, join: 32 << 20, collect: 1 << 20, mapped: 600_000,
+	patch: 35,
 }
 
 // Store is an open chunk store. It is safe for concurrent use.

@@ -17,7 +17,7 @@ import (
 )
 
 // tiny makes a few kilobytes enough to spill, roll, seal and join.
-var tiny = limits{journal: 4 << 10, buffer: 2 << 10, packBytes: 24 << 10, packChunks: 150, join: 32 << 10, collect: 1 << 10, mapped: 100}
+var tiny = limits{journal: 4 << 10, buffer: 2 << 10, packBytes: 24 << 10, packChunks: 150, join: 32 << 10, collect: 1 << 10, mapped: 100, patch: 60}
 
 func openTiny(t testing.TB, fsys disk.FS, dir string) *Store {
 	t.Helper()
