@@ -31,6 +31,8 @@ func (e editor) Put(data []byte) (chunk.Hash, error) {
 	return e.PutRevised(editionOf(data, e.edition), chunk.Sum(editionOf(data, e.earlier)))
 }
 
+func settle(s *Store, _ *chunk.Hash) error { return s.Settle() }
+
 // revise publishes a tree of the next edition of some leaves.
 func revise(from, to, edition int) step {
 	return func(s *Store, trying *chunk.Hash) (err error) {
@@ -61,7 +63,7 @@ func patchesIn(list sources) (patches []entry) {
 }
 
 func TestRevisedLeavesTakeLessRoomAndOutliveTheirBases(t *testing.T) {
-	fsys := prepare(t, []step{grow(0, 100, false)})
+	fsys := prepare(t, []step{settle, grow(0, 100, false)})
 	whole := openTiny(t, fsys, dir).Size()
 	for edition := 1; edition < 5; edition++ {
 		s := openTiny(t, fsys, dir)
@@ -90,7 +92,7 @@ func TestRandomRevisersAndCollectors(t *testing.T) {
 	twice := 0
 	for seed := range uint64(long.Size(8, 60)) {
 		r := rand.New(rand.NewPCG(seed, 0))
-		fsys := prepare(t, nil)
+		fsys := prepare(t, []step{settle})
 		users := make([]user, 3)
 		var root chunk.Hash
 		for range 120 {
@@ -134,7 +136,7 @@ func TestRandomRevisersAndCollectors(t *testing.T) {
 }
 
 func TestABaseInTheJournalSurvivesAPatchOfTheSameChunk(t *testing.T) {
-	fsys := prepare(t, []step{grow(0, 40, false)})
+	fsys := prepare(t, []step{settle, grow(0, 40, false)})
 	s := openTiny(t, fsys, dir)
 	first := must.Get(putTree(editor{s, 1, 0}, 0, 40))
 	must.Do(revise(30, 35, 1)(openTiny(t, fsys.Process(), dir), new(chunk.Hash)))
@@ -145,7 +147,7 @@ func TestABaseInTheJournalSurvivesAPatchOfTheSameChunk(t *testing.T) {
 }
 
 func TestPatchesPublishedDuringMarkingKeepTheirBases(t *testing.T) {
-	fsys := prepare(t, []step{grow(0, 60, false), grow(500, 501, false)})
+	fsys := prepare(t, []step{settle, grow(0, 60, false), grow(500, 501, false)})
 	var root chunk.Hash
 	locks := 0
 	collector := openTiny(t, hookFS{fsys, func(path string) {
@@ -163,7 +165,7 @@ func TestPatchesPublishedDuringMarkingKeepTheirBases(t *testing.T) {
 
 func TestABadBitInAPatchOrItsBaseIsMended(t *testing.T) {
 	t.Parallel()
-	start := prepare(t, []step{grow(0, 20, false), revise(0, 20, 1), collect})
+	start := prepare(t, []step{settle, grow(0, 20, false), revise(0, 20, 1), collect})
 	good := openTiny(t, start.PowerCut(0), dir)
 	if len(patchesIn(good.current().all)) < 5 {
 		t.Fatal("there are too few patches")

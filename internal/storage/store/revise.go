@@ -41,9 +41,11 @@ func (s *Store) getWithBase(h chunk.Hash, room []byte, slot *recentBase) ([]byte
 	return data, err
 }
 
+// takesPatches reports whether a large write is under way, in a store that has been filled before. So a small edit and a
+// clone store their leaves whole, which are quicker to read.
 func (s *Store) takesPatches(h chunk.Hash) bool {
 	defer s.gate.enter(h).RUnlock()
-	return s.state.view != nil && s.state.drafts[0].spilled()
+	return s.state.view != nil && s.state.view.journal.Settled > 0 && s.state.drafts[0].spilled()
 }
 
 // PutRevised is Put for a chunk that has much in common with an earlier one, which may be zero. It may store only how
