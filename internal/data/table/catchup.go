@@ -118,7 +118,7 @@ func (m *entryMoves) finish(ctx context.Context, rows tree.Tree) error {
 	changes := indexChanges(index.Cursor(), m.sorter.Sorted())
 	if m.count*entriesPerDirectMove > size {
 		index, err = patchBase(ctx, index, changes)
-	} else {
+	} else if index, err = index.ReadyFor(m.count); err == nil {
 		index, err = index.Patch(ctx, changes)
 	}
 	if err == nil {

@@ -12,7 +12,7 @@ import (
 
 // Indexes is a laptop's cache of secondary indexes. Each is stamped with the rows that it was built from, and
 // catches up from the difference when it is asked for with other rows. So an index can be behind, but never wrong.
-// It is a base and a delta, so catching up with scattered changes rewrites little of it.
+// It is a base and a few runs, so catching up with scattered changes rewrites little of it.
 type Indexes struct {
 	env   *Env
 	mu    sync.Mutex
@@ -31,24 +31,52 @@ type alike struct{ from, to chunk.Hash }
 
 // A Stamp records the index called ID over the rows whose root is Rows. The other roots are those of a tree.Layered.
 type Stamp struct {
-	ID             string
-	Rows, Index    chunk.Hash
+	ID          string
+	Rows, Index chunk.Hash
+	// RunRoots are those of the oldest run.
+	RunRoots
+	Newer [tree.MostRuns - 1]RunRoots `json:",omitzero"`
+}
+
+// RunRoots are the roots of a tree.Run.
+type RunRoots struct {
 	Added, Removed chunk.Hash `json:",omitzero"`
 }
 
+func (s *Stamp) runs() [tree.MostRuns]*RunRoots {
+	return [...]*RunRoots{&s.RunRoots, &s.Newer[0], &s.Newer[1]}
+}
+
 // Roots returns the roots of the trees that a stored index needs. Some may be zero.
-func (s Stamp) Roots() []chunk.Hash { return []chunk.Hash{s.Rows, s.Index, s.Added, s.Removed} }
+func (s *Stamp) Roots() []chunk.Hash {
+	roots := []chunk.Hash{s.Rows, s.Index}
+	for _, run := range s.runs() {
+		if *run != (RunRoots{}) {
+			roots = append(roots, run.Added, run.Removed)
+		}
+	}
+	return roots
+}
 
 // ID returns the ID of the index's Stamp.
 func (p *Path) ID() string { return p.id }
 
 func (b *builtIndex) entries() tree.Layered {
 	open := b.env.Trees.Open
-	return tree.Layered{Base: open(b.stamp.Index), Added: open(b.stamp.Added), Removed: open(b.stamp.Removed)}
+	index := open(b.stamp.Index).Layered()
+	for _, run := range b.stamp.runs() {
+		if *run != (RunRoots{}) {
+			index.Runs = append(index.Runs, tree.Run{Added: open(run.Added), Removed: open(run.Removed)})
+		}
+	}
+	return index
 }
 
 func (b *builtIndex) set(rows tree.Tree, index tree.Layered) {
-	b.stamp = Stamp{ID: b.stamp.ID, Rows: rows.Root(), Index: index.Base.Root(), Added: index.Added.Root(), Removed: index.Removed.Root()}
+	b.stamp = Stamp{ID: b.stamp.ID, Rows: rows.Root(), Index: index.Base.Root()}
+	for i, run := range index.Runs {
+		*b.stamp.runs()[i] = RunRoots{run.Added.Root(), run.Removed.Root()}
+	}
 }
 
 func (x *Indexes) entry(id string) *builtIndex {

@@ -12,7 +12,7 @@ const pendingLimit = 32 << 20
 // are too many. Get, Cursor, Count and Clone may run at the same time as each other, but not as other methods.
 type Editor struct {
 	base     Layered
-	layered  bool          // edits go to the delta
+	layered  bool          // edits go to the newest run
 	pending  *pendingEdits // nil if there are none
 	size     int
 	greatest []byte // of the pending keys
@@ -22,7 +22,7 @@ type Editor struct {
 // Edit returns an editor that starts with the contents of t.
 func (t Tree) Edit() *Editor { return &Editor{base: t.Layered(), limit: pendingLimit} }
 
-// Edit returns an editor that starts with the contents of l, and writes to its delta.
+// Edit returns an editor that starts with the contents of l, and writes to its newest run.
 func (l Layered) Edit() *Editor { return &Editor{base: l, layered: true, limit: pendingLimit} }
 
 // Get returns the value under key, which the caller may keep but not change. It is nil only if there is none.

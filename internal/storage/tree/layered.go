@@ -5,45 +5,47 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"sort"
+	"slices"
 )
 
-// Layered is a map that is kept as a base and a delta: the entries of Base that Removed lacks, and those of Added.
-// Scattered changes rewrite only the delta, which is small. Unlike a Tree's, its roots depend on its history, so it
-// suits only what never leaves the laptop.
-//
-// Removed holds only entries of Base, and every key that Base shares with Added.
-type Layered struct{ Base, Added, Removed Tree }
-
-// Layered returns t with an empty delta.
-func (t Tree) Layered() Layered {
-	return Layered{Base: t, Added: Tree{store: t.store}, Removed: Tree{store: t.store}}
+// Layered is a map that is kept as a base and a few runs of changes, each smaller than the one under it. Scattered
+// changes rewrite only the newest run. Unlike a Tree's, its roots depend on its history, so it suits only what never
+// leaves the laptop.
+type Layered struct {
+	Base Tree
+	// Runs has the oldest first. Its elements are never changed.
+	Runs []Run
 }
 
-// Flat reports whether the delta is empty, so that Base is the whole map.
-func (l Layered) Flat() bool { return l.Added.root.IsZero() && l.Removed.root.IsZero() }
+// Layered returns t with no runs.
+func (t Tree) Layered() Layered { return Layered{Base: t} }
+
+// Flat reports whether Base is the whole map.
+func (l Layered) Flat() bool { return len(l.Runs) == 0 }
 
 // Count returns the number of entries.
 func (l Layered) Count() (int64, error) { return l.Rank(nil) }
 
 // Rank is Tree.Rank.
 func (l Layered) Rank(key []byte) (int64, error) {
-	base, baseErr := l.Base.Rank(key)
-	added, addedErr := l.Added.Rank(key)
-	removed, removedErr := l.Removed.Rank(key)
-	return base + added - removed, cmp.Or(baseErr, addedErr, removedErr)
+	rank, err := l.Base.Rank(key)
+	for _, r := range l.Runs {
+		added, removed, runErr := r.ranks(key)
+		rank += added - removed
+		err = cmp.Or(err, runErr)
+	}
+	return rank, err
 }
 
 // Get is Tree.Get.
 func (l Layered) Get(key []byte) (value []byte, ok bool, err error) {
-	if l.Flat() {
-		return l.Base.Get(key)
-	}
-	if value, ok, err = l.Added.Get(key); ok || err != nil {
-		return value, ok, err
-	}
-	if _, gone, err := l.Removed.locate(key); gone || err != nil {
-		return nil, false, err
+	for _, r := range slices.Backward(l.Runs) {
+		if value, ok, err = r.Added.Get(key); ok || err != nil {
+			return value, ok, err
+		}
+		if _, gone, err := r.Removed.locate(key); gone || err != nil {
+			return nil, false, err
+		}
 	}
 	return l.Base.Get(key)
 }
@@ -51,11 +53,13 @@ func (l Layered) Get(key []byte) (value []byte, ok bool, err error) {
 // Cursor is Tree.Cursor.
 func (l Layered) Cursor() *Cursor {
 	c := l.Base.Cursor()
-	if !l.Removed.root.IsZero() {
-		c.cover(&storedLayer{walker: walker{tree: l.Removed}, hides: true})
-	}
-	if !l.Added.root.IsZero() {
-		c.cover(&storedLayer{walker: walker{tree: l.Added}})
+	for _, r := range l.Runs {
+		if !r.Removed.root.IsZero() {
+			c.cover(&storedLayer{walker: walker{tree: r.Removed}, hides: true})
+		}
+		if !r.Added.root.IsZero() {
+			c.cover(&storedLayer{walker: walker{tree: r.Added}})
+		}
 	}
 	return c
 }
@@ -68,42 +72,41 @@ func (l Layered) KeyAt(rank int64) ([]byte, error) {
 	if rows, err := l.Count(); err != nil || rank < 0 || rank >= rows {
 		return nil, cmp.Or(err, fmt.Errorf("a tree of %d entries has none at rank %d", rows, rank))
 	}
-	passed, err := l.baseUpTo(rank)
-	if err != nil {
-		return nil, err
+	search := keySearch{in: l, rank: rank}
+	err := search.narrow(l.Base)
+	for i := 0; i < len(l.Runs) && err == nil; i++ {
+		err = search.narrow(l.Runs[i].Added)
 	}
-	if passed == 0 {
-		return l.Added.KeyAt(rank)
-	}
-	// The key is the last of those, or else was added after it.
-	last, err := l.Base.KeyAt(passed - 1)
-	if err != nil {
-		return nil, err
-	}
-	after := append(bytes.Clone(last), 0)
-	through, throughErr := l.Rank(after)
-	added, addedErr := l.Added.Rank(after)
-	if err := cmp.Or(throughErr, addedErr); err != nil || through > rank {
-		return last, err
-	}
-	return l.Added.KeyAt(added + rank - through)
+	return search.start, err
 }
 
-// baseUpTo returns how many keys of the base, removed or not, have at most rank entries before them.
-func (l Layered) baseUpTo(rank int64) (int64, error) {
-	base, baseErr := l.Base.Count()
-	added, addedErr := l.Added.Count()
-	removed, removedErr := l.Removed.Count()
-	err := cmp.Or(baseErr, addedErr, removedErr)
-	from := min(max(rank-added, 0), base)
-	to := min(rank+removed+1, base)
-	more := sort.Search(int(to-from), func(i int) bool {
-		key, keyErr := l.Base.KeyAt(from + int64(i))
-		before, rankErr := l.Rank(present(key))
-		err = cmp.Or(err, keyErr, rankErr)
-		return err != nil || before > rank
-	})
-	return from + int64(more), err
+// A keySearch looks for the greatest key, removed or not, that has at most rank entries before it. That is the key
+// of the entry at that rank. Its range holds the key, and starts with the greatest that has been met.
+type keySearch struct {
+	in   Layered
+	rank int64
+	keyRange
+}
+
+// narrow bisects the range by the keys of one of the map's trees.
+func (s *keySearch) narrow(t Tree) error {
+	from, fromErr := t.Rank(present(s.start))
+	to, toErr := t.Rank(s.end)
+	err := cmp.Or(fromErr, toErr)
+	for from < to && err == nil {
+		middle := from + (to-from)/2
+		key, keyErr := t.KeyAt(middle)
+		before, rankErr := s.in.Rank(present(key))
+		err = cmp.Or(keyErr, rankErr)
+		if before > s.rank {
+			s.end = key
+			to = middle
+		} else {
+			s.start = key
+			from = middle + 1
+		}
+	}
+	return err
 }
 
 // Split is Tree.Split.
@@ -124,7 +127,7 @@ func (l Layered) Split(n int) ([][]byte, error) {
 	return keys, nil
 }
 
-// Apply is Tree.Apply, but changes only the delta.
+// Apply is Tree.Apply, but changes only the newest run.
 func (l Layered) Apply(ctx context.Context, edits Edits) (Layered, error) {
 	cursor := l.Cursor()
 	return l.Patch(ctx, func(yield func(Change, error) bool) {
@@ -143,50 +146,29 @@ func (l Layered) Apply(ctx context.Context, edits Edits) (Layered, error) {
 	})
 }
 
-// Patch is Tree.Patch, but changes only the delta. It reads none of the base, and so must believe each Old.
-func (l Layered) Patch(ctx context.Context, changes Changes) (_ Layered, err error) {
-	p := deltaPatch{added: l.Added.Edit().Finder(), removed: l.Removed.Edit().Finder()}
-	l.Added, err = l.Added.Patch(ctx, func(yield func(Change, error) bool) {
-		for c, err := range changes {
-			if err == nil {
-				c, err = p.take(c)
-			}
-			if (err != nil || !sameState(c.Old, c.New)) && !yield(c, err) {
-				return
-			}
-		}
-	})
-	if err == nil {
-		l.Removed, err = p.removed.editor.Flush(ctx)
+// Patch is Tree.Patch, but changes only the newest run. It reads nothing under that, and so must believe each Old.
+func (l Layered) Patch(ctx context.Context, changes Changes) (Layered, error) {
+	if l.Flat() {
+		l = l.withNewRun()
 	}
-	return l, err
+	under, newest := l.splitNewest()
+	newest, err := newest.patch(ctx, changes)
+	if err != nil {
+		return Layered{}, err
+	}
+	if !newest.Empty() {
+		under.Runs = append(under.Runs, newest)
+	}
+	return under, nil
 }
 
-func sameState(a, b []byte) bool { return (a == nil) == (b == nil) && bytes.Equal(a, b) }
+func (l Layered) withNewRun() Layered {
+	empty := Tree{store: l.Base.store}
+	l.Runs = append(slices.Clip(l.Runs), Run{empty, empty})
+	return l
+}
 
-// A deltaPatch turns changes of the whole map into changes of the delta.
-type deltaPatch struct{ added, removed *Finder }
-
-// take makes the change that c needs in Removed, and returns the one that it needs in Added.
-func (p deltaPatch) take(c Change) (Change, error) {
-	added, isAdded, addedErr := p.added.Get(c.Key)
-	base, isRemoved, removedErr := p.removed.Get(c.Key)
-	if err := cmp.Or(addedErr, removedErr); err != nil {
-		return Change{}, err
-	}
-	if !isAdded && !isRemoved {
-		base = c.Old
-	} else if !sameState(c.Old, added) {
-		return Change{}, fmt.Errorf("%w: key %.64x", ErrMismatch, c.Key)
-	}
-	asInBase := sameState(base, c.New)
-	switch {
-	case asInBase && isRemoved:
-		return Change{Key: c.Key, Old: added}, p.removed.editor.Delete(c.Key)
-	case asInBase:
-		return Change{Key: c.Key, Old: added}, nil
-	case base != nil && !isRemoved:
-		return Change{Key: c.Key, New: c.New}, p.removed.editor.Put(c.Key, base)
-	}
-	return Change{Key: c.Key, Old: added, New: c.New}, nil
+func (l Layered) splitNewest() (under Layered, newest Run) {
+	last := len(l.Runs) - 1
+	return Layered{l.Base, l.Runs[:last:last]}, l.Runs[last]
 }

@@ -96,6 +96,9 @@ func TestALayeredMapAgreesWithAModel(t *testing.T) {
 			for round := range 12 {
 				batch := randomBatch(r, s, first, m)
 				m = m.with(batch)
+				if round%4 > 0 && len(l.Runs) < MostRuns {
+					l = l.withNewRun()
+				}
 				l = editLayered(t, r, l, batch, m)
 				if round%4 == 3 {
 					l = shrinkByHalf(t, l)
@@ -137,11 +140,11 @@ func editLayered(t *testing.T, r *rand.Rand, l Layered, batch, want model) Layer
 
 func shrinkByHalf(t *testing.T, l Layered) Layered {
 	t.Helper()
-	size, err := l.deltaRank(nil)
+	size, err := sizeOf(l.Runs...)
 	check(t, err)
 	l, err = l.Shrink(t.Context(), size/2)
 	check(t, err)
-	if left, err := l.deltaRank(nil); err != nil || left > size/2 {
+	if left, err := sizeOf(l.Runs...); err != nil || left > size/2 {
 		t.Fatalf("%d of %d entries are left in the delta (%v)", left, size, err)
 	}
 	return l
@@ -172,6 +175,38 @@ func TestShrinkingRewritesOnlyAShareOfTheBase(t *testing.T) {
 		if written, all := chunks(l.Base, grown.Base), chunks(l.Base); written > all/4 {
 			t.Errorf("round %d rewrote %d of %d chunks", round, written, all)
 		}
+	}
+}
+
+func TestSmallBatchesDoNotRewriteALargeRun(t *testing.T) {
+	r := rand.New(rand.NewPCG(3, 4))
+	const large, small, batches = 80_000, 200, 120
+	l := emptyTree().Layered()
+	written, mostRuns := 0, 0
+	for _, size := range append([]int{large}, slices.Repeat([]int{small}, batches)...) {
+		batch := model{}
+		for range size {
+			batch[string(randomBytes(r, 16))] = []byte{}
+		}
+		var olds []Tree
+		for _, run := range l.Runs {
+			olds = append(olds, run.Added)
+		}
+		ready, err := l.ReadyFor(int64(size))
+		check(t, err)
+		grown, err := ready.Apply(t.Context(), batch.edits)
+		check(t, err)
+		l, err = grown.Shrink(t.Context(), 2*large)
+		check(t, err)
+		mostRuns = max(mostRuns, len(l.Runs))
+		for _, run := range l.Runs {
+			for range NewChunks(run.Added, olds...) {
+				written++
+			}
+		}
+	}
+	if count, err := l.Count(); err != nil || count != large+small*batches || mostRuns != MostRuns || written > small*batches/5 {
+		t.Errorf("%d entries in up to %d runs took %d chunks (%v)", count, mostRuns, written, err)
 	}
 }
 

@@ -49,7 +49,8 @@ func BenchmarkMornings(b *testing.B) {
 			l, err := l.Patch(b.Context(), changes)
 			check(b, err)
 			unsaved := NewStore(hashOnly{l.Base.store.chunks})
-			_, err = Layered{unsaved.Open(l.Base.root), unsaved.Open(l.Added.root), unsaved.Open(l.Removed.root)}.Fold(b.Context())
+			run := Run{unsaved.Open(l.Runs[0].Added.root), unsaved.Open(l.Runs[0].Removed.root)}
+			_, err = Layered{unsaved.Open(l.Base.root), []Run{run}}.Fold(b.Context())
 			check(b, err)
 			return shrink(l)
 		},
