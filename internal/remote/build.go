@@ -188,9 +188,8 @@ func (client *Client) build(ctx context.Context, head chunk.Hash) (*history.Comm
 	if err != nil {
 		return nil, err
 	}
-	if _, err := client.Repo.Graph.Snapshot(ctx, c); err != nil {
+	if err := client.Repo.BuildNext(ctx, c); err != nil {
 		return nil, err
 	}
-	client.Repo.IndexAhead(ctx, c)
 	return c, nil
 }

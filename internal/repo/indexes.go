@@ -9,11 +9,15 @@ import (
 	"tabletrail/internal/base/async"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
 )
 
 // lagLimit is how many bytes of chunks may be saved before the indexes are brought up to date. A reader that has to
 // catch up with less takes a few hundredths of a second.
 const lagLimit = 8 << 20
+
+// manyMoves is how many index entries a catch-up must change for the indexes to follow it however little it wrote.
+const manyMoves = 4000
 
 // tendIndexes brings the indexes up to date before a save, if they have fallen far behind or a host's changes of schema
 // have come. So a large change pays for its own indexing, and no later query does. It returns the State's next Lag.
@@ -34,6 +38,10 @@ func (w *Work) tendIndexes(ctx context.Context, written int64) int64 {
 
 // followEdits takes the indexes along the edits between two commits.
 func (r *Repo) followEdits(ctx context.Context, old, head *history.Commit) error {
+	to, err := r.Graph.Snapshot(ctx, head)
+	if err != nil || r.Env.Indexes.AreCurrent(to) {
+		return err
+	}
 	delta, ok, err := r.Graph.Edits(old, head)
 	if !ok || len(delta.Tables) == 0 {
 		return err
@@ -42,37 +50,68 @@ func (r *Repo) followEdits(ctx context.Context, old, head *history.Commit) error
 	if err != nil {
 		return err
 	}
-	to, err := r.Graph.Snapshot(ctx, head)
-	if err != nil {
-		return err
-	}
 	return r.Env.Indexes.Follow(ctx, from, to, delta)
 }
 
-// IndexAhead says that the current branch will soon move to c, or near it. If much has been built, the indexes set out
-// at once, on another goroutine, so that the save has less to do. A later call goes on from there. It ends by the next save or Close.
-func (r *Repo) IndexAhead(ctx context.Context, c *history.Commit) {
+// BuildNext builds the tables of a commit to which, or near which, the current branch will soon move. If much has been
+// built, the indexes set out at once, on another goroutine, so that the save has less to do. A later call goes on from
+// there. That ends by the next save or Close.
+func (r *Repo) BuildNext(ctx context.Context, c *history.Commit) error {
+	from := r.Env.Empty()
+	if !r.Graph.Built(c) {
+		from = r.indexedTables()
+	}
+	listening, listener := from.Listen(ctx)
+	_, err := r.Graph.Snapshot(listening, c)
+	if err != nil || !r.indexAhead(ctx, c, listener) {
+		listener.Close()
+	}
+	return err
+}
+
+// indexedTables returns those that the indexes are at or on their way to, or else none.
+func (r *Repo) indexedTables() table.Snapshot {
+	r.ahead.mu.Lock()
+	goal := r.ahead.goal
+	r.ahead.mu.Unlock()
+	if s, err := loadState(r.Store, r.Store.Root()); err == nil {
+		goal = cmp.Or(goal, s.Committed)
+	}
+	if tables, err := r.Env.Load(goal); err == nil {
+		return tables
+	}
+	return r.Env.Empty()
+}
+
+// indexAhead reports whether the indexes have set out. It then closes the listener when they are done.
+func (r *Repo) indexAhead(ctx context.Context, c *history.Commit, listener *table.Listener) bool {
 	a := &r.ahead
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	before := a.task
-	if before == nil && r.Store.Written()-r.activity.counted.Load() < lagLimit {
-		return
+	if before == nil && listener.Moves() < manyMoves && r.Store.Written()-r.activity.counted.Load() < lagLimit {
+		return false
 	}
 	if before == nil {
 		a.ctx, a.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	}
 	ctx = a.ctx
+	a.goal = c.Snapshot
 	a.task = async.Start(func() (*history.Commit, error) {
+		defer listener.Close()
 		from, err := r.indexedAt(before)
+		if err == nil {
+			err = listener.Follow(ctx)
+		}
 		if err != nil {
 			return nil, err
 		}
 		return c, r.followEdits(ctx, from, c)
 	})
+	return true
 }
 
-// indexedAt waits for an earlier task of IndexAhead, if there is one, and returns the commit that the indexes have reached.
+// indexedAt waits for an earlier task of indexAhead, if there is one, and returns the commit that the indexes have reached.
 func (r *Repo) indexedAt(before *async.Task[*history.Commit]) (*history.Commit, error) {
 	if before != nil {
 		return before.Wait()
@@ -84,10 +123,12 @@ func (r *Repo) indexedAt(before *async.Task[*history.Commit]) (*history.Commit, 
 	return w.Head, nil
 }
 
-// indexesAhead is what IndexAhead has begun.
+// indexesAhead is what indexAhead has begun.
 type indexesAhead struct {
 	mu   sync.Mutex
 	task *async.Task[*history.Commit]
+	// goal is the snapshot of the task's commit.
+	goal chunk.Hash
 	// ctx is that of the task, and of those that it waits for.
 	ctx    context.Context
 	cancel func()
@@ -97,6 +138,7 @@ type indexesAhead struct {
 func (a *indexesAhead) take() *history.Commit {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	a.goal = chunk.Hash{}
 	reached, err := async.Take(&a.task)
 	if err != nil {
 		return nil

@@ -151,7 +151,7 @@ func (g *Graph) follow(ctx context.Context, s table.Snapshot, r route, only []bo
 		i := due[n]
 		rows[i], err = g.startingRows(ctx, s, sources[i], catalog.Tables[i], first.ChangeAt(i))
 		if changes := list.changes(i); changes != nil && err == nil {
-			rows[i], err = rows[i].Patch(ctx, changes)
+			rows[i], err = table.Table{Layout: catalog.Tables[i], Rows: rows[i]}.Patch(ctx, changes)
 		}
 		return err
 	})

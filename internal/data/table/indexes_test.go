@@ -78,6 +78,24 @@ func TestIndexesFollowChangesInTheirDeltas(t *testing.T) {
 	}
 }
 
+func TestIndexesFollowABuildThatTheyOverhear(t *testing.T) {
+	r := rand.New(rand.NewPCG(9, 10))
+	s := scatter(t, r, snapshotOf(t, countsSchema), 2000)
+	sure(0, s.Env.Indexes.Refresh(t.Context(), s))
+	for behind := range 3 {
+		from := scatter(t, r, s, behind)
+		other := scatter(t, r, from, 60)
+		s = scatter(t, r, from, 60)
+		ctx, listener := from.Listen(t.Context())
+		for _, start := range []Table{other.At(0), from.At(0)} { // the first is none of its business
+			sure(start.Patch(ctx, tree.Diff(start.Rows, s.At(0).Rows)))
+		}
+		sure(0, listener.Follow(t.Context()))
+		listener.Close()
+		wantCurrent(t, s)
+	}
+}
+
 func TestALaggingIndexSkipsAChangeOfOtherColumns(t *testing.T) {
 	r := rand.New(rand.NewPCG(7, 8))
 	s := scatter(t, r, snapshotOf(t, countsSchema), 2000)

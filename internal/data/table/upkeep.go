@@ -19,6 +19,16 @@ func (x *Indexes) Refresh(ctx context.Context, s Snapshot) error {
 	return x.each(s, func(b *builtIndex, p *Path, rows tree.Tree) error { return b.catchUp(ctx, p, rows) })
 }
 
+// AreCurrent reports whether Refresh would have nothing to do.
+func (x *Indexes) AreCurrent(s Snapshot) bool {
+	current := true
+	_ = x.each(s, func(b *builtIndex, _ *Path, rows tree.Tree) error {
+		current = current && b.stamp.Rows == rows.Root()
+		return nil
+	})
+	return current
+}
+
 // Shrink keeps the deltas of a snapshot's indexes small, by folding a part of any that has outgrown its base.
 func (x *Indexes) Shrink(ctx context.Context, s Snapshot) error {
 	return x.each(s, func(b *builtIndex, p *Path, _ tree.Tree) error {
@@ -64,40 +74,79 @@ func (x *Indexes) Follow(ctx context.Context, from, to Snapshot, delta Delta) er
 
 // followTable reads a table's changes once, for all of its indexes.
 func (x *Indexes) followTable(ctx context.Context, from Table, to tree.Tree, changes tree.Changes) error {
-	var all []*entryMoves
-	for n, p := range from.Paths[1:] {
-		if slices.ContainsFunc(from.Paths[1:1+n], func(other *Path) bool { return other.id == p.id }) {
-			continue
-		}
+	var due []*Path
+	for _, p := range from.distinctIndexes() {
 		b := x.entry(p.id)
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		if b.stamp.Rows == to.Root() || !near(x.env.Trees.Open(b.stamp.Rows), from.Rows) {
-			continue
-		}
-		if err := b.catchUp(ctx, p, from.Rows); err != nil {
+		ready, err := b.setOut(ctx, p, from.Rows, to)
+		if err != nil {
 			return err
 		}
-		m := b.newMoves(p)
-		defer m.sorter.Close()
-		all = append(all, m)
+		if ready {
+			due = append(due, p)
+		}
 	}
-	if len(all) == 0 {
+	if len(due) == 0 {
 		return nil
 	}
-	return makeMoves(ctx, all, changes, to)
+	moves := x.newMoves(due)
+	defer moves.close()
+	return moves.follow(ctx, changes, to)
 }
 
-func makeMoves(ctx context.Context, all []*entryMoves, changes tree.Changes, to tree.Tree) error {
+func (l *Layout) distinctIndexes() (paths []*Path) {
+	for _, p := range l.Paths[1:] {
+		if !slices.ContainsFunc(paths, func(other *Path) bool { return other.id == p.id }) {
+			paths = append(paths, p)
+		}
+	}
+	return paths
+}
+
+// setOut makes the index that of the rows from, unless it is far from them or is that of to already. The lock must be held.
+func (b *builtIndex) setOut(ctx context.Context, p *Path, from, to tree.Tree) (ready bool, err error) {
+	if b.stamp.Rows == to.Root() || !near(b.env.Trees.Open(b.stamp.Rows), from) {
+		return false, nil
+	}
+	return true, b.catchUp(ctx, p, from)
+}
+
+// tableMoves are the moves in some indexes of one table.
+type tableMoves []*entryMoves
+
+func (x *Indexes) newMoves(paths []*Path) (moves tableMoves) {
+	for _, p := range paths {
+		moves = append(moves, x.entry(p.id).newMoves(p))
+	}
+	return moves
+}
+
+func (moves tableMoves) add(change tree.Change) error {
+	for _, m := range moves {
+		if err := m.add(change); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (moves tableMoves) close() {
+	for _, m := range moves {
+		_ = m.sorter.Close() // what is left in the temporary folder goes by itself
+	}
+}
+
+func (moves tableMoves) follow(ctx context.Context, changes tree.Changes, to tree.Tree) error {
 	for change, err := range changes {
-		for i := 0; i < len(all) && err == nil; i++ {
-			err = all[i].add(change)
+		if err == nil {
+			err = moves.add(change)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	for _, m := range all {
+	for _, m := range moves {
 		if err := m.finish(ctx, to); err != nil {
 			return err
 		}
