@@ -29,6 +29,8 @@ type activity struct {
 	edited, online atomic.Bool
 	// first is set if it was the first to save work from a host since the database was made.
 	first atomic.Bool
+	// unshrunk is set once the indexes have taken in a host's changes.
+	unshrunk atomic.Bool
 	// metFullDisk is set once something has failed for want of space.
 	metFullDisk atomic.Bool
 	// counted is how many of the bytes that it wrote have been put down to a save.
@@ -89,6 +91,7 @@ func (p *activity) due(s *store.Store) bool {
 // Tidy collects if this process has saved work and that is due. Call it when a command is done. It waits for nobody,
 // and costs nothing otherwise. What was saved is safe whatever it returns.
 func (r *Repo) Tidy(ctx context.Context) error {
+	r.shrinkIndexes(ctx)
 	if !r.activity.due(r.Store) {
 		return nil
 	}

@@ -30,10 +30,25 @@ func (w *Work) tendIndexes(ctx context.Context, written int64) int64 {
 	}
 	// Indexes are a cache, so nothing that goes wrong here may stop the save. A reader will meet the error.
 	_ = r.followEdits(ctx, from, w.Head)
-	if r.Env.Indexes.Refresh(ctx, w.Data) == nil && r.activity.online.Load() {
-		_ = r.Env.Indexes.Shrink(ctx, w.Data)
+	if r.Env.Indexes.Refresh(ctx, w.Data) == nil && r.activity.online.Load() && r.activity.unshrunk.Swap(true) {
+		_ = r.Env.Indexes.Shrink(ctx, w.Data) // a process that syncs again and again can't leave this to Tidy
 	}
 	return 0
+}
+
+// shrinkIndexes does what tendIndexes has put off, so that a sync is up to date before it.
+func (r *Repo) shrinkIndexes(ctx context.Context) {
+	if !r.activity.unshrunk.Swap(false) {
+		return
+	}
+	w, err := r.View()
+	if err == nil {
+		err = r.Env.Indexes.Shrink(ctx, w.Data)
+	}
+	if err == nil {
+		err = w.KeepIndexes()
+	}
+	r.NoteFailure(err)
 }
 
 // followEdits takes the indexes along the edits between two commits.
