@@ -1,7 +1,10 @@
 package table
 
 import (
+	"encoding/json"
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -93,6 +96,27 @@ func TestIndexesFollowABuildThatTheyOverhear(t *testing.T) {
 		sure(0, listener.Follow(t.Context()))
 		listener.Close()
 		wantCurrent(t, s)
+	}
+}
+
+func TestAStoredStampKeepsEveryRun(t *testing.T) {
+	var roots []chunk.Hash
+	var names []any
+	for i := range byte(2 + 2*tree.MostRuns) {
+		roots = append(roots, chunk.Sum([]byte{i}))
+		names = append(names, roots[i].String())
+	}
+	ofFormat4 := fmt.Sprintf(`{"ID":"a","Rows":%q,"Index":%q,"Added":%q,"Removed":%q`, names[:4]...)
+	newer := fmt.Sprintf(`,"Newer":[{"Added":%q,"Removed":%q},{"Added":%q,"Removed":%q}]`, names[4:]...)
+	for runs, stored := range map[int]string{1: ofFormat4 + "}", tree.MostRuns: ofFormat4 + newer + "}"} {
+		b := &builtIndex{env: NewEnv(&chunk.Memory{}, t.TempDir, nil)}
+		sure(0, json.Unmarshal([]byte(stored), &b.stamp))
+		index := b.entries()
+		b.set(b.env.Trees.Open(roots[0]), index)
+		again := string(sure(json.Marshal(b.stamp)))
+		if len(index.Runs) != runs || again != stored || !slices.Equal(b.stamp.Roots(), roots[:2+2*runs]) {
+			t.Errorf("%s has %d runs, and comes back as %s", stored, len(index.Runs), again)
+		}
 	}
 }
 

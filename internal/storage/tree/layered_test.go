@@ -180,7 +180,8 @@ func TestShrinkingRewritesOnlyAShareOfTheBase(t *testing.T) {
 
 func TestSmallBatchesDoNotRewriteALargeRun(t *testing.T) {
 	r := rand.New(rand.NewPCG(3, 4))
-	const large, small, batches = 80_000, 200, 120
+	const large, small = 80_000, 200
+	const batches = 120
 	l := emptyTree().Layered()
 	written, mostRuns := 0, 0
 	for _, size := range append([]int{large}, slices.Repeat([]int{small}, batches)...) {
@@ -200,7 +201,8 @@ func TestSmallBatchesDoNotRewriteALargeRun(t *testing.T) {
 		check(t, err)
 		mostRuns = max(mostRuns, len(l.Runs))
 		for _, run := range l.Runs {
-			for range NewChunks(run.Added, olds...) {
+			for _, err := range NewChunks(run.Added, olds...) {
+				check(t, err)
 				written++
 			}
 		}
