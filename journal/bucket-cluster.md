@@ -53,6 +53,21 @@ Laptops all want the same newest packs, so the cache is the case that matters. P
 every answer between nodes be signed whole. Uncached reads still don't gain: the client would have to go to an owner itself.
 Small reads grow by 1.7 times from three nodes to nine, not by 3. We did not find out whether the leader's checks or the clients' tunnels are the limit.
 
+## Small reads are limited by their callers
+
+Five nodes had been measured at 5,300 reads a second, against 23,200 for one. That would have limited a storm of 3,000 laptops, so I meant to pace the read checks.
+But a caller waits for a check before its next request, and so few callers measure that wait. The more there are, the more share each check.
+
+| `lab bucketload reads --objects 50 --for 6s` | callers | reads a second | the servers' CPU for a read |
+| --- | --- | --- | --- |
+| one node | 16 | 9,000 | 190 µs |
+| | 512 | 14,500 | 130 µs |
+| five nodes | 16 | 2,400 | 1,120 µs |
+| | 64 | 6,200 | 390 µs |
+| | 512 | 16,000 | 140 µs |
+
+Each is one run at eed2e1ef, on 32 cores with a load of 200. A storm has hundreds of requests under way, so nothing was changed.
+
 ## What the tests found
 
 - A byte flipped in a 270 KB copy reached the client, since only small bodies were checked. Copies now end in a CRC for each piece.
