@@ -110,8 +110,12 @@ func (p Person) HostHas(text string) bool {
 	for _, record := range must.Get(format.DecodeManifest(must.Get(os.ReadFile(filepath.Join(host, "manifest"))))).Tail {
 		packs = append(packs, record.Inline)
 	}
-	for _, path := range must.Get(filepath.Glob(filepath.Join(host, "packs", "*"))) {
-		packs = append(packs, must.Get(os.ReadFile(path)))
+	for _, pattern := range []string{"packs/*", "packs/*/*"} {
+		for _, path := range must.Get(filepath.Glob(filepath.Join(host, pattern))) {
+			if !must.Get(os.Stat(path)).IsDir() {
+				packs = append(packs, must.Get(os.ReadFile(path)))
+			}
+		}
 	}
 	for _, data := range packs {
 		if len(data) == 0 {
