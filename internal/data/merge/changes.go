@@ -5,6 +5,7 @@ import (
 	"context"
 	"iter"
 
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/definitions"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/storage/tree"
@@ -18,7 +19,8 @@ func (s *step) changesOf(ctx context.Context, p *definitions.Table, side Side) (
 		return changes, nil
 	}
 	// While the catalog stands, the edits of ours and of the earlier sources can be joined without building the base.
-	joined := side == Ours && s.editor.Catalog().Hash() == s.start.Catalog.Hash()
+	// After a reversed step both are large, and mostly cancel.
+	joined := side == Ours && !s.reversed && s.editor.Catalog().Hash() == s.start.Catalog.Hash()
 	if s.deltas[side] == nil {
 		now := s.ours
 		if !joined {
@@ -31,6 +33,9 @@ func (s *step) changesOf(ctx context.Context, p *definitions.Table, side Side) (
 		delta, err := s.base.ChangesTo(ctx, s.graph, now)
 		if err != nil {
 			return changes, err
+		}
+		if s.reversed {
+			delta = history.Keep(delta)
 		}
 		s.deltas[side] = &delta
 	}

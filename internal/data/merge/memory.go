@@ -17,6 +17,8 @@ type memory struct {
 	finder   *bases.Finder
 	book     *counts.Book
 	disputes *dispute.Memory
+	// lastReversal is nil until a merge has been made in the other direction.
+	lastReversal *reversal
 }
 
 func newMemory(g *history.Graph) *memory {

@@ -34,6 +34,10 @@ type Merger struct {
 	former map[table.ID]*formerRows
 	// log has the keys that ours and the sources have shifted since the bases so far.
 	log *moves.Log
+	// reversed says that the first source was merged in the other direction.
+	reversed bool
+	// reversal is set in the merger that does that.
+	reversal *reversal
 	// joining says that this merge is itself one of those that make a virtual base.
 	joining bool
 	*memory

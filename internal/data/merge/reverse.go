@@ -9,6 +9,7 @@ import (
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
 )
 
@@ -26,14 +27,8 @@ func (m *Merger) runReversed(ctx context.Context, src source, trying bool) (clas
 	if !pays {
 		return 0, false, err
 	}
-	reversed, err := Start(ctx, m.graph, src.theirs.Commit)
-	if err != nil {
-		return 0, false, err
-	}
 	m.log.Add(slices.Concat(own, src.brought))
-	reversed.log = m.log
-	ours := source{base: src.base, theirs: m.ours, bases: src.bases, brought: own, twins: src.twins}
-	clashes, err = reversed.runStep(ctx, ours, trying)
+	reversed, clashes, err := m.mergeIntoTheirs(ctx, src, own, trying)
 	if err != nil || trying && clashes > 0 {
 		return clashes, true, err
 	}
@@ -42,11 +37,73 @@ func (m *Merger) runReversed(ctx context.Context, src source, trying bool) (clas
 		return 0, false, nil
 	}
 	if err == nil {
+		m.reversed = true
 		m.editor = reversed.editor
 		m.conflicts = conflicts
 		m.sources = append(m.sources, src)
 	}
 	return clashes, true, err
+}
+
+// A reversal is what merges in the other direction have worked out for one base and ours. A split makes several.
+type reversal struct {
+	base, ours chunk.Hash
+	// changes lead from the one to the other, once they are needed.
+	changes *table.Delta
+	// clean is the last such merge in which nothing clashed, or nil.
+	clean *Merger
+}
+
+// isBetween reports whether the reversal, which may be nil, is that of two versions.
+func (r *reversal) isBetween(base, ours Version) bool {
+	return r != nil && isCommitted(base) && isCommitted(ours) && r.base == base.Commit.Hash && r.ours == ours.Commit.Hash
+}
+
+func isCommitted(v Version) bool { return v.Commit != nil && v.Data == nil && len(v.Unknown) == 0 }
+
+// mergeIntoTheirs returns a merger that has started from a source, and has been given our own commits.
+func (m *Merger) mergeIntoTheirs(ctx context.Context, src source, own []*history.Commit, trying bool) (_ *Merger, clashes int, err error) {
+	known := &reversal{}
+	if isCommitted(src.base) && isCommitted(m.ours) && len(src.twins) == 0 {
+		if !m.lastReversal.isBetween(src.base, m.ours) {
+			m.lastReversal = &reversal{base: src.base.Commit.Hash, ours: m.ours.Commit.Hash}
+		}
+		known = m.lastReversal
+	}
+	if known.clean != nil && known.clean.ours.Commit.Hash == src.theirs.Commit.Hash {
+		again := *known.clean
+		again.editor = again.editor.Clone()
+		return &again, 0, nil
+	}
+	reversed, err := Start(ctx, m.graph, src.theirs.Commit)
+	if err != nil {
+		return nil, 0, err
+	}
+	reversed.log = m.log
+	reversed.reversal = known
+	ours := source{base: src.base, theirs: m.ours, bases: src.bases, brought: own, twins: src.twins}
+	if clashes, err = reversed.runStep(ctx, ours, trying); clashes == 0 && err == nil {
+		known.clean = new(*reversed)
+		known.clean.editor = reversed.editor.Clone()
+	}
+	return reversed, clashes, err
+}
+
+// theirChanges returns what theirs changed since the base.
+func (s *step) theirChanges(ctx context.Context) (table.Delta, error) {
+	if !s.reversal.isBetween(s.base, s.theirs) {
+		return s.base.ChangesTo(ctx, s.graph, s.theirs)
+	}
+	if s.reversal.changes == nil {
+		delta, err := s.base.ChangesTo(ctx, s.graph, s.theirs)
+		if err != nil {
+			return delta, err
+		}
+		s.reversal.changes = new(history.Keep(delta))
+	}
+	delta := *s.reversal.changes
+	delta.Tables = slices.Clone(delta.Tables)
+	return delta, nil
 }
 
 // worthReversing reports whether to merge in the other direction, and then returns the commits that only ours has.

@@ -100,7 +100,7 @@ func (s *step) mergeTables(ctx context.Context) error {
 
 // compare finds their changes, and the three catalogs.
 func (s *step) compare(ctx context.Context) error {
-	delta, err := s.base.ChangesTo(ctx, s.graph, s.theirs)
+	delta, err := s.theirChanges(ctx)
 	s.deltas = [3]*table.Delta{Theirs: &delta}
 	s.catalogs = [3]*table.Catalog{delta.From, s.editor.Catalog(), delta.To}
 	return err

@@ -64,7 +64,7 @@ func (f *rowFinder) holdLevelRows() error {
 			continue
 		}
 		p := f.partFor(l)
-		for change, err := range p.Rows {
+		for change, err := range p.changesAt(maps.Keys(reasons)) {
 			if err != nil {
 				return err
 			}

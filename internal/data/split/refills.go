@@ -30,7 +30,7 @@ func (s *selection) followRefill(p *part) (err error) {
 	if !tied {
 		tied, err = anyChange(p.heldChanges(), func(c tree.Change) bool { return leavesKey(c) || isByQuery(c) })
 		if tied {
-			tied, err = isRefill(p.Rows)
+			tied, err = isRefill(p.tyingChanges())
 		}
 	}
 	if tied {

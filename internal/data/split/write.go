@@ -121,7 +121,11 @@ func (p *part) heldChanges() tree.Changes {
 		if !p.holdsAny() {
 			return
 		}
-		for c, err := range p.Rows {
+		changes := p.Rows
+		if p.whole == "" && p.existing == "" {
+			changes = p.changesAt(maps.Keys(p.rows))
+		}
+		for c, err := range changes {
 			if (err != nil || p.holdsChange(c)) && !yield(c, err) {
 				return
 			}

@@ -22,7 +22,7 @@ func (t *tracker) trackSharedOriginals(ctx context.Context, side Side, find func
 		return err
 	}
 	copies, err := t.madeByQueries(side)
-	if err != nil {
+	if len(copies) == 0 {
 		return err
 	}
 	if len(copies) > mostDoubted && t.canClashWhole() {
@@ -62,13 +62,10 @@ func (t *tracker) theirOriginals(ctx context.Context) (keys [][]byte, err error)
 
 // ourOriginals returns the keys of our new rows that their queries may have copied.
 func (t *tracker) ourOriginals(ctx context.Context) (keys [][]byte, err error) {
-	if len(t.Arrivals) == 0 {
+	if !t.ByQuery {
 		return nil, nil
 	}
 	if some, err := t.past[Theirs].openShifts(ctx); !some {
-		return nil, err
-	}
-	if copies, err := t.madeByQueries(Theirs); len(copies) == 0 {
 		return nil, err
 	}
 	ended, errEnded := t.endedOnTheWay(ctx, Theirs)
