@@ -275,10 +275,12 @@ func TestLargeEntryHoldsUpNoSmallOne(t *testing.T) {
 			})
 		}
 		time.Sleep(2 * time.Second)
-		s := w.sync(large, land.Landed)
+		large.ClosesWhenSaved = true // or it would merge its work itself, with no download
+		_, _ = large.Sync()
+		time.Sleep(5 * time.Second)
+		w.want(w.Queued() > 0, "the large entry was not in the queue for long")
 		w.Wait()
-		slowest := slices.Max(merged)
-		w.want(s.Merged > 7*time.Second && slowest < 4*time.Second, "the large one was merged after %v, and a small one after %v", s.Merged, slowest)
+		w.want(w.Queued() == 0 && slices.Max(merged) < 4*time.Second, "%d entries wait, and a small one was merged after %v", w.Queued(), slices.Max(merged))
 		w.Audit(trunk, w.laptops...)
 	})
 }

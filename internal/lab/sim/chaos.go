@@ -24,6 +24,9 @@ const (
 	longestCalmSync = 3 * time.Minute
 	// One seed in giantEvery has changes so large that it takes a hundred times as long as another.
 	giantEvery = 300
+	// In one seed in largeEvery, a few rows make a large entry. That is drawn from a stream of its own.
+	largeEvery  = 5
+	largeStream = 77
 )
 
 // A chaos is one seed's mix of people and faults. Each seed leaves out many kinds of both, since a fault that is
@@ -96,6 +99,10 @@ func Chaos(t *testing.T, seed uint64, variant Variant, log io.Writer) Result {
 	}
 	if variant.Dropping && variant.Photos {
 		config.LargestSlice = 100 << 10
+	}
+	if large := rand.New(rand.NewPCG(seed, largeStream)); large.IntN(largeEvery) == 0 {
+		config.LargeRows = pick[uint64](large, 1, 3, 6, 20)
+		config.LargeCost = pick(large, 0, 2*time.Second, 5*time.Second)
 	}
 	parts := drawParts(seed, variant)
 	config.Rules = parts.rules

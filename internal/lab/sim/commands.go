@@ -75,6 +75,9 @@ func (p *process) checkFetched(began moment) error {
 		p.expect(func(a *auditor) bool { return a.everHeld(ref, head) }, "sees on %s a commit that was never there", ref)
 	}
 	for _, work := range began.queue {
+		if work.isLarge && p.verb == "sync" {
+			continue
+		}
 		p.expect(func(*auditor) bool { return p.repo.Store.Has(work.tip) }, "lacks %s, which was in the queue before it began", work.tip.Short())
 	}
 	for ref, head := range began.refs {

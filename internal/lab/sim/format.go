@@ -68,6 +68,7 @@ type entry struct {
 	request id
 	file    extent
 	isList  bool
+	isLarge bool
 }
 
 type move struct {
@@ -188,7 +189,11 @@ func readRecord(r *wire.Reader) record {
 
 func readEntries(r *wire.Reader) (entries []entry) {
 	for range r.Count() {
-		entries = append(entries, entry{request: readID(r), file: readExtent(r), isList: r.Bool()})
+		e := entry{request: readID(r), file: readExtent(r)}
+		kind := r.Below(4)
+		e.isList = kind&1 != 0
+		e.isLarge = kind&2 != 0
+		entries = append(entries, e)
 	}
 	return entries
 }

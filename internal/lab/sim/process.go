@@ -250,6 +250,7 @@ func (p *process) connect(ctx context.Context) (*remote.Client, error) {
 	return remote.New(p.repo, p.host.name, b, remote.Options{
 		Random:       p,
 		JoinAfter:    p.world.JoinAfter,
+		LargeRows:    p.world.LargeRows,
 		LargestSlice: p.world.LargestSlice,
 		Trace:        func(format string, args ...any) { p.compute(ctx, format, args) },
 	})
@@ -268,6 +269,14 @@ func (p *process) compute(ctx context.Context, format string, args []any) {
 			w.result.Counts["joined files done without"]++
 		case strings.HasPrefix(format, "going on with "):
 			w.result.Counts["drops: uploads that went on"]++
+		case strings.HasPrefix(format, "merging a large entry afresh"):
+			w.result.Counts["large entries: merged afresh"]++
+			cost = w.LargeCost + p.dice.at(time.Now()).moment()
+		case strings.HasPrefix(format, "catching up with what landed") && args[0] == nil:
+			w.result.Counts["large entries: caught up"]++
+			cost = w.LargeCost/4 + p.dice.at(time.Now()).moment()
+		case strings.HasPrefix(format, "holding %d more rows"):
+			w.result.Counts["large entries: split again"]++
 		case strings.HasPrefix(format, "decided "):
 			requests := args[0].(int)
 			cost = w.MergeCost * time.Duration(requests)

@@ -19,6 +19,8 @@ type queued struct {
 	tip    chunk.Hash
 	// found is where its branch stood when it was queued.
 	found chunk.Hash
+	// isLarge says that no other sync waits for it.
+	isLarge bool
 }
 
 // enterEntries checks that each entry of a laptop's needs nothing more from that laptop: its packs are on the host,
@@ -43,6 +45,9 @@ func (a *auditor) enterEntries(rec record) error {
 			return fmt.Errorf("the entry of %s: %w", owner, err)
 		}
 		a.queue[e.request] = work
+		if e.isLarge {
+			a.world.result.Counts["large entries"]++
+		}
 		if e.isList {
 			a.world.result.Counts["entries of several packs"]++
 		}
@@ -80,6 +85,7 @@ func (a *auditor) readEntry(e entry) (work queued, err error) {
 	asked := must.Get(history.LoadRefs(own, last))
 	work.branch = asked.Names()[0]
 	work.tip = asked[work.branch]
+	work.isLarge = e.isLarge && a == a.world.home.audit
 	work.found = a.refs[work.branch]
 	return work, nil
 }
@@ -154,10 +160,13 @@ func (a *auditor) holdsSaved(branch string, tip chunk.Hash) bool {
 	return a.isQueued(branch, tip)
 }
 
-// checkEarlierWork holds a sync that says it is up to date to the entries that waited as it began. Each must have its
+// checkEarlierWork holds a sync that says it is up to date to the small entries that waited as it began. Each must have its
 // verdict, and the head that it reports must have those that landed on its branch.
 func (p *process) checkEarlierWork(began moment, head chunk.Hash) {
 	for request, work := range began.queue {
+		if work.isLarge {
+			continue
+		}
 		p.expect(func(a *auditor) bool { return a.decided[request] }, "said up to date, while work that was saved before is not merged")
 		p.expect(func(a *auditor) bool {
 			elsewhere := work.branch != p.laptop.branch || a.reviewed[request] || a.deletedAt[work.branch] > began.generation

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -136,13 +137,13 @@ func (l *Rig) Commit(change Rows) error {
 	})
 }
 
-// Sync syncs. A laptop that is not up to date afterwards is an error too.
+// Sync syncs. A laptop that lacks any saved work afterwards is an error too.
 func (l *Rig) Sync() (report land.Report, err error) {
 	err = l.Online(func(ctx context.Context, _ *repo.Repo, h *remote.Client) error {
 		if report, err = land.Sync(ctx, h, land.Options{Who: Who()}); err != nil {
 			return err
 		}
-		return report.Behind
+		return cmp.Or(report.Behind, report.LargeWaits)
 	})
 	return report, err
 }

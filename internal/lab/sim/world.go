@@ -56,6 +56,9 @@ type Config struct {
 	MergeCost, BuildCost time.Duration
 	// JoinAfter, if set, has laptops join after so few packs that a short run has many joined files.
 	JoinAfter int
+	// LargeRows, if set, makes a large entry of each sync with more rows. LargeCost is the time charged for merging one.
+	LargeRows uint64
+	LargeCost time.Duration
 	// LargestSlice, if set, has even small uploads go in slices.
 	LargestSlice int64
 	// Log, if set, gets a line for everything that happens.

@@ -69,6 +69,9 @@ func completeReport(ctx context.Context, l *laptop.Laptop, report *Report, befor
 // addLooseEnds says what a sync has left undone, and revokes what has arrived too late for a revocation.
 func addLooseEnds(ctx context.Context, l *laptop.Laptop, report *Report, before *repo.Work, done land.Report) {
 	report.Behind = cmp.Or(report.Behind, done.Unread)
+	if done.LargeWaits != nil {
+		report.Notes = append(report.Notes, done.LargeWaits.Error())
+	}
 	if done.Undone != nil {
 		report.Notes = append(report.Notes, fmt.Sprint("the next sync tries this again: ", done.Undone))
 	}

@@ -15,8 +15,39 @@ type Entry struct {
 	// history.Refs with one entry: the shared branch, and the commit to merge into it.
 	File   File
 	IsList bool
+	// Large is its owner's word that it takes long to download or to merge. No other sync waits for it.
+	Large bool
 	// Generation is that of the record that queued it.
 	Generation uint64
+}
+
+// IsLarge returns e.Large.
+func (e Entry) IsLarge() bool { return e.Large }
+
+// The bits of an entry's kind.
+const (
+	kindList = 1 << iota
+	kindLarge
+	kindsEnd
+)
+
+// kindNames are how tickets spell the kinds.
+var kindNames = [kindsEnd]string{"false", "true", "large", "largelist"}
+
+func (e Entry) kind() (kind int) {
+	if e.IsList {
+		kind |= kindList
+	}
+	if e.Large {
+		kind |= kindLarge
+	}
+	return kind
+}
+
+func (e Entry) withKind(kind int) Entry {
+	e.IsList = kind&kindList != 0
+	e.Large = kind&kindLarge != 0
+	return e
 }
 
 // A Queue is the entries that have no verdict, oldest first.
@@ -65,13 +96,13 @@ func writeEntries(w *wire.Writer, entries []Entry) {
 	for _, e := range entries {
 		w.Raw(e.Request[:])
 		e.File.write(w)
-		w.Bool(e.IsList)
+		w.Count(e.kind())
 	}
 }
 
 func readEntries(r *wire.Reader) (entries []Entry) {
 	for range r.Items(2*len(ID{}) + len(Digest{})) {
-		entries = append(entries, Entry{Request: ReadID(r), File: readFile(r), IsList: r.Bool()})
+		entries = append(entries, Entry{Request: ReadID(r), File: readFile(r)}.withKind(r.Below(kindsEnd)))
 	}
 	return entries
 }

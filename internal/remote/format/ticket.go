@@ -48,8 +48,8 @@ func (n FileName) postedName() string {
 // Name returns the name of an empty ticket in a folder of the inbox.
 func (t Ticket) Name(folder uint64) string {
 	e, f := t.Entry, t.Entry.File
-	name := fmt.Sprintf("%sticket-%d-%s-%d-%s-%d-%d-%s-%s-%t",
-		InboxPrefix(folder), f.Epoch, f.ID, f.Size, f.Sum, t.Searched, t.Base.Generation, t.Base.ID, e.Request, e.IsList)
+	name := fmt.Sprintf("%sticket-%d-%s-%d-%s-%d-%d-%s-%s-%s",
+		InboxPrefix(folder), f.Epoch, f.ID, f.Size, f.Sum, t.Searched, t.Base.Generation, t.Base.ID, e.Request, kindNames[e.kind()])
 	if f.IsPosted() {
 		name += fmt.Sprintf("-%d-%d", f.Posted.Folder, f.Posted.Searched)
 	}
@@ -103,7 +103,7 @@ func parseEmptyTicket(name string) (t Ticket, ok bool) {
 	t = readSharedParts(folder, parts[1:])
 	rest := parts[1+sharedParts:]
 	t.Entry.Request = ParseID(rest[0])
-	t.Entry.IsList = rest[1] == "true"
+	t.Entry = t.Entry.withKind(slices.Index(kindNames[:], rest[1]))
 	posted := &t.Entry.File.Posted
 	if len(rest) == 4 {
 		posted.Folder = parseNumber(rest[2])

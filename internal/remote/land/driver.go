@@ -85,7 +85,7 @@ func newDriver(client *remote.Client, j job) *driver {
 		job:        j,
 		client:     client,
 		me:         me,
-		state:      policy.New(policy.Config{Me: me, Chance: client.Chance(), MostDownloads: remote.MostRequests, Hurried: j.hurried, Errand: j.errand, Lands: j.lands}),
+		state:      policy.New(policy.Config{Me: me, Chance: client.Chance(), MostDownloads: remote.MostRequests, Hurried: j.hurried, Errand: j.errand, Large: j.own != nil && j.own.isLarge(), Lands: j.lands}),
 		inbox:      in,
 		gate:       &gate{client: client, inbox: in, searches: map[format.Mark]*async.Task[struct{}]{}},
 		swapper:    &swapper{client: client, me: me},

@@ -25,22 +25,26 @@ type goal struct {
 	// began is the first manifest that the sync read, and saved the record that saved its work.
 	began, saved uint64
 	own          format.ID
+	// atHome says that others' large entries need not be merged. Whoever syncs with a carrier must take all work along.
+	atHome bool
 }
 
 // goal returns the sync's goal, which is known once its work is saved.
 func (d *driver) goal() (g goal, known bool) {
 	if d.own == nil {
-		return goal{began: d.began, saved: d.began}, true
+		return goal{began: d.began, saved: d.began, atHome: d.client.AtHome()}, true
 	}
-	return goal{began: d.began, saved: d.own.request.SavedAt, own: d.own.request.ID}, !d.unsaved()
+	return goal{began: d.began, saved: d.own.request.SavedAt, own: d.own.request.ID, atHome: d.client.AtHome()}, !d.unsaved()
 }
 
-// isMet reports whether the laptop's own work, and all that was saved before the sync began, is merged by a generation.
+// isMet reports whether the laptop's own work, and all small entries that were saved before the sync began, are merged by a generation.
 func (g goal) isMet(generation uint64, queue format.Queue) bool {
 	return generation >= g.saved && !slices.ContainsFunc(queue, g.needs)
 }
 
-func (g goal) needs(e format.Entry) bool { return e.Generation <= g.began || e.Request == g.own }
+func (g goal) needs(e format.Entry) bool {
+	return e.Generation <= g.began && !(e.Large && g.atHome) || e.Request == g.own
+}
 
 func (d *driver) startCatchUp(ctx context.Context, build bool) {
 	var enough func(uint64, format.Queue) bool
@@ -87,7 +91,8 @@ func (d *driver) noteCatchUp(ctx context.Context) error {
 		d.prefetch(ctx, g, done.Queue)
 	}
 	enough := known && g.isMet(done.Generation, done.Queue)
-	d.push(policy.CaughtUp{Generation: done.Generation, Built: done.built, Took: done.took, Enough: enough, Ahead: ahead})
+	large := slices.ContainsFunc(done.Queue, format.Entry.IsLarge)
+	d.push(policy.CaughtUp{Generation: done.Generation, Built: done.built, Took: done.took, Enough: enough, Ahead: ahead, Large: large})
 	return nil
 }
 
@@ -97,7 +102,7 @@ func (d *driver) prefetch(ctx context.Context, g goal, queue format.Queue) {
 		return
 	}
 	wanted := slices.DeleteFunc(slices.Clone(queue), func(e format.Entry) bool {
-		return !g.needs(e) && (e.Generation > g.saved || remote.IsLarge(e))
+		return !g.needs(e) && (e.Generation > g.saved || remote.IsLarge(e) || e.Large)
 	})
 	if len(wanted) > d.client.Options.JoinAfter || d.client.IsThrottled(d.view) { // so many will be joined
 		wanted = slices.DeleteFunc(wanted, func(e format.Entry) bool { return !remote.IsLarge(e) })

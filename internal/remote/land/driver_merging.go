@@ -2,6 +2,7 @@ package land
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"tabletrail/internal/base/async"
@@ -54,11 +55,21 @@ func (d *driver) startMerger(ctx context.Context, run func(*merging.Merger, cont
 		Changed:     d.inbox.changed,
 		Understudy:  d.understudy,
 		DoubtedUpTo: d.doubtedUpTo,
+		TakesLarge:  d.takesLarge(),
 	})
 	own, cancel := context.WithCancel(ctx)
 	d.merges.merger = m
 	d.merges.cancel = cancel
 	d.merges.task = async.Start(func() (struct{}, error) { return struct{}{}, run(m, own) })
+}
+
+// takesLarge returns merging.Config.TakesLarge. A sync that has more to save takes large entries only if it needs one.
+func (d *driver) takesLarge() func(format.Queue) bool {
+	isBusy := d.hurried || d.errand
+	g, _ := d.goal()
+	return func(queue format.Queue) bool {
+		return !isBusy || slices.ContainsFunc(queue, func(e format.Entry) bool { return e.Large && g.needs(e) })
+	}
 }
 
 func (d *driver) stopMerging() {
@@ -94,7 +105,7 @@ func (m *merges) join() {
 	}
 }
 
-func (m *merges) isSlow() bool { return m.queue && m.merger.Progress().Slow }
+func (m *merges) isSlow() bool { return m.queue && m.merger.Progress().HeldUp }
 
 // nudge has the merger look at the host again.
 func (m *merges) nudge() {
@@ -157,12 +168,15 @@ func (d *driver) noteMerging(ctx context.Context, seen *policy.WorkSeen) error {
 	}
 	progress := d.merges.merger.Progress()
 	seen.Backlog = progress.Generation < d.view.Generation || progress.Entries > decided
-	seen.Slow = progress.Slow
+	seen.Slow = progress.Large || progress.Rehearsing
+	seen.FetchingLarge = progress.FetchingLarge
 	starved := !progress.StarvedSince.IsZero() && time.Since(progress.StarvedSince) > downloadPatience
 	seen.Stuck = d.checkpoint.isStuck(d.client) || starved || d.merges.isUploadOverdue()
 	// A ticket's packs come down while its entry goes up.
 	for _, t := range d.tickets {
-		d.download(ctx, t.Entry)
+		if !t.Entry.Large {
+			d.download(ctx, t.Entry)
+		}
 	}
 	return nil
 }

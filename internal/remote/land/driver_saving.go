@@ -133,7 +133,7 @@ func (d *driver) prepareEntry(ctx context.Context) error {
 }
 
 func (d *driver) postTicket(ctx context.Context) error {
-	if !d.own.hasEntry() && bucket.ListsEarly(d.client.Bucket) {
+	if !d.own.hasEntry() && (bucket.ListsEarly(d.client.Bucket) || d.own.isLarge()) {
 		if err := d.prepareEntry(ctx); err != nil {
 			return err
 		}

@@ -43,6 +43,8 @@ type Report struct {
 	Behind error
 	// Unread is set if the host has saved work that no lander could read. The laptop then lacks that, whatever Behind says.
 	Unread error
+	// LargeWaits wraps ErrLargeWaits if the laptop is up to date, but for a large entry that is still in the queue.
+	LargeWaits error
 	// Undone says what failed once the laptop was up to date, such as upgrading the host, or sending other work again.
 	Undone     error
 	SwapsTried int

@@ -66,6 +66,20 @@ func (s *submission) upload(ctx context.Context, epoch uint64) (err error) {
 	return s.makeEntry(ctx, epoch)
 }
 
+// largeBytes take a field link about two seconds to download.
+const largeBytes = 2 << 20
+
+// isLarge reports whether the work, once it is packed, takes long to download or to merge. A commit that empties a table
+// weighs nothing.
+func (s *submission) isLarge() bool {
+	var deleted uint64
+	for _, c := range s.commits {
+		deleted += uint64(c.Rows().Deleted)
+	}
+	size := (&format.Record{Packs: s.parcel.Files}).PackBytes()
+	return size > largeBytes || max(history.Weigh(s.commits), deleted) > s.client.Options.LargeRows
+}
+
 func (s *submission) hasEntry() bool { return len(s.packs) > 0 }
 
 // makeEntry sends what upload has kept back, if anything.
@@ -78,6 +92,7 @@ func (s *submission) makeEntry(ctx context.Context, epoch uint64) error {
 	if err != nil {
 		return err
 	}
+	entry.Large = s.isLarge()
 	s.entry = entry
 	s.packs = packs
 	if isNew { // packs that have waited in the queue are read like any others, since they may be what holds it up

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Cy's large sync waits in the queue. Tom syncs at a terminal, and merges it. Ben syncs one row meanwhile, so Tom is told that he
 # is "now landing others' work". His terminal's output is then stopped, by Ctrl-S.
-# Right: Ben is up to date within 30 s, as he is if Tom's whole program is paused or killed.
+# Right: Ben has Cy's work within 30 s, as he is if Tom's whole program is paused or killed.
 # CONTROL=1: Tom presses no key.
 . "$(dirname "$0")/lib.sh"
 serve
@@ -30,5 +30,6 @@ END
 PIDS="$PIDS $!"; for _ in $(seq 2000); do [ -s tom.pid ] && break; sleep 0.01; done; [ -s tom.pid ] || exit 2
 PIDS="$(cat tom.pid) $PIDS"
 sleep 0.25 # Tom names himself the lander 0.4 s into the merge, and its bar shows after 0.3 s
-on ben sync --timeout 30s
+until=$((SECONDS + 30)) # no one sync of his waits for Cy's rows, but Tom must land them or leave them to him
+while [ "$(ask ben "SELECT min(n) FROM traps")" != 3 ] && [ $SECONDS -lt $until ]; do on ben sync --timeout $((until - SECONDS))s; done
 want "the least count on Ben's laptop" "$(ask ben "SELECT min(n) FROM traps")" 3

@@ -24,8 +24,6 @@ const (
 	batchTime = 500 * time.Millisecond
 	// batchBytes bounds the small packs of a batch, since one laptop must soon upload them again as a joined file.
 	batchBytes = 576 << 10
-	// slowWeight is the number of changed rows from which a merge takes about a second.
-	slowWeight = 100_000
 )
 
 // Config is all that a Merger has of the sync that runs it.
@@ -40,6 +38,8 @@ type Config struct {
 	// Understudy, if there is one, first merges the entries that were queued by the generation DoubtedUpTo.
 	Understudy  Understudy
 	DoubtedUpTo uint64
+	// TakesLarge reports whether the large entries of a queue are merged too.
+	TakesLarge func(format.Queue) bool
 }
 
 // A Merger makes batches of the queue, on a goroutine of its own, so that no merge holds up a swap. It makes the next
@@ -60,8 +60,8 @@ type Merger struct {
 	suspects map[format.ID]bool
 	// failures are the errors that each entry's merge has met. After one it waits unmerged. If even that fails, it is set aside.
 	failures map[format.ID][]error
-	// slow are the entries whose merge takes far longer than a batch.
-	slow       map[format.ID]bool
+	// large is nil unless the queue has a large entry that this merger takes.
+	large      *largeMerge
 	rehearsals rehearsals
 	// absent are the entries that are still being downloaded. Since starvedSince it has had only those.
 	absent       []format.Entry
@@ -73,11 +73,14 @@ type Merger struct {
 
 // Progress is what a merger knows of the queue.
 type Progress struct {
-	// Entries were in the queue at Generation.
+	// Entries were in the queue at Generation, and are for this merger.
 	Generation uint64
 	Entries    int
-	// Slow is set while it has a merge to make that takes far longer than a batch.
-	Slow bool
+	// Large is set while it has a large entry to merge, FetchingLarge until that has arrived, and HeldUp while other
+	// work waits for it.
+	Large, FetchingLarge, HeldUp bool
+	// Rehearsing is set while another process tries some small entries.
+	Rehearsing bool
 	// StarvedSince, unless it is zero, is since when it has done nothing but wait for downloads.
 	StarvedSince time.Time
 	// UploadingSince is the same for the upload of a batch's own commits, which is large if they hold many rows.
@@ -92,7 +95,6 @@ func New(c Config) *Merger {
 		reachable: c.Client.Repo.Graph.Ancestry(),
 		suspects:  map[format.ID]bool{},
 		failures:  map[format.ID][]error{},
-		slow:      map[format.ID]bool{},
 	}
 }
 
@@ -105,6 +107,7 @@ func (m *Merger) Run(ctx context.Context) error {
 	defer func() {
 		m.rehearsals.running.Join()
 		m.handing.Join()
+		m.large.stop()
 	}()
 	defer cancel()
 	for {
@@ -135,6 +138,14 @@ func (m *Merger) next(ctx context.Context) (*Batch, error) {
 	if b == nil {
 		b = newBatch(m.Client, host, m.refsAhead(host))
 	}
+	if large, err := m.tendLarge(ctx, host, b); large != nil || err != nil {
+		return large, err
+	}
+	return m.grow(ctx, host, b)
+}
+
+// grow adds the small entries that have arrived to a batch, and returns that if it has sealed it.
+func (m *Merger) grow(ctx context.Context, host remote.Fetched, b *Batch) (_ *Batch, err error) {
 	arrived := m.sortOut(host.Queue, b)
 	if len(arrived) > 0 && len(b.Record.Verdicts) == 0 {
 		m.Client.Options.Trace("deciding among %d requests", len(arrived))
@@ -180,12 +191,13 @@ func (m *Merger) catchUp(ctx context.Context) (remote.Fetched, error) {
 	return m.Client.CatchUpUntil(ctx, m.Client.Current(), nil)
 }
 
-// sortOut returns the entries that have been downloaded, and notes those that are absent. It leaves out those of b,
+// sortOut returns the small entries that have been downloaded, and notes those that are absent. It leaves out those of b,
 // and of the batches that are on their way.
 func (m *Merger) sortOut(queue format.Queue, b *Batch) (arrived []format.Entry) {
 	m.absent = nil
 	for _, e := range queue {
 		switch {
+		case e.Large || m.isHeldUp():
 		case b.Decides(e.Request) || m.isOnItsWay(e.Request):
 		case m.Download(e):
 			arrived = append(arrived, e)
@@ -248,7 +260,7 @@ func (m *Merger) fill(ctx context.Context, b *Batch, entries []format.Entry) (fu
 			m.noteFailure(e.Request, err)
 			return false, errMakeAgain
 		}
-		if (m.suspects[e.Request] || m.slow[e.Request]) && b.Decides(e.Request) {
+		if m.suspects[e.Request] && b.Decides(e.Request) {
 			return true, nil
 		}
 	}
@@ -264,7 +276,7 @@ func (m *Merger) noteFailure(request format.ID, err error) {
 	m.failures[request] = append(m.failures[request], err)
 }
 
-// addEntry adds an entry to the batch, unless it must wait for a later one. A slow one holds up no work that is decided already.
+// addEntry adds an entry to the batch, unless it must wait for a later one.
 func (m *Merger) addEntry(ctx context.Context, b *Batch, e format.Entry) error {
 	work, queued, err := m.Client.OpenEntry(e)
 	if err != nil && !errors.Is(err, remote.ErrBadEntry) {
@@ -277,12 +289,6 @@ func (m *Merger) addEntry(ctx context.Context, b *Batch, e format.Entry) error {
 	if err != nil || m.rehearsals.awaits(commits) || m.mayOvertake(e, commits) {
 		return err
 	}
-	if e.IsList || isSlow(commits) {
-		m.noteSlow(e.Request)
-	}
-	if m.slow[e.Request] && len(b.Record.Verdicts) > 0 {
-		return nil
-	}
 	if err := checkEntry(m.Client.Repo.Graph, work, commits); err != nil {
 		return err
 	}
@@ -291,15 +297,6 @@ func (m *Merger) addEntry(ctx context.Context, b *Batch, e format.Entry) error {
 		it.untried = append(slices.Clone(it.untried), work.Tip.Hash)
 	}
 	return b.add(ctx, it)
-}
-
-// isSlow reports whether commits take long to merge or to split. One that empties a table weighs nothing.
-func isSlow(commits []*history.Commit) bool {
-	var deleted int64
-	for _, c := range commits {
-		deleted += c.Rows().Deleted
-	}
-	return history.Weigh(commits) > slowWeight || deleted > slowWeight
 }
 
 // CheckWork returns an error that wraps remote.ErrBadEntry if no lander would take the work of an entry, on a host with these refs.
@@ -391,20 +388,19 @@ func (m *Merger) track(refs history.Refs) error {
 }
 
 func (m *Merger) report(host remote.Fetched) {
-	slow := slices.ContainsFunc(host.Queue, func(e format.Entry) bool { return m.slow[e.Request] })
+	entries := len(host.Queue)
+	if m.large == nil {
+		entries = len(slices.DeleteFunc(slices.Clone(host.Queue), format.Entry.IsLarge))
+	}
 	m.setProgress(Progress{
-		Generation:   host.Generation,
-		Entries:      len(host.Queue),
-		Slow:         slow || m.rehearsals.running != nil,
-		StarvedSince: m.starvedSince,
+		Generation:    host.Generation,
+		Entries:       entries,
+		Large:         m.large != nil,
+		FetchingLarge: m.large != nil && !m.large.arrived,
+		HeldUp:        m.large != nil && m.large.holdsQueue,
+		Rehearsing:    m.rehearsals.running != nil,
+		StarvedSince:  m.starvedSince,
 	})
-}
-
-func (m *Merger) noteSlow(request format.ID) {
-	m.slow[request] = true
-	now := m.Progress()
-	now.Slow = true
-	m.setProgress(now)
 }
 
 func (m *Merger) setProgress(now Progress) {

@@ -55,6 +55,8 @@ type WorkSeen struct {
 	// Batch is set if a merge is ready. Backlog is set if the queue may hold more than that, and Slow if some of it
 	// takes long to merge.
 	Batch, Backlog, Slow bool
+	// FetchingLarge is set while a large entry is downloaded, to be merged.
+	FetchingLarge bool
 	// Stuck is set while the laptop's disk or its downloads hold up its merges, so that another might do better.
 	Stuck bool
 	// Offer is a laptop that asks for the lead, if any does.
@@ -82,10 +84,12 @@ type CaughtUp struct {
 	Generation uint64
 	Built      bool
 	Took       time.Duration
-	// Enough is set if the laptop has fetched the merges of its own work, and of all that was saved before it began.
+	// Enough is set if the laptop has fetched the merges of its own work, and of all small entries saved before it began.
 	Enough bool
 	// Ahead counts the entries of the queue before its own, or all if it has none there.
 	Ahead int
+	// Large is set if the queue has a large entry.
+	Large bool
 }
 
 // Swapped answers Swap.
@@ -109,6 +113,7 @@ type Tick struct{}
 
 func (e Started) note(s *State) {
 	s.beganAt = s.now
+	s.firstGeneration = s.host.Generation
 	switch {
 	case e.Saved:
 		s.decided = true

@@ -22,7 +22,7 @@ func (s *State) stepFollowing() {
 		s.becomeLander()
 	case s.mayFinish():
 		s.finish()
-	case s.anotherMerges() && !s.relieves():
+	case s.anotherMerges() && !s.relieves() && !s.sparesDownload():
 		s.keepUp()
 		s.pollForMerge()
 	case !s.prepareToMerge():
@@ -30,7 +30,7 @@ func (s *State) stepFollowing() {
 	case s.host.Lander != format.ID{} && s.manifestIsStale():
 		s.near = true
 		s.poll()
-	case s.anotherIsNamed() && !s.host.Merges && !s.onPoorLink(), s.relieves():
+	case s.anotherIsNamed() && !s.host.Merges && !s.onPoorLink(), s.relieves(), s.sparesDownload() && s.anotherMerges():
 		s.near = true
 		s.become(Offering)
 	case s.isTurnToMerge():
@@ -86,7 +86,7 @@ func (s *State) isTurnToMerge() bool {
 }
 
 func (s *State) stepOffering() {
-	wanted := s.host.Leaving || !s.host.Merges && !s.mayFinish()
+	wanted := s.host.Leaving || !s.host.Merges && !s.mayFinish() || s.sparesDownload()
 	unanswered := !s.offer.firstAt.IsZero() && s.landerStalled(s.offer.firstAt)
 	switch {
 	case s.leads():
@@ -114,6 +114,9 @@ func (s *State) stepMerging() {
 		s.becomeLander()
 	case s.mayFinish() || replaced && (s.host.Merges || s.onPoorLink()):
 		s.become(Following)
+	case s.enough && s.caughtUp.Large && s.merging && !s.work.Backlog && !s.work.Batch: // the large entry has landed
+		s.caughtUp.Large = false
+		s.become(Following)
 	case replaced:
 		s.become(Offering)
 	default:
@@ -129,9 +132,9 @@ func (s *State) swapOrClaim() {
 	switch {
 	case s.host.ReadAt.Before(s.readAfter):
 		s.poll()
-	case s.work.Batch && (s.onPoorLink() || s.isAlone() && s.host.Lander == format.ID{}):
+	case s.work.Batch && (s.shunsLead() || s.isAlone() && s.host.Lander == format.ID{}):
 		s.swap(Swap{})
-	case s.onPoorLink():
+	case s.shunsLead():
 		s.pollAfter(s.host.RoundTrip)
 	case s.work.Batch || (s.work.Backlog || s.standsBy()) && !s.now.Before(claimAt):
 		s.swap(Swap{Lander: s.config.Me, Merges: true})

@@ -75,7 +75,7 @@ func (s *State) nextSwap() (next Swap, at time.Time) {
 	merges := s.merging && !s.work.Stuck // if not, those who wait offer to take over
 	stay := Swap{Lander: s.config.Me, Merges: merges, Leaving: s.wantsToLeave()}
 	switch {
-	case s.work.Offer != format.ID{} && (!merges || s.wantsToLeave()):
+	case s.work.Offer != format.ID{} && (!merges || s.wantsToLeave() || s.yieldsToOwner()):
 		return Swap{Lander: s.work.Offer, Merges: true}, s.now
 	case s.hasRunErrand():
 		return Swap{}, s.now
@@ -120,7 +120,8 @@ func (s *State) tendShift() {
 		s.shift.checkpointAt = s.now
 		s.emit(Checkpoint{})
 	}
-	if s.shift.tickets+s.shift.verdicts > 0 && !s.shift.reported {
+	isForOthers := s.shift.tickets+s.shift.verdicts > 0 || s.enough && s.work.Slow
+	if isForOthers && !s.shift.reported {
 		s.shift.reported = true
 		s.emit(ReportLeading{})
 	}
@@ -146,7 +147,7 @@ func (s *State) isAlone() bool {
 }
 
 func (s *State) wantsToLeave() bool {
-	return s.hasRunErrand() || (s.now.Sub(s.roleAt) > longestShift || s.config.Hurried && s.updated) && !s.work.Slow
+	return s.hasRunErrand() || s.onPoorLink() && s.work.Slow || (s.now.Sub(s.roleAt) > longestShift || s.config.Hurried && s.updated) && !s.work.Slow
 }
 
 // hasRunErrand reports whether the lander must leave to save its next work, with or without a successor.

@@ -9,7 +9,7 @@ func (s *State) standsBy() bool {
 // relieves reports whether the sync stands by, and the lander asks for a successor.
 func (s *State) relieves() bool { return s.standsBy() && s.host.Leaving }
 
-func (s *State) mayFinish() bool { return s.enough && !s.standsBy() }
+func (s *State) mayFinish() bool { return s.enough && !s.standsBy() && !s.owesLargeMerge() }
 
 // keepUp follows another laptop's merges. A sync that stands by also builds them, to be ready at once.
 func (s *State) keepUp() {

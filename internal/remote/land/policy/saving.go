@@ -66,7 +66,7 @@ func (s *State) stepCandidate() {
 
 func (s *State) candidatesSwap() Swap {
 	switch {
-	case s.onPoorLink() || s.isPassedOver() && !s.work.Listed:
+	case s.shunsLead() || s.isPassedOver() && !s.work.Listed:
 		return Swap{}
 	case s.work.Offer != format.ID{} && s.work.Offer != s.host.Lander:
 		return Swap{Lander: s.work.Offer, Merges: true}

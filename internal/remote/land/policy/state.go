@@ -34,6 +34,8 @@ type Config struct {
 	Hurried bool
 	// Errand is set if the laptop has more to save afterwards. It then lands for others only until this work has its verdict.
 	Errand bool
+	// Large is set if the laptop's own work is a large entry.
+	Large bool
 	// Lands is set on an office machine, which stands by for as long as others are at work.
 	Lands bool
 }
@@ -46,6 +48,8 @@ type State struct {
 	// role began at roleAt, and the sync at beganAt.
 	role            Role
 	roleAt, beganAt time.Time
+	// firstGeneration is that of the manifest then.
+	firstGeneration uint64
 
 	// How far the laptop's own job has come, in order.
 	saved, decided, enough, updated bool
