@@ -25,6 +25,7 @@ func fleetCommand() *cobra.Command {
 		{fleet.CappedReads, "200 laptops start within 10 seconds, on a host that takes 900 reads a second", true},
 		{fleet.EveryLid, "The storm, in which each laptop is closed once it is saved", true},
 		{fleet.NodeLost, "The storm on five bucket nodes, whose leader falls silent for good in the middle", false},
+		{fleet.Recode, "The storm, after a curator has saved a recode of a whole column and closed her lid", false},
 		{fleet.RoughStorm, "The storm with a cap on swaps, stalls, EDGE links and kills", true},
 		{fleet.BadLinks, "12 laptops, each 300 syncs behind, on links of 100 kbit/s that drop every 30 s, beside cleanup", true},
 		{fleet.LongAbsence, "20 laptops, each with 120 days of work, start within 12 seconds", true},

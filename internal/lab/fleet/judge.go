@@ -59,6 +59,7 @@ func (r *run) judge(ctx context.Context, s *site, reports []Report, skew time.Du
 func (r *run) check(ctx context.Context, s *site, clone *proc.Laptop, t *trial, result *Result) error {
 	t.holdsBacklog = r.HoldBacklog
 	t.stale = r.Stale
+	t.mustLandBulk = r.Shape.RecodeAll && r.Lids == 0 && r.KillEvery == 0 && !r.HoldBacklog
 	var err error
 	if t.cachedHeads, err = r.cachedHeads(ctx, s); err != nil {
 		return err
@@ -127,6 +128,7 @@ type trial struct {
 	had          map[string]string  // by backlog, the shared branch's head as its laptop knew it at the start
 	holdsBacklog bool
 	stale        bool
+	mustLandBulk bool     // by the laptops of the race, with no help from the judge's sync
 	cachedHeads  []string // where the run's own history begins
 }
 
@@ -164,7 +166,7 @@ func workOf(b *survey.Backlog) *judge.Work {
 		Earlier: b.Role == survey.Earlier,
 		Marked:  b.Bulk == nil,
 	}
-	for _, c := range b.Changes() {
+	for _, c := range b.Listed() {
 		if c.Op == survey.Update {
 			place := ledger.Place{Table: c.Table.Name, Row: c.RowID(), Column: c.Table.Columns[c.Column].Name}
 			w.Writes[place] = ledger.Write{Value: c.Value}
@@ -287,6 +289,10 @@ func (t *trial) checkRows(ctx context.Context, clone freshClone) error {
 			held[b][row.Row] = true
 		}
 		t.RowsHeld += len(held[b])
+		hasIt := func(c *judge.Call) bool { return c.Verb == "sync" && graph.HasWork(c.Report.Head, workName(b)) }
+		if b.Bulk != nil && t.mustLandBulk && !slices.ContainsFunc(t.record.Calls, hasIt) {
+			t.wrong("%s was still in the queue when the last laptop ended", b.Name)
+		}
 		if !landed[b] || waiting != "" {
 			t.checkAside(ctx, clone, graph, b, waiting)
 		} else if b.Role != survey.Earlier && t.outcomes[b.Name] != Landed {

@@ -25,6 +25,9 @@ type member struct {
 	wire   *link.Link
 	// closesLid is set if its user switches it off for good on reading `saved`.
 	closesLid bool
+	// goesFirst says that the window opens once it has ended.
+	goesFirst bool
+	isLarge   bool
 
 	sent   string // the last commit of its backlog
 	began  time.Time
@@ -129,6 +132,7 @@ func (m *member) attempt(ctx context.Context, epoch time.Time) (*judge.Call, err
 		call = &judge.Call{Verb: "push", Args: []string{"push", "origin", m.laptop.Name}, Branch: m.laptop.Name}
 	}
 	call.Sent = m.sent
+	call.Large = m.isLarge
 	call.Retry = len(m.calls) > 0
 	m.calls = append(m.calls, call)
 	m.sample.Attempts++

@@ -60,6 +60,15 @@ func (c crew) race(ctx context.Context, zero time.Time) (Report, error) {
 	extras.Go(func() { lost = r.loseLeader(racing) })
 	extras.Go(func() { r.cleanHost(racing, &report) })
 	for _, m := range r.members {
+		if m.goesFirst {
+			r.follow(ctx, racing, m, opened)
+			opened = time.Now()
+		}
+	}
+	for _, m := range r.members {
+		if m.goesFirst {
+			continue
+		}
 		laptops.Go(func() { r.follow(ctx, racing, m, opened) })
 		if c.InTurn {
 			laptops.Wait()
@@ -138,13 +147,19 @@ func (r *race) enrol(ctx context.Context) error {
 
 // newMember returns the nth laptop of the fleet, counted from 1, and the link that it is to have.
 func (r *race) newMember(b *survey.Backlog, n int, start time.Duration) (*member, link.Settings) {
-	m := &member{laptop: r.laptop(b.Name), role: b.Role, work: workName(b), start: start}
+	m := &member{laptop: r.laptop(b.Name), role: b.Role, work: workName(b), start: start, isLarge: b.IsLarge()}
 	m.laptop.Cores = r.Cores
 	m.sample = Sample{Laptop: b.Name, Group: "sync", Outcome: Stopped, Saved: never, Merged: never, Done: never}
 	settings := r.Link
 	switch {
 	case b.Role == survey.Pusher:
 		m.sample.Group = "push"
+	case b.Role == survey.Curator && r.Shape.RecodeAll: // from the office
+		m.sample.Group = b.Name
+		m.start = 0
+		m.closesLid = true
+		m.goesFirst = true
+		settings.UpBits = 0
 	case b.Role == survey.Curator:
 		m.sample.Group = b.Name
 		m.start = r.Window / 2

@@ -62,6 +62,7 @@ const (
 	CappedReads  = "capped-reads"
 	EveryLid     = "every-lid"
 	NodeLost     = "node-lost"
+	Recode       = "recode"
 	RoughStorm   = "rough-storm"
 	LongAbsence  = "long-absence"
 	BadLinks     = "bad-links"
@@ -78,8 +79,12 @@ func Standard(run string) Scenario {
 		Link: Links()["field"], Rates: link.S3Rates(), Window: time.Minute, Deadline: 10 * time.Minute,
 	}
 	sc.Link.Faults = 0.02
-	if slices.Contains([]string{Storm, BadDay, BigStorm, RoughStorm, EveryLid, NodeLost, Morning, Queue}, run) {
+	if slices.Contains([]string{Storm, Recode, BadDay, BigStorm, RoughStorm, EveryLid, NodeLost, Morning, Queue}, run) {
 		sc.Shape.Earlier = 1000
+	}
+	if run == Recode {
+		sc.Shape.RecodeAll = true
+		sc.Cores = 2
 	}
 	if run == Queue {
 		sc.Shape.Laptops = 400

@@ -38,6 +38,7 @@ type Call struct {
 	Meanwhile  string // a commit made while it ran, which it may have taken along
 	Editing    bool   // the laptop was edited while it ran
 	Offline    bool   // its link was cut from start to end
+	Large      bool   `json:",omitempty"` // it offers so much that no other sync need wait for it
 	Tolerated  bool   // exit 1 is a right answer here
 	Start, End time.Duration
 	Saved      time.Duration // when it printed `saved` or `rows saved`, or 0

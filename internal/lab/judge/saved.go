@@ -33,13 +33,13 @@ func (j *judge) mayWaitWhole(c *Call) bool {
 }
 
 // owes reports whether a read must show a call's work on a branch. Any must once that is merged. From the moment that
-// it is saved, a sync that is up to date must.
+// it is saved, a sync that is up to date must, unless it is large.
 func (j *judge) owes(read, c *Call) bool {
 	if decidedAt, decided := c.decided(); read == c || decided && j.before(decidedAt, read.Start) {
 		return true
 	}
 	savedAt, _ := c.acknowledged()
-	return read.Verb == "sync" && j.before(savedAt, read.Start)
+	return read.Verb == "sync" && !c.Large && j.before(savedAt, read.Start)
 }
 
 // fetchShowsTheQueue checks that a fetch counts in the queue all that was saved before it began, and that it finds on no branch.

@@ -31,7 +31,7 @@ func (s *Survey) Audit(ctx context.Context, db Database, plan []*Backlog, landed
 			a.wrong("%s: an addition to a count is held", b.Name)
 		}
 		if b.Bulk != nil {
-			a.checkBulk(ctx, db, b, landed[b])
+			a.checkBulk(ctx, db, b, landed[b], len(held[b]))
 		}
 	}
 	for _, id := range want.order {
@@ -52,10 +52,13 @@ func (a *Audit) wrong(format string, args ...any) {
 	a.Wrong = append(a.Wrong, fmt.Sprintf(format, args...))
 }
 
-func (a *Audit) checkBulk(ctx context.Context, db Database, b *Backlog, landed bool) {
+func (a *Audit) checkBulk(ctx context.Context, db Database, b *Backlog, landed bool, held int) {
 	want := b.Bulk.Before
 	if landed {
 		want = b.Bulk.After
+	}
+	if landed && held > 0 {
+		want = strconv.Itoa(b.Bulk.Rows - held)
 	}
 	answer, err := db.Answer(ctx, "", b.Bulk.Query)
 	if err != nil || answer != want {
@@ -80,7 +83,7 @@ func blame(backlogs []*Backlog, landed map[*Backlog]bool) (text string) {
 
 // IsWholeAt reports whether a revision shows every change of the backlog.
 func (b *Backlog) IsWholeAt(ctx context.Context, db Database, rev string) (bool, error) {
-	changes := b.Changes()
+	changes := b.Listed()
 	got, err := read(ctx, db, rev, changes)
 	if err != nil {
 		return false, err

@@ -56,6 +56,17 @@ func (b *Backlog) Changes() []Change {
 	return all
 }
 
+// Listed is Changes, but for a bulk change it returns those that may clash.
+func (b *Backlog) Listed() []Change {
+	if b.Bulk != nil {
+		return b.Bulk.Contested
+	}
+	return b.Changes()
+}
+
+// IsLarge reports whether the backlog changes so many rows that no other sync need wait for it.
+func (b *Backlog) IsLarge() bool { return b.Bulk != nil && b.Bulk.Rows > 100_000 }
+
 // Witness returns a change that no other backlog makes, from as late a commit
 // as has one: a database that holds it has this backlog. A Curator has none.
 func (b *Backlog) Witness() (Change, bool) {

@@ -3,12 +3,16 @@ package survey
 import (
 	"fmt"
 	"strconv"
+	"strings"
 )
 
 // A Bulk change is too big, or of the wrong kind, to list row by row. It
-// clashes with no backlog.
+// clashes with backlogs only in the cells of Contested.
 type Bulk struct {
 	SQL string
+	// Rows is how many it changes, and Contested has its changes to the cells that a backlog corrects too.
+	Rows      int
+	Contested []Change
 
 	// The last field of Query's answer in CSV, header included, is Before in a
 	// database without the change and After in one with all of it.
@@ -21,6 +25,7 @@ type Bulk struct {
 const (
 	certaintyColumn = 4
 	recoded         = "recoded"
+	countRecoded    = "SELECT count(*) FROM species_counts WHERE certainty = '" + recoded + "'"
 )
 
 // recodable is the highest species that a recode may cover.
@@ -51,7 +56,8 @@ func (s *Survey) recode() *Bulk {
 	}
 	return &Bulk{
 		SQL:    fmt.Sprintf("UPDATE species_counts SET certainty = '%s' WHERE species_id <= %d;\n", recoded, last),
-		Query:  fmt.Sprintf("SELECT count(*) FROM species_counts WHERE certainty = '%s'", recoded),
+		Query:  countRecoded,
+		Rows:   rows,
 		Before: "0", After: strconv.Itoa(rows),
 		Rewrite: func(t *Table, row Row) {
 			if s.countsSpeciesUpTo(last, t, row) {
@@ -59,6 +65,36 @@ func (s *Survey) recode() *Bulk {
 			}
 		},
 	}
+}
+
+// recodeAll changes one cell in every count that no backlog of a plan deletes.
+func (s *Survey) recodeAll(plan []*Backlog) *Bulk {
+	bulk := &Bulk{Query: countRecoded, Before: "0"}
+	deleted := map[string]bool{}
+	keys := []string{"('', 0)"} // VALUES needs a row
+	for _, b := range plan {
+		for _, c := range b.Changes() {
+			switch {
+			case c.Table != s.counts:
+			case c.Op == Delete:
+				deleted[c.RowID()] = true
+				keys = append(keys, "("+strings.Join(c.Table.literals(c.Row[:c.Table.KeyLen]), ", ")+")")
+			case c.Op == Update && c.Column == certaintyColumn:
+				c.Value = recoded
+				bulk.Contested = append(bulk.Contested, c)
+			}
+		}
+	}
+	const update = "UPDATE species_counts SET certainty = '%s' WHERE ((sample_id, species_id) IN (VALUES %s)) IS NOT TRUE;\n"
+	bulk.SQL = fmt.Sprintf(update, recoded, strings.Join(keys, ", "))
+	bulk.Rows = s.counts.Rows - len(deleted)
+	bulk.After = strconv.Itoa(bulk.Rows)
+	bulk.Rewrite = func(t *Table, row Row) {
+		if t == s.counts && !deleted[t.RowID(row)] {
+			row[certaintyColumn] = recoded
+		}
+	}
+	return bulk
 }
 
 // schemaChange adds a column to a table that every backlog changes.

@@ -66,7 +66,7 @@ func (m *model) probes() []Change {
 
 func (m *model) land(b *Backlog, held map[string]bool) {
 	if b.Bulk != nil {
-		m.rewrite(b.Bulk)
+		m.rewrite(b.Bulk, held)
 	}
 	for _, c := range b.Changes() {
 		if !held[c.RowID()] {
@@ -92,9 +92,9 @@ func (m *model) apply(c Change) {
 }
 
 // rewrite applies a bulk change, which was made before its author had anyone's new rows.
-func (m *model) rewrite(bulk *Bulk) {
-	for _, e := range m.entries {
-		if !e.inserted && e.row != nil {
+func (m *model) rewrite(bulk *Bulk, held map[string]bool) {
+	for id, e := range m.entries {
+		if !e.inserted && e.row != nil && !held[id] {
 			bulk.Rewrite(e.table, e.row)
 		}
 	}

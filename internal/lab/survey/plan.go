@@ -18,6 +18,7 @@ type Shape struct {
 	HotCounts    bool `json:"hot_counts,omitempty"`    // every laptop adds to all ten tallies each day, and not just to two
 	DropSamples  bool `json:"drop_samples,omitempty"`  // every laptop also deletes a sample and its counts
 	Recode       bool `json:"recode,omitempty"`        // a curator recodes a hundredth of the survey
+	RecodeAll    bool `json:"recode_all,omitempty"`    // a curator recodes a whole column of the largest table
 	SchemaChange bool `json:"schema_change,omitempty"` // a curator adds a column
 }
 
@@ -59,6 +60,9 @@ func (s *Survey) Plan(shape Shape, seed uint64) ([]*Backlog, error) {
 	if shape.Recode {
 		plan = append(plan, &Backlog{Name: "recode", Role: Curator, Bulk: s.recode()})
 	}
+	if shape.RecodeAll {
+		plan = append(plan, &Backlog{Name: "recode", Role: Curator, Bulk: s.recodeAll(plan)})
+	}
 	if shape.SchemaChange {
 		plan = append(plan, &Backlog{Name: "schema-change", Role: Curator, Bulk: schemaChange()})
 	}
@@ -76,8 +80,10 @@ func (s *Survey) Check(shape Shape) error {
 		return errors.New("a backlog needs at least one day, and no number of laptops or rows can be negative")
 	case slices.Max(sizes) > MaxDays || (shape.Laptops+shape.Pushers)*shape.Days+3*shape.Earlier > MaxDays:
 		return fmt.Errorf("the fleet has more than %d days of work", MaxDays)
-	case s.Spec.Single && (shape.HotRows > 0 || shape.Recode || shape.SchemaChange || s.Spec.Counter):
+	case s.Spec.Single && (shape.HotRows > 0 || shape.Recode || shape.RecodeAll || shape.SchemaChange || s.Spec.Counter):
 		return errors.New("hot rows, counters and bulk changes need the forty tables, not the one big table")
+	case shape.Recode && shape.RecodeAll:
+		return errors.New("a run can have only one recode")
 	case shape.HotCounts && !s.Spec.Counter:
 		return errors.New("hot counts need a survey with counters")
 	}
