@@ -1,9 +1,9 @@
-# K20: pushes starve a large sync on a poor link (open)
+# K20: pushes starved a large sync on a poor link
 
-**Found by** the third tester of the core, a model. A sync of over 100,000 rows on a link with a round trip above 600 ms is saved, but not merged while others keep pushing.
+**Found by** the third tester of the core, a model. A sync of over 100,000 rows on a link with a round trip above 600 ms was saved, but not merged while others kept pushing.
 
-**Cause.** Such a laptop never names itself as the lander (`policy/following.go`), so a push has nobody to wait for, and each one drops its batch. 0.3.0 got through, after 8 to 32 s.
+**Cause.** Such a laptop never named itself as the lander, so a push had nobody to wait for, and each one dropped its batch. 0.3.0 got through, after 8 to 32 s.
 
-No fix was tried.
+**Fix.** With a large entry it names itself, and asks for a successor. A push no longer undoes the merge: see [large-entry.md](../large-entry.md).
 
-**Test.** `core/large-sync-on-poor-link-starves-beside-pushes`, which is expected to fail.
+**Test.** `core/large-sync-on-poor-link-starves-beside-pushes`.

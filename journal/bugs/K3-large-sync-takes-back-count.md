@@ -5,4 +5,4 @@
 - **Cause.** It was merged and split apart from the batches, against the head of that moment. The split was kept though the branch had gained its author's earlier sync.
 - **Fix.** The separate merge is deleted. A large entry gets a batch of its own, like any other on top of the last.
 - **Tests.** `large-sync-takes-back-landed-count`.
-- **Cost.** Others' work is still saved at once, but its merge now waits behind a large sync. Not timed.
+- **Cost.** Others' merges then waited behind a large sync, until it was [merged beside the queue](../large-entry.md) again.
