@@ -38,17 +38,17 @@ These runs are at a tenth of the size, on two cores of a busy machine. The other
 | Split the last round's merge again where it clashes | Built, and kept as `large-entry-second-split.patch`. See below |
 | **Go on from the last round only if nothing but others' rows has changed, and those merge cleanly** | Chosen. The history has one ordinary split |
 
-The second split makes every round short, even if each batch clashes with the recode. Its counts were right in tests, and in the 14 cases that 1,200 simulated seeds gave. It lost for three reasons.
+The second split makes every round short, even if each batch clashes with the recode. Its counts were right in tests, and in the 14 cases that 1,200 simulated seeds gave. The patch is for an earlier state of `follow.go`. It lost for three reasons.
 
 - Its hold stands on the lander's merge, and so bears the lander's name. `large-sync-is-held-under-landers-name` forbids just that, and I had not read it. Under the owner's name, the check of proved names would have to accept a curator's name on edits that a member's merge brought.
-- It leaves a review branch for each round. An owner who went on from her recode in a row of the second did not get up to date.
+- It leaves a review branch for each round. An owner who went on from her recode in a row of the second was left with her own tables after her next sync. I didn't find out why.
 - Its `theirs` is the merged row, and not the owner's. Where Ben had added 100 and later deleted the row, it gave 113, and one split gives 13.
 
 The price is that a stream of clashing syncs makes each round start afresh, and the queue then waits for one such round. That takes as long as merging all that has landed since the curator last synced.
 
 ## What the simulation found
 
-One seed in five calls a sync large from a few rows on. With every seed so, 1,200 of them showed two faults of mine.
+One seed in eleven is played again, with a sync large from a few rows on. The first 1,200 such seeds showed two faults of mine.
 
 - A laptop that carried a large entry had to leave the lead to save its next work, and then took it again for somebody else's. It went round for ever. A sync with more to save now takes on only what it needs.
 - A courier left a large entry in a stick's queue, and went home without it. So on a carrier every sync still waits for all.

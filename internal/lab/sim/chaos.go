@@ -24,9 +24,6 @@ const (
 	longestCalmSync = 3 * time.Minute
 	// One seed in giantEvery has changes so large that it takes a hundred times as long as another.
 	giantEvery = 300
-	// In one seed in largeEvery, a few rows make a large entry. That is drawn from a stream of its own.
-	largeEvery  = 5
-	largeStream = 77
 )
 
 // A chaos is one seed's mix of people and faults. Each seed leaves out many kinds of both, since a fault that is
@@ -67,6 +64,8 @@ type Variant struct {
 	Photos bool
 	// Dropping makes it a seed about links that drop, beside any of those.
 	Dropping bool
+	// LargeEntries has a few rows make a large entry, beside any of those.
+	LargeEntries bool
 	// Proved has names proved, beside any of those.
 	Proved bool
 	// Only, if set, names the parts that such a seed may have.
@@ -100,9 +99,9 @@ func Chaos(t *testing.T, seed uint64, variant Variant, log io.Writer) Result {
 	if variant.Dropping && variant.Photos {
 		config.LargestSlice = 100 << 10
 	}
-	if large := rand.New(rand.NewPCG(seed, largeStream)); large.IntN(largeEvery) == 0 {
-		config.LargeRows = pick[uint64](large, 1, 3, 6, 20)
-		config.LargeCost = pick(large, 0, 2*time.Second, 5*time.Second)
+	if variant.LargeEntries {
+		config.LargeRows = pick[uint64](r, 2, 3, 4, 6, 20)
+		config.LargeCost = pick(r, 0, 2*time.Second, 5*time.Second)
 	}
 	parts := drawParts(seed, variant)
 	config.Rules = parts.rules

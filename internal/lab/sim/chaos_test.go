@@ -27,6 +27,7 @@ var (
 	onlyPhotos = flag.Bool("photos", false, "play each seed just once, with photos")
 	onlyProved = flag.Bool("proved", false, "play each seed just once, with names proved")
 	onlyDrops  = flag.Bool("drops", false, "play each seed just once, on links that drop")
+	onlyLarge  = flag.Bool("large", false, "play each seed just once, with large entries")
 	logAll     = flag.Bool("log", false, "print everything that happens")
 )
 
@@ -88,6 +89,17 @@ const droppingEvery = 6
 // provedEvery is how many seeds there are to each that is also played with names proved.
 const provedEvery = 7
 
+// largeEvery is how many seeds there are to each that is also played with large entries.
+const largeEvery = 11
+
+// withLargeEntries returns the variant for that, beside each of some others in turn.
+func withLargeEntries(seed uint64) Variant {
+	others := []Variant{{}, {Curated: true}, {Proved: true}, {Photos: true}, {HoldBacklog: true}, {Proved: true, Curated: true}}
+	variant := others[seed%uint64(len(others))]
+	variant.LargeEntries = true
+	return variant
+}
+
 // withNamesProved returns the variant for that. Half are about curating, and a quarter have joined files.
 func withNamesProved(seed uint64) Variant {
 	if seed%2 == 0 {
@@ -112,6 +124,9 @@ func playAll(t *testing.T, seed uint64) Result {
 	withDrops := Variant{Dropping: true, Photos: seed/droppingEvery%3 == 0}
 	if *onlyDrops {
 		return play(t, seed, withDrops)
+	}
+	if *onlyLarge {
+		return play(t, seed, withLargeEntries(seed))
 	}
 	result := playBoth(t, seed)
 	again := func(how string, variant Variant, counted ...string) {
@@ -141,6 +156,9 @@ func playAll(t *testing.T, seed uint64) Result {
 	}
 	if seed%provedEvery == 0 {
 		again("with names proved", withNamesProved(seed), "names")
+	}
+	if seed%largeEvery == 2 {
+		again("with large entries", withLargeEntries(seed), "large entries")
 	}
 	if seed%curatedEvery == 0 {
 		again("with curators", Variant{Curated: true}, "answers", "re", "splits", "syncs that", "tips")
