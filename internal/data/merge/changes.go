@@ -8,6 +8,7 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/definitions"
 	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/tree"
 )
 
@@ -22,20 +23,9 @@ func (s *step) changesOf(ctx context.Context, p *definitions.Table, side Side) (
 	// After a reversed step both are large, and mostly cancel.
 	joined := side == Ours && !s.reversed && s.editor.Catalog().Hash() == s.start.Catalog.Hash()
 	if s.deltas[side] == nil {
-		now := s.ours
-		if !joined {
-			data, err := s.editor.Snapshot(ctx)
-			if err != nil {
-				return changes, err
-			}
-			now = Version{Data: &data}
-		}
-		delta, err := s.base.ChangesTo(ctx, s.graph, now)
+		delta, err := s.ourChanges(ctx, joined)
 		if err != nil {
 			return changes, err
-		}
-		if s.reversed {
-			delta = history.Keep(delta)
 		}
 		s.deltas[side] = &delta
 	}
@@ -52,6 +42,23 @@ func (s *step) changesOf(ctx context.Context, p *definitions.Table, side Side) (
 		changes.Rows = chain(changes.All(), tree.Diff(s.start.At(s.start.Catalog.Position(l.Name)).Rows, now))
 	}
 	return changes, nil
+}
+
+// ourChanges returns what ours changed since the base. That leaves out the earlier sources if the caller joins those.
+func (s *step) ourChanges(ctx context.Context, joined bool) (table.Delta, error) {
+	now := s.ours
+	if !joined {
+		data, err := s.editor.Snapshot(ctx)
+		if err != nil {
+			return table.Delta{}, err
+		}
+		now = Version{Data: &data}
+	}
+	delta, err := s.base.ChangesTo(ctx, s.graph, now)
+	if s.reversed {
+		delta = history.Keep(delta)
+	}
+	return delta, err
 }
 
 // mergedChanges returns a side's changes to a table in the merged layout.

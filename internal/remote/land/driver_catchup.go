@@ -43,7 +43,7 @@ func (g goal) isMet(generation uint64, queue format.Queue) bool {
 }
 
 func (g goal) needs(e format.Entry) bool {
-	return e.Generation <= g.began && !(e.Large && g.atHome) || e.Request == g.own
+	return e.Generation <= g.began && (!e.Large || !g.atHome) || e.Request == g.own
 }
 
 func (d *driver) startCatchUp(ctx context.Context, build bool) {

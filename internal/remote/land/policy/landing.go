@@ -75,7 +75,7 @@ func (s *State) nextSwap() (next Swap, at time.Time) {
 	merges := s.merging && !s.work.Stuck // if not, those who wait offer to take over
 	stay := Swap{Lander: s.config.Me, Merges: merges, Leaving: s.wantsToLeave()}
 	switch {
-	case s.work.Offer != format.ID{} && (!merges || s.wantsToLeave() || s.yieldsToOwner()):
+	case s.takesOffer(merges):
 		return Swap{Lander: s.work.Offer, Merges: true}, s.now
 	case s.hasRunErrand():
 		return Swap{}, s.now
@@ -90,6 +90,10 @@ func (s *State) nextSwap() (next Swap, at time.Time) {
 		return stay, s.now
 	}
 	return s.idleSwap(stay)
+}
+
+func (s *State) takesOffer(merges bool) bool {
+	return s.work.Offer != format.ID{} && (!merges || s.wantsToLeave() || s.yieldsToOwner())
 }
 
 // idleSwap is nextSwap with nothing to carry. While the lander merges or lists it swaps now and then all the same, so

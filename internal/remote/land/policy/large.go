@@ -21,5 +21,6 @@ func (s *State) yieldsToOwner() bool { return s.work.FetchingLarge && !s.awaitsO
 
 // shunsLead reports whether the laptop never names itself. With a large entry it must, or no push would wait for it.
 func (s *State) shunsLead() bool {
-	return s.onPoorLink() && !s.awaitsOwnLarge() && !(s.enough && s.owesLargeMerge())
+	staysForLarge := s.enough && s.owesLargeMerge()
+	return s.onPoorLink() && !s.awaitsOwnLarge() && !staysForLarge
 }
