@@ -19,6 +19,13 @@ These runs are at a tenth of the size, on two cores of a busy machine. The other
 | A split looks its held rows up by key, and finds only once the changes that can tie rows (`split/outline.go`) | 9.4 s | It had gone through all 1.8 million changes for each question, and decoded each row's keys |
 | The smaller side's changes stay in memory, and a clean trial is not made twice (`history.Keep`, `merge/reverse.go`) | 2.6 s | 60,000 scattered changes touch nearly every leaf, and were found by comparing trees some thirty times |
 
+End to end at that size, a laptop with a backlog found the recode in the queue, two backlogs behind the head. Each figure is of one run, and the second was limited to two cores. The full size has not been run.
+
+| | up to date | the recode has landed | CPU, with the rehearsal |
+| --- | --- | --- | --- |
+| before | 25.8 s | 25.8 s | 48.8 s |
+| after | 1.5 s | 6.2 s | 2.1 s |
+
 ## Who waits
 
 | option | why not, or why |
