@@ -1,12 +1,10 @@
 package history
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"io"
-	"iter"
 	"math"
 	"slices"
 	"time"
@@ -34,6 +32,9 @@ type Draft struct {
 	StampedLike *Commit
 	// AgainstSecond says that its edits are to start from the second of two parents.
 	AgainstSecond bool
+	// Contested may list, for some of a merge's tables, the keys that may come out otherwise than the other parents' edits
+	// leave them. It spares a comparison of the tables. A list that misses a key costs only time.
+	Contested map[table.ID][][]byte
 }
 
 // Write stores a commit and its snapshot. It records the edits from one parent, and replays them before it returns,
@@ -56,11 +57,13 @@ func (g *Graph) Write(ctx context.Context, d Draft) (*Commit, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := g.recordTables(ctx, c, from, d.Data); err != nil {
-		return nil, err
+	recorded, err := g.record(ctx, *c, from, d)
+	if errors.Is(err, chunk.ErrCorrupt) && d.Contested != nil {
+		d.Contested = nil
+		recorded, err = g.record(ctx, *c, from, d)
 	}
-	if c, err = g.put(c); err == nil {
-		_, err = g.Replay(ctx, from, c)
+	if err == nil {
+		c, err = g.put(recorded)
 	}
 	if err == nil {
 		err = g.sign(c, d)
@@ -70,6 +73,20 @@ func (g *Graph) Write(ctx context.Context, d Draft) (*Commit, error) {
 	}
 	g.Anchor(c.Hash)
 	return c, nil
+}
+
+// record returns c with its edits, once it has read those back and replayed them.
+func (g *Graph) record(ctx context.Context, c Commit, from table.Snapshot, d Draft) (*Commit, error) {
+	c.Fields = slices.Clone(c.Fields)
+	if err := g.recordTables(ctx, &c, from, d); err != nil {
+		return nil, err
+	}
+	data := c.encode()
+	read, err := decodeCommit(chunk.Sum(data), data)
+	if err == nil {
+		_, err = g.Replay(ctx, from, read)
+	}
+	return &c, err
 }
 
 // newCommit returns a draft's commit, as yet without its tables.
@@ -160,7 +177,8 @@ type tableRecord struct {
 	shifts shifts
 }
 
-func (g *Graph) recordTables(ctx context.Context, c *Commit, from, to table.Snapshot) error {
+func (g *Graph) recordTables(ctx context.Context, c *Commit, from table.Snapshot, d Draft) error {
+	to := d.Data
 	sources := table.MatchTables(from.Catalog, to.Catalog)
 	records := make([]tableRecord, len(sources))
 	borrowed, err := g.sourcesAlong(route{redo: []*Commit{c}}, to.Catalog)
@@ -179,7 +197,11 @@ func (g *Graph) recordTables(ctx context.Context, c *Commit, from, to table.Snap
 		if sources[i] >= 0 {
 			was = from.At(sources[i])
 		}
-		records[i], err = g.recordTable(ctx, c, was, to.At(i), borrowed.tables[i])
+		lent := loan{sources: borrowed.tables[i]}
+		if c.against == 0 {
+			lent.contested, lent.listed = d.Contested[to.Catalog.Tables[i].ID]
+		}
+		records[i], err = g.recordTable(ctx, c, was, to.At(i), lent)
 		return err
 	})
 	if err != nil {
@@ -206,7 +228,7 @@ var errMostRows = errors.New("most rows changed")
 
 // recordTable returns what c must hold for one table. Edits hold each row twice, so a table goes whole if most of its
 // rows changed.
-func (g *Graph) recordTable(ctx context.Context, c *Commit, was, now table.Table, borrowed []source) (tableRecord, error) {
+func (g *Graph) recordTable(ctx context.Context, c *Commit, was, now table.Table, borrowed loan) (tableRecord, error) {
 	count, err := now.Rows.Count()
 	if err != nil {
 		return tableRecord{}, err
@@ -239,10 +261,14 @@ func (g *Graph) recordTable(ctx context.Context, c *Commit, was, now table.Table
 }
 
 // editsOf returns c's own edits to a table. The error is errMostRows if there are more than most.
-func (g *Graph) editsOf(ctx context.Context, c *Commit, start tree.Tree, now table.Table, borrowed []source, most int64) (tableRecord, error) {
+func (g *Graph) editsOf(ctx context.Context, c *Commit, start tree.Tree, now table.Table, borrowed loan, most int64) (tableRecord, error) {
 	var rows table.Counts
 	var shifted shifts
-	changes := shifted.noting(counted(overrides(start, now.Rows, g.steps(borrowed), &shifted), &rows))
+	own := overrides(start, now.Rows, g.steps(borrowed.sources), &shifted)
+	if borrowed.listed {
+		own = overridesAmong(borrowed.contested, start, now.Rows, g.steps(borrowed.sources), &shifted)
+	}
+	changes := shifted.noting(counted(own, &rows))
 	edits, weight, err := g.recordEdits(ctx, changes, most)
 	if errors.Is(err, errLargeCell) {
 		edits, weight, err = g.spliceEdits(ctx, &splicer{commit: c, layout: now.Layout, from: start, to: now.Rows}, changes, most)
@@ -270,87 +296,6 @@ func (g *Graph) recordEdits(ctx context.Context, changes tree.Changes, most int6
 		}
 	})
 	return edits, weight, err
-}
-
-// overrides yields the changes between two trees that the borrowed edits don't make by themselves. For a row that
-// they edit and that must stay as it is, it yields a change whose two sides are equal. It notes the keys
-// under which they have another row.
-func overrides(from, to tree.Tree, borrowed iter.Seq2[[]step, error], shifted *shifts) tree.Changes {
-	return func(yield func(tree.Change, error) bool) {
-		next, stop := iter.Pull2(borrowed)
-		defer stop()
-		b := &borrowedRows{from: from.Sweeper(), next: next, shifted: shifted}
-		b.advance()
-		for c, err := range tree.Diff(from, to) {
-			if err != nil {
-				yield(c, err)
-				return
-			}
-			if !b.cancelBefore(c.Key, yield) {
-				return
-			}
-			if !b.covers(c) && !yield(c, nil) {
-				return
-			}
-		}
-		b.cancelBefore(nil, yield)
-	}
-}
-
-// borrowedRows reads the edits that a merge borrows, a row at a time.
-type borrowedRows struct {
-	from *tree.Cursor // the rows that they are applied to
-	next func() ([]step, error, bool)
-	row  []step
-	err  error
-	more bool
-
-	shifted *shifts
-}
-
-func (b *borrowedRows) advance() { b.row, b.err, b.more = b.next() }
-
-// amountsTo reports whether the present row's edits make just this change.
-func (b *borrowedRows) amountsTo(c tree.Change) bool {
-	sum, chained := net(b.row, 0)
-	return chained && SameRow(sum.Old, c.Old) && SameRow(sum.New, c.New)
-}
-
-// covers moves past a change's row, if that is the present one, and reports whether its edits make the change.
-func (b *borrowedRows) covers(c tree.Change) bool {
-	if !b.more || !bytes.Equal(b.row[0].Key, c.Key) {
-		return false
-	}
-	covered := b.amountsTo(c)
-	if !covered {
-		b.shifted.noteOverruled(b.row, c.New)
-	}
-	b.advance()
-	return covered
-}
-
-// cancelBefore moves past the rows before key, or all of them for a nil key. They must stay as they are, so it
-// yields a change that does nothing for each that the edits would alter. It reports whether to go on.
-func (b *borrowedRows) cancelBefore(key []byte, yield func(tree.Change, error) bool) bool {
-	for ; b.more && b.err == nil && (key == nil || bytes.Compare(b.row[0].Key, key) < 0); b.advance() {
-		var cells []byte
-		if b.from.Seek(b.row[0].Key) && bytes.Equal(b.from.Key(), b.row[0].Key) {
-			cells = b.from.Value()
-		}
-		err := b.from.Err()
-		unchanged := tree.Change{Key: b.row[0].Key, Old: cells, New: cells}
-		if err == nil && b.amountsTo(unchanged) {
-			continue
-		}
-		b.shifted.noteOverruled(b.row, cells)
-		if !yield(unchanged, err) || err != nil {
-			return false
-		}
-	}
-	if b.err != nil {
-		yield(tree.Change{}, b.err)
-	}
-	return b.err == nil
 }
 
 func (c *Commit) hasWhole() bool {

@@ -72,6 +72,8 @@ type source struct {
 	twins map[table.ID]map[string]bool
 	// withdraws says that theirs is a revert which was made for this merge.
 	withdraws bool
+	// contested has the keys that both sides changed, for each table in which all its other changes were taken as they are.
+	contested map[table.ID][][]byte
 }
 
 // A Result is a finished merge.
@@ -230,6 +232,7 @@ func (m *Merger) runStep(ctx context.Context, src source, trying bool) (clashes 
 	}
 	m.editor = s.merged
 	m.conflicts = s.found
+	s.noteContested()
 	m.sources = append(m.sources, s.source)
 	s.logSource()
 	return clashes, nil
@@ -255,6 +258,7 @@ func (m *Merger) Commit(ctx context.Context, d history.Draft) (*history.Commit, 
 	}
 	d.Parents = result.Parents
 	d.Data = result.Data
+	d.Contested = m.contestedKeys(result.Data.Catalog)
 	return m.graph.Write(ctx, d)
 }
 

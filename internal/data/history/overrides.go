@@ -1,0 +1,140 @@
+package history
+
+import (
+	"bytes"
+	"errors"
+	"iter"
+	"slices"
+
+	"tabletrail/internal/storage/tree"
+)
+
+// A loan is the edits that a merge borrows for one table. If listed is set, contested is as in a Draft.
+type loan struct {
+	sources   []source
+	contested [][]byte
+	listed    bool
+}
+
+// overrides yields the changes between two trees that the borrowed edits don't make by themselves. For a row that
+// they edit and that must stay as it is, it yields a change whose two sides are equal. It notes the keys
+// under which they have another row.
+func overrides(from, to tree.Tree, borrowed iter.Seq2[[]step, error], shifted *shifts) tree.Changes {
+	return func(yield func(tree.Change, error) bool) {
+		next, stop := iter.Pull2(borrowed)
+		defer stop()
+		b := &borrowedRows{from: from.Sweeper(), next: next, shifted: shifted}
+		b.advance()
+		for c, err := range tree.Diff(from, to) {
+			if err != nil {
+				yield(c, err)
+				return
+			}
+			if !b.cancelBefore(c.Key, yield) {
+				return
+			}
+			if !b.covers(c) && !yield(c, nil) {
+				return
+			}
+		}
+		b.cancelBefore(nil, yield)
+	}
+}
+
+// borrowedRows reads the edits that a merge borrows, a row at a time.
+type borrowedRows struct {
+	from *tree.Cursor // the rows that they are applied to
+	next func() ([]step, error, bool)
+	row  []step
+	err  error
+	more bool
+
+	shifted *shifts
+}
+
+func (b *borrowedRows) advance() { b.row, b.err, b.more = b.next() }
+
+// amountsTo reports whether a row's edits make just this change.
+func amountsTo(row []step, c tree.Change) bool {
+	sum, chained := net(row, 0)
+	return chained && SameRow(sum.Old, c.Old) && SameRow(sum.New, c.New)
+}
+
+// covers moves past a change's row, if that is the present one, and reports whether its edits make the change.
+func (b *borrowedRows) covers(c tree.Change) bool {
+	if !b.more || !bytes.Equal(b.row[0].Key, c.Key) {
+		return false
+	}
+	covered := amountsTo(b.row, c)
+	if !covered {
+		b.shifted.noteOverruled(b.row, c.New)
+	}
+	b.advance()
+	return covered
+}
+
+// cancelBefore moves past the rows before key, or all of them for a nil key. They must stay as they are, so it
+// yields a change that does nothing for each that the edits would alter. It reports whether to go on.
+func (b *borrowedRows) cancelBefore(key []byte, yield func(tree.Change, error) bool) bool {
+	for ; b.more && b.err == nil && (key == nil || bytes.Compare(b.row[0].Key, key) < 0); b.advance() {
+		var cells []byte
+		if b.from.Seek(b.row[0].Key) && bytes.Equal(b.from.Key(), b.row[0].Key) {
+			cells = b.from.Value()
+		}
+		err := b.from.Err()
+		unchanged := tree.Change{Key: b.row[0].Key, Old: cells, New: cells}
+		if err == nil && amountsTo(b.row, unchanged) {
+			continue
+		}
+		b.shifted.noteOverruled(b.row, cells)
+		if !yield(unchanged, err) || err != nil {
+			return false
+		}
+	}
+	if b.err != nil {
+		yield(tree.Change{}, b.err)
+	}
+	return b.err == nil
+}
+
+// overridesAmong is overrides that looks up only some keys, and the rows whose edits cancel or don't follow from each
+// other. If the replay bears it out, it has yielded the same.
+func overridesAmong(keys [][]byte, from, to tree.Tree, borrowed iter.Seq2[[]step, error], shifted *shifts) tree.Changes {
+	keys = slices.SortedFunc(slices.Values(keys), bytes.Compare)
+	return func(yield func(tree.Change, error) bool) {
+		ahead, was, now := keys, from.Edit().Finder(), to.Edit().Finder()
+		for row, err := range borrowed {
+			if err != nil {
+				yield(tree.Change{}, err)
+				return
+			}
+			key := row[0].Key
+			for len(ahead) > 0 && bytes.Compare(ahead[0], key) < 0 {
+				ahead = ahead[1:]
+			}
+			if isOneChange(row) && (len(ahead) == 0 || !bytes.Equal(ahead[0], key)) {
+				continue
+			}
+			c, err := changeAt(key, was, now)
+			if err == nil && amountsTo(row, c) {
+				continue
+			}
+			shifted.noteOverruled(row, c.New)
+			if !yield(c, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// isOneChange reports whether a row's edits follow from each other, and leave it changed.
+func isOneChange(row []step) bool {
+	sum, chained := net(row, 0)
+	return chained && !SameRow(sum.Old, sum.New)
+}
+
+func changeAt(key []byte, was, now *tree.Finder) (tree.Change, error) {
+	old, _, errOld := was.Get(key)
+	cells, _, err := now.Get(key)
+	return tree.Change{Key: key, Old: old, New: cells}, errors.Join(errOld, err)
+}
