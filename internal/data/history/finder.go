@@ -14,7 +14,12 @@ import (
 // memory, once it has been asked often enough for that to pay.
 type Finder struct {
 	windows map[string]*window
+	// cells is for the filters of overwritten cells, whose marks are few and are kept with each commit.
+	digests, cells newest
+}
 
+// newest has in memory the marks of a set's newest commits.
+type newest struct {
 	asked int
 	// anchor is a commit of the set whose ancestors have their marks in the index. read has those, and the ones in byMark.
 	anchor *Commit
@@ -23,8 +28,8 @@ type Finder struct {
 	byMark map[graphindex.Mark][]*Commit
 }
 
-// walksBeforeMarking is how many questions a Finder answers by a plain walk.
-const walksBeforeMarking = 32
+// A Finder answers by a plain walk until it has been asked this often.
+const walksBeforeMarking, walksBeforeMarkingCells = 32, 2
 
 // Between returns the commits that a set has and another lacks, each after its parents. It leaves out those that don't
 // pass a filter. The set must always have the first head that it had in any earlier call.
@@ -32,14 +37,21 @@ func (f *Finder) Between(filter Filter, without, set *Ancestry) ([]*Commit, erro
 	if kindsIn(filter)&^(markTrait.bit()|markTag.bit()) == 0 {
 		return f.windowFor(filter, set.walk.graph).between(without, set)
 	}
+	if ofCells := markTrait.bit() | markCells.bit(); kindsIn(filter)&^ofCells == 0 {
+		return f.cells.between(filter, without, set, ofCells, walksBeforeMarkingCells)
+	}
+	return f.digests.between(filter, without, set, allKinds, walksBeforeMarking)
+}
+
+func (f *newest) between(filter Filter, without, set *Ancestry, marked kinds, walks int) ([]*Commit, error) {
 	f.asked++
-	if f.asked == walksBeforeMarking {
+	if f.asked == walks {
 		f.start(set)
 	}
 	if f.anchor == nil {
 		return without.MissingOf(filter, set.heads...)
 	}
-	if err := f.markNew(set); err != nil {
+	if err := f.markNew(set, marked); err != nil {
 		f.anchor = nil
 		return nil, err
 	}
@@ -65,7 +77,7 @@ func (f *Finder) windowFor(filter Filter, g *Graph) *window {
 }
 
 // start finds the anchor, if there is one.
-func (f *Finder) start(set *Ancestry) {
+func (f *newest) start(set *Ancestry) {
 	if set.index == nil || len(set.heads) == 0 {
 		return
 	}
@@ -83,13 +95,13 @@ func (f *Finder) start(set *Ancestry) {
 	}
 }
 
-func (f *Finder) markNew(set *Ancestry) error {
+func (f *newest) markNew(set *Ancestry, marked kinds) error {
 	heads := set.headsBeyond(f.heads)
 	f.heads = set.heads
 	commits, err := f.read.Missing(heads...)
 	for _, c := range commits {
 		if err == nil {
-			err = set.walk.graph.mark(c, allKinds, func(m graphindex.Mark) { f.byMark[m] = append(f.byMark[m], c) })
+			err = set.walk.graph.mark(c, marked, func(m graphindex.Mark) { f.byMark[m] = append(f.byMark[m], c) })
 		}
 	}
 	for _, c := range heads {
@@ -99,7 +111,7 @@ func (f *Finder) markNew(set *Ancestry) error {
 }
 
 // marked returns the commits in memory that pass a filter, some of them more than once.
-func (f *Finder) marked(filter Filter) (commits []*Commit) {
+func (f *newest) marked(filter Filter) (commits []*Commit) {
 	for _, r := range filter {
 		if r.First == r.Last {
 			commits = append(commits, f.byMark[r.First]...)

@@ -38,6 +38,11 @@ func (c *Commit) MayAddOrDelete() bool {
 // MayDelete reports whether a commit that is no merge may have deleted a row. One of format 1 doesn't say.
 func (c *Commit) MayDelete() bool { return c.Rows().Deleted > 0 || c.format1 && len(c.Parents) == 1 }
 
+// OnlyAdds reports whether all of a commit's own edits are known to be of new rows.
+func (c *Commit) OnlyAdds() bool {
+	return len(c.Parents) == 1 && c.Weight <= Bulk && c.Rows() == table.Counts{Added: int64(c.Weight)}
+}
+
 // noteRows records what Rows is to return, unless it would do so anyway.
 func (c *Commit) noteRows(n table.Counts) {
 	if len(c.Parents) > 1 || c.Rows() == n {

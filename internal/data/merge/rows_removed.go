@@ -72,7 +72,7 @@ func (r *rowMerger) listFormerRows(ctx context.Context, bases []*history.Commit,
 		list = &formerRows{layout: r.rows.Layout, keys: map[uint64][][]byte{}, commits: map[chunk.Hash]bool{}}
 		r.former[r.rows.ID] = list
 	}
-	unread, err := r.graph.Ancestry(bases...).MissingOverwriting(r.rows.Layout, maps.Keys(contents), r.ours.Commit)
+	unread, err := r.since.Overwriting(r.rows.Layout, maps.Keys(contents), r.graph.Ancestry(bases...), r.graph.Ancestry(r.ours.Commit))
 	if err != nil {
 		return nil, err
 	}
@@ -107,6 +107,9 @@ func (list *formerRows) read(g *history.Graph, c *history.Commit) error {
 	to := table.NewLenientConverter(l, list.layout)
 	if !ok || !to.SameKeys() {
 		list.incomplete = true
+		return nil
+	}
+	if c.OnlyAdds() {
 		return nil
 	}
 	for change, err := range rowops.ConvertChanges(to, edits) {
