@@ -82,6 +82,16 @@ func (m *Merger) StartAfter(ctx context.Context, descendant *history.Commit) (*M
 	return next, err
 }
 
+// StartNext is Start for the commit that m has written. It need not read again which keys ours has shifted.
+func (m *Merger) StartNext(ctx context.Context, written *history.Commit) (*Merger, error) {
+	next, err := Start(ctx, m.graph, written)
+	if err == nil {
+		next.log = m.log
+		next.log.Add([]*history.Commit{written})
+	}
+	return next, err
+}
+
 // heads returns the commits that are merged so far.
 func (m *Merger) heads() []*history.Commit {
 	heads := append(make([]*history.Commit, 0, 1+len(m.sources)), m.ours.Commit)

@@ -27,7 +27,8 @@ type Log struct {
 
 // A tableLog is what a Log's commits did to one table.
 type tableLog struct {
-	layout *table.Layout
+	layout   *table.Layout
+	versions *versions
 	// shifted has the commits that shifted a key, by its digest, and anyKey those that may have shifted any.
 	shifted map[uint32][]*history.Commit
 	anyKey  []*history.Commit
@@ -103,7 +104,7 @@ func (log *Log) Note(l *table.Layout, merged *history.Commit, digests []uint32) 
 
 func (log *Log) table(l *table.Layout) *tableLog {
 	if log.tables[l.KeySpace()] == nil {
-		log.tables[l.KeySpace()] = &tableLog{layout: l, shifted: map[uint32][]*history.Commit{}}
+		log.tables[l.KeySpace()] = &tableLog{layout: l, versions: newVersions(log.graph, l), shifted: map[uint32][]*history.Commit{}}
 	}
 	return log.tables[l.KeySpace()]
 }
@@ -116,10 +117,9 @@ func (t *tableLog) enter(c *history.Commit, digests []uint32) {
 
 // readShifts brings a table's log up to date.
 func (log *Log) readShifts(ctx context.Context, t *tableLog) error {
-	versions := newVersions(log.graph, t.layout)
 	for ; t.read < len(log.commits); t.read++ {
 		c := log.commits[t.read]
-		was, now, err := versions.around(c)
+		was, now, err := t.versions.around(c)
 		switch {
 		case err != nil:
 			return err

@@ -53,6 +53,8 @@ type Merger struct {
 	ahead   []*Batch
 	handing *async.Task[struct{}]
 	growing *Batch
+	// lanes are those of the last batch that was sealed.
+	lanes map[string]*lane
 	// reachable holds all that the tracked refs lead to, so that each of the host's commits is walked once.
 	reachable *history.Ancestry
 	tracked   history.Refs
@@ -137,6 +139,7 @@ func (m *Merger) next(ctx context.Context) (*Batch, error) {
 	}
 	if b == nil {
 		b = newBatch(m.Client, host, m.refsAhead(host))
+		b.earlier = m.lanes
 	}
 	if large, err := m.tendLarge(ctx, host, b); large != nil || err != nil {
 		return large, err
@@ -170,6 +173,7 @@ func (m *Merger) grow(ctx context.Context, host remote.Fetched, b *Batch) (_ *Ba
 	if err := async.Guard(func() error { return b.seal(ctx, m.Sign()) }); err != nil {
 		return nil, m.afterFailedSeal(ctx, b, err)
 	}
+	m.lanes = b.lanes
 	m.Client.Options.Trace("decided %d requests in %v", len(b.Record.Verdicts), b.took+time.Since(began))
 	return b, nil
 }
