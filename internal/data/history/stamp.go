@@ -10,8 +10,8 @@ func (fields Fields) stamped(format int) Fields {
 
 // Stamp returns the format under whose rules a commit says that it was made. It is 0 before format 4.
 func (c *Commit) Stamp() int {
-	for _, f := range c.Fields.Tagged(TagRules) {
-		if len(f.Bytes) == 1 {
+	for _, f := range c.Fields {
+		if f.Tag == TagRules && len(f.Bytes) == 1 {
 			return int(f.Bytes[0])
 		}
 	}

@@ -3,6 +3,7 @@ package table
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -51,7 +52,8 @@ func (v *Violation) Error() string {
 type Checker struct {
 	editor   *Editor
 	rows     *Rows
-	out, in  []*Link // the table's own foreign keys, and those that refer to it
+	out, in  []*Link       // the table's own foreign keys, and those that refer to it
+	parents  []foundParent // for each of out
 	checks   CheckFunc
 	old, new *Row
 	values   []value.Value
@@ -80,6 +82,7 @@ func (e *Editor) Checker(name string) (*Checker, error) {
 			c.in = append(c.in, link)
 		}
 	}
+	c.parents = make([]foundParent, len(c.out))
 	if len(rows.Checks) > 0 {
 		c.checks, err = e.Env().checksOf(rows.Layout)
 	}
@@ -214,16 +217,11 @@ func (c *Checker) ForeignKeys(ctx context.Context, change tree.Change, report Re
 	if err := c.load(change); err != nil {
 		return err
 	}
-	for _, link := range c.out {
+	for i, link := range c.out {
 		if change.New == nil || !c.touches(change, link.ChildColumns) {
 			continue
 		}
-		values := c.pick(c.new, link.ChildColumns)
-		found, err := c.hasParent(ctx, link, values)
-		if err == nil && !found {
-			err = report(orphan(link, change.Key, values))
-		}
-		if err != nil {
+		if err := c.requireParent(ctx, link, &c.parents[i], change.Key, report); err != nil {
 			return err
 		}
 	}
@@ -235,6 +233,40 @@ func (c *Checker) ForeignKeys(ctx context.Context, change tree.Change, report Re
 		}
 	}
 	return nil
+}
+
+// A foundParent is the last reference that a link was found to satisfy. Rows that are next to each other often share theirs.
+type foundParent struct {
+	// rows is the parent's table, which had then had so many writes. It is nil at first.
+	rows   *Rows
+	writes int
+	// reference has each of the child's cells after its length, and next is room for another.
+	reference, next []byte
+}
+
+// requireParent reports the loaded row if it breaks one of the table's own foreign keys.
+func (c *Checker) requireParent(ctx context.Context, link *Link, last *foundParent, key []byte, report Report) (err error) {
+	last.next = last.next[:0]
+	for _, i := range link.ChildColumns {
+		cell := c.new.Raw(i)
+		last.next = append(binary.AppendUvarint(last.next, uint64(len(cell))), cell...)
+	}
+	if last.rows != nil && last.rows.writes == last.writes && bytes.Equal(last.next, last.reference) {
+		return nil
+	}
+	values := c.pick(c.new, link.ChildColumns)
+	found, err := c.hasParent(ctx, link, values)
+	switch {
+	case err != nil || values == nil:
+		return err
+	case !found:
+		return report(orphan(link, key, values))
+	}
+	last.reference, last.next = last.next, last.reference
+	if last.rows, err = c.editor.Table(link.Target.Name); err == nil {
+		last.writes = last.rows.writes
+	}
+	return err
 }
 
 // hasParent reports whether a child with these values satisfies the link, as one with a NULL (nil values) does.

@@ -97,7 +97,9 @@ func (id RowID) Join(other RowID) RowID {
 }
 
 // ByQuery reports whether a query made the row.
-func (id RowID) ByQuery() bool { return slices.ContainsFunc(id.Births(), Birth.ByQuery) }
+func (id RowID) ByQuery() bool {
+	return id.Birth.ByQuery() || id.others != "" && slices.ContainsFunc(id.Births(), Birth.ByQuery)
+}
 
 // MovedFrom reports whether a row that is under this key had another at first.
 func (id RowID) MovedFrom(key []byte) bool { return id.First != string(key) }

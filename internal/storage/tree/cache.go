@@ -17,6 +17,8 @@ const (
 // Lookups take no lock and, once a node is marked as used, write nothing, so cores don't contend for a root.
 type cache struct {
 	slots [cacheSlots]atomic.Pointer[node]
+	// tags has some bits of each node's hash, so that a lookup need not read the nodes that it passes.
+	tags [cacheSlots]atomic.Uint32
 
 	mu     sync.Mutex
 	budget int
@@ -24,15 +26,18 @@ type cache struct {
 	hand   int
 }
 
-func (c *cache) ways(h chunk.Hash) []atomic.Pointer[node] {
-	i := binary.LittleEndian.Uint32(h[:]) % (cacheSlots / cacheWays) * cacheWays
-	return c.slots[i : i+cacheWays]
+// placeOf returns the first of the slots in which a node may sit, and its tag.
+func placeOf(h chunk.Hash) (first int, tag uint32) {
+	return int(binary.LittleEndian.Uint32(h[:]) % (cacheSlots / cacheWays) * cacheWays), binary.LittleEndian.Uint32(h[8:])
 }
 
 func (c *cache) get(h chunk.Hash) *node {
-	ways := c.ways(h)
-	for i := range ways {
-		if n := ways[i].Load(); n != nil && n.hash == h {
+	first, tag := placeOf(h)
+	for i := first; i < first+cacheWays; i++ {
+		if c.tags[i].Load() != tag {
+			continue
+		}
+		if n := c.slots[i].Load(); n != nil && n.hash == h {
 			if !n.used.Load() {
 				n.used.Store(true)
 			}
@@ -45,23 +50,23 @@ func (c *cache) get(h chunk.Hash) *node {
 func (c *cache) put(n *node) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	ways := c.ways(n.hash)
-	victim, free := &ways[n.hash[4]%cacheWays], false
-	for i := range ways {
-		switch old := ways[i].Load(); {
+	first, _ := placeOf(n.hash)
+	victim, free := first+int(n.hash[4]%cacheWays), false
+	for i := first; i < first+cacheWays; i++ {
+		switch old := c.slots[i].Load(); {
 		case old == nil:
-			victim, free = &ways[i], true
+			victim, free = i, true
 		case old.hash == n.hash:
 			return
 		case !free && !old.used.Load():
-			victim = &ways[i]
+			victim = i
 		}
 	}
 	c.replace(victim, n)
 	for c.size > c.budget {
 		c.hand = (c.hand + 1) % cacheSlots
 		if old := c.slots[c.hand].Load(); old != nil && !old.used.Swap(false) {
-			c.replace(&c.slots[c.hand], nil)
+			c.replace(c.hand, nil)
 		}
 	}
 }
@@ -72,11 +77,13 @@ func (c *cache) limit(budget int) {
 	c.budget = budget
 }
 
-func (c *cache) replace(slot *atomic.Pointer[node], n *node) {
-	if old := slot.Swap(n); old != nil {
+func (c *cache) replace(slot int, n *node) {
+	if old := c.slots[slot].Swap(n); old != nil {
 		c.size -= old.footprint()
 	}
 	if n != nil {
+		_, tag := placeOf(n.hash)
+		c.tags[slot].Store(tag)
 		c.size += n.footprint()
 	}
 }

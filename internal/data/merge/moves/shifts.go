@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/tree"
 )
 
 // shifts are all that one side did to a table but edit its rows, as their IDs tell.
@@ -48,25 +49,32 @@ func (t *tracker) shiftsOf(side Side) (*shifts, error) {
 }
 
 func (s *shifts) read(t *tracker, side Side) error {
-	for c, err := range table.DiffByID(t.changesOf(side)) {
+	replaced := map[string]bool{}
+	for c, err := range table.DiffByID(notingReplaced(t.changesOf(side), replaced)) {
 		if err != nil {
 			return err
 		}
 		s.note(c)
 		s.noteWhole(c)
 	}
-	if err := s.tieParts(t.changesOf(side)); err != nil || len(s.ended) == 0 {
-		return err
+	for key := range s.ended {
+		s.ended[key] = replaced[key]
 	}
-	for c, err := range t.changesOf(side) {
-		if err != nil {
-			return err
-		}
-		if _, isEnded := s.ended[string(c.Key)]; isEnded && c.New != nil {
-			s.ended[string(c.Key)] = true
+	return s.tieParts(t.changesOf(side))
+}
+
+// notingReplaced returns the same changes, which enter the keys at which one row takes another's place.
+func notingReplaced(changes tree.Changes, replaced map[string]bool) tree.Changes {
+	return func(yield func(tree.Change, error) bool) {
+		for c, err := range changes {
+			if c.Old != nil && c.New != nil && !table.SameID(c.Old, c.New) {
+				replaced[string(c.Key)] = true
+			}
+			if !yield(c, err) {
+				return
+			}
 		}
 	}
-	return nil
 }
 
 func (s *shifts) note(c table.RowChange) {
@@ -79,9 +87,9 @@ func (s *shifts) note(c table.RowChange) {
 		s.ended[string(c.OldKey)] = false
 		s.endedByQuery = s.endedByQuery || c.ID().ByQuery()
 	case c.Old == nil:
-		id := c.ID()
+		id := table.IDOf(nil, c.New) // which copies no key
 		s.byQuery = s.byQuery || id.ByQuery()
-		if id.MovedFrom(c.NewKey) {
+		if id.First != "" && id.MovedFrom(c.NewKey) {
 			s.strays[id.First] = append(s.strays[id.First], bytes.Clone(c.NewKey))
 		}
 	}
