@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"iter"
-	"slices"
 
 	"tabletrail/internal/storage/tree"
 )
@@ -100,19 +99,19 @@ func (b *borrowedRows) cancelBefore(key []byte, yield func(tree.Change, error) b
 // overridesAmong is overrides that looks up only some keys, and the rows whose edits cancel or don't follow from each
 // other. If the replay bears it out, it has yielded the same.
 func overridesAmong(keys [][]byte, from, to tree.Tree, borrowed iter.Seq2[[]step, error], shifted *shifts) tree.Changes {
-	keys = slices.SortedFunc(slices.Values(keys), bytes.Compare)
+	listed := make(map[string]bool, len(keys))
+	for _, key := range keys {
+		listed[string(key)] = true
+	}
 	return func(yield func(tree.Change, error) bool) {
-		ahead, was, now := keys, from.Edit().Finder(), to.Edit().Finder()
+		was, now := from.Edit().Finder(), to.Edit().Finder()
 		for row, err := range borrowed {
 			if err != nil {
 				yield(tree.Change{}, err)
 				return
 			}
 			key := row[0].Key
-			for len(ahead) > 0 && bytes.Compare(ahead[0], key) < 0 {
-				ahead = ahead[1:]
-			}
-			if isOneChange(row) && (len(ahead) == 0 || !bytes.Equal(ahead[0], key)) {
+			if !listed[string(key)] && isOneChange(row) {
 				continue
 			}
 			c, err := changeAt(key, was, now)
