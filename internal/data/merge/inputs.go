@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
 )
@@ -76,20 +77,31 @@ func (m *Merger) Fork() *Merger {
 // StartAfter is Start for ours itself or a descendant of it, which can share more.
 func (m *Merger) StartAfter(ctx context.Context, descendant *history.Commit) (*Merger, error) {
 	next, err := m.Start(ctx, descendant)
-	if err == nil {
-		next.since = m.since
+	if err != nil {
+		return nil, err
 	}
-	return next, err
+	next.since = m.since
+	return next, m.shareLog(next)
 }
 
-// StartNext is Start for the commit that m has written. It need not read again which keys ours has shifted.
-func (m *Merger) StartNext(ctx context.Context, written *history.Commit) (*Merger, error) {
-	next, err := Start(ctx, m.graph, written)
-	if err == nil {
-		next.log = m.log
-		next.log.Add([]*history.Commit{written})
+// StartNext is StartAfter for one of a long series of merges. It shares only what stays small.
+func (m *Merger) StartNext(ctx context.Context, descendant *history.Commit) (*Merger, error) {
+	next, err := Start(ctx, m.graph, descendant)
+	if err != nil {
+		return nil, err
 	}
-	return next, err
+	return next, m.shareLog(next)
+}
+
+// shareLog spares a merge into a descendant of ours from reading again which keys were shifted, if the tables are declared alike.
+func (m *Merger) shareLog(next *Merger) error {
+	if m.ours.Commit == nil || m.start.Catalog.Hash() != next.start.Catalog.Hash() {
+		return nil
+	}
+	gained, err := m.graph.Ancestry(m.ours.Commit).MissingOf(moves.Logged(), next.ours.Commit)
+	next.log = m.log
+	next.log.Add(gained)
+	return err
 }
 
 // heads returns the commits that are merged so far.
