@@ -81,7 +81,7 @@ func NewPostings(s Stretch) Postings {
 	return Postings{Stretch: s, all: make([]uint64, 0, usual*(s.To-s.From))}
 }
 
-// Add gives a mark to the node at a position.
+// Add gives a mark to the node at a position. Positions must not fall from one call to the next.
 func (p *Postings) Add(position int, m Mark) {
 	p.all = append(p.all, uint64(m)<<offsetBits|uint64(position-p.From))
 }
@@ -119,8 +119,7 @@ func blocksOf(stretches ...Postings) tree.Edits {
 	return func(yield func(tree.Edit, error) bool) {
 		var key, value []byte
 		for _, p := range stretches {
-			slices.Sort(p.all)
-			for block := range slices.Chunk(slices.Compact(p.all), postingsInBlock) {
+			for block := range slices.Chunk(slices.Compact(sortPostings(p.all)), postingsInBlock) {
 				value = value[:0]
 				last := uint64(0)
 				for _, posting := range block {

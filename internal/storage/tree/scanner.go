@@ -1,52 +1,90 @@
 package tree
 
 import (
-	"cmp"
 	"tabletrail/internal/storage/chunk"
 )
 
-// A Scanner reads many trees through, of which most are one leaf and are not wanted again. It allocates little, and puts no
-// such leaf in the cache. It is for one goroutine at a time.
+// A Scanner reads a tree through that is not wanted again, as one of edits mostly is. It holds one leaf, reads a large value
+// only if asked, and puts nothing in the cache. It is for one goroutine at a time.
 type Scanner struct {
-	store  *Store
-	root   node
-	reader leafReader
+	leafReader
+	store *Store
+	top   node
+	// ahead are the subtrees that are still to come, the next last.
+	ahead []link
 }
 
 // Scanner returns one for the store's trees.
 func (s *Store) Scanner() *Scanner { return &Scanner{store: s} }
 
-// Scan calls visit with each entry of a tree, in order, unless it has more than most. The entry lasts only for that call.
-func (s *Scanner) Scan(root chunk.Hash, most int64, visit func(key, value []byte) error) (scanned bool, err error) {
+// Open goes to just before a tree's first entry. It returns how many there are, and about how much memory the scan takes.
+func (s *Scanner) Open(root chunk.Hash) (entries int64, memory int, err error) {
+	s.data = nil
+	s.leaf = nil
+	s.ahead = s.ahead[:0]
 	if root.IsZero() {
-		return true, nil
+		return 0, 0, nil
 	}
-	n, err := s.load(root)
-	if err != nil || n.rows > most {
-		return false, err
+	refs, payload, err := chunk.Load(s.store.chunks, root, chunk.KindNode)
+	if err != nil {
+		return 0, 0, err
 	}
-	if n.level > 0 {
-		cursor := s.store.Open(root).Cursor()
-		for err == nil && cursor.Next() {
-			err = visit(cursor.Key(), cursor.Value())
-		}
-		return true, cmp.Or(err, cursor.Err())
+	s.top = node{hash: root, refs: refs}
+	if err := s.top.check(payload); err != nil {
+		return 0, 0, err
 	}
-	for s.reader.reset(n); err == nil && s.reader.more(); {
-		s.reader.read()
-		var value []byte
-		if value, err = s.store.value(&s.reader); err == nil {
-			err = visit(s.reader.key, value)
-		}
-	}
-	return true, err
+	return s.top.rows, s.top.footprint() + len(payload) + s.top.level<<leafBits, s.enter(&s.top)
 }
 
-func (s *Scanner) load(h chunk.Hash) (*node, error) {
-	refs, payload, err := chunk.Load(s.store.chunks, h, chunk.KindNode)
-	if err != nil {
-		return nil, err
+func (s *Scanner) enter(n *node) error {
+	for i := len(n.slots) - 1; i >= 0; i-- {
+		s.ahead = append(s.ahead, n.link(i))
 	}
-	s.root = node{hash: h, refs: refs}
-	return &s.root, s.root.check(payload)
+	if n.level > 0 {
+		return nil
+	}
+	if s.leaf != nil {
+		if err := n.follows(s.leaf.last); err != nil {
+			return err
+		}
+	}
+	s.reset(n)
+	return nil
 }
+
+// Next returns the next key, which lasts until the one after. It returns false at the end, or with an error.
+func (s *Scanner) Next() (key []byte, ok bool, err error) {
+	for !s.more() {
+		if len(s.ahead) == 0 {
+			return nil, false, nil
+		}
+		if err := s.descend(); err != nil {
+			return nil, false, err
+		}
+	}
+	s.read()
+	return s.key[:len(s.key):len(s.key)], true, nil
+}
+
+func (s *Scanner) descend() error {
+	next := s.ahead[len(s.ahead)-1]
+	s.ahead = s.ahead[:len(s.ahead)-1]
+	refs, payload, err := chunk.Load(s.store.chunks, next.hash, chunk.KindNode)
+	if err != nil {
+		return err
+	}
+	n, err := decodeNode(next.hash, refs, payload)
+	if err == nil {
+		err = next.check(n)
+	}
+	if err != nil {
+		return err
+	}
+	return s.enter(n)
+}
+
+// Size returns the length of the entry's value.
+func (s *Scanner) Size() int { return s.size }
+
+// Value returns the entry's value, which the caller may keep but not change.
+func (s *Scanner) Value() ([]byte, error) { return s.store.value(&s.leafReader) }
