@@ -164,11 +164,16 @@ func sortDigits(items, scratch []item) {
 		insertionSort(items)
 		return
 	}
-	var differ uint64
+	var differ, falls uint64
+	last := items[0].digit
 	for i := range items {
-		differ |= items[i].digit ^ items[0].digit
+		digit := items[i].digit
+		_, fall := bits.Sub64(digit, last, 0)
+		falls |= fall
+		differ |= digit ^ last
+		last = digit
 	}
-	if differ == 0 {
+	if falls == 0 { // as an index's entries are, once they are apart by its own columns
 		return
 	}
 	shift := max(bits.Len64(differ)-8, 0) & 63

@@ -201,7 +201,35 @@ func (q *gathering) admit(shares, most int) *gatherer {
 	return g
 }
 
+// mostForTournament is the most sorters for which one core's tournament is as quick. It takes far less work in all.
+const mostForTournament = 4
+
 func (m merger) merge(runs []*run) tree.Edits {
+	if m.sorters <= mostForTournament {
+		return m.mergeByTournament(runs)
+	}
+	return m.mergeByRanges(runs)
+}
+
+func (m merger) mergeByTournament(runs []*run) tree.Edits {
+	return func(yield func(tree.Edit, error) bool) {
+		readers := make([]*RunReader, len(runs))
+		for i, r := range runs {
+			readers[i] = r.reader(m.spill)
+		}
+		for all := NewTournament(readers); ; {
+			n, key, err := all.Next()
+			if err != nil {
+				yield(tree.Edit{}, err)
+			}
+			if n < 0 || !yield(tree.Edit{Key: key, Value: readers[n].value}, nil) {
+				return
+			}
+		}
+	}
+}
+
+func (m merger) mergeByRanges(runs []*run) tree.Edits {
 	return func(yield func(tree.Edit, error) bool) {
 		var running sync.WaitGroup
 		defer running.Wait()
