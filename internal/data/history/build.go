@@ -48,8 +48,7 @@ func (g *Graph) Snapshot(ctx context.Context, c *Commit) (table.Snapshot, error)
 	return s, nil
 }
 
-// travel applies any route to a snapshot. Edits are joined into one batch until a commit changes a schema or brings a
-// table whole.
+// travel applies any route to a snapshot. A table's edits are joined until a commit changes its schema or brings it whole.
 func (g *Graph) travel(ctx context.Context, s table.Snapshot, r route) (_ table.Snapshot, err error) {
 	for i := len(r.undo) - 1; i >= 0; i-- {
 		if parent := r.below(r.undo, i); !plain(r.undo[i], parent) {
@@ -59,18 +58,10 @@ func (g *Graph) travel(ctx context.Context, s table.Snapshot, r route) (_ table.
 			r.undo = r.undo[:i]
 		}
 	}
-	for err == nil && len(r.undo)+len(r.redo) > 0 {
-		n := 0
-		if len(r.undo) == 0 {
-			n = 1
-		}
-		for n < len(r.redo) && plain(r.redo[n], r.below(r.redo, n)) {
-			n++
-		}
-		s, err = g.follow(ctx, s, route{undo: r.undo, redo: r.redo[:n]}, nil)
-		r = route{redo: r.redo[n:]}
+	if len(r.undo)+len(r.redo) == 0 {
+		return s, nil
 	}
-	return s, err
+	return g.followLegs(ctx, s, r)
 }
 
 // below returns the commit that one of the route's two lists has, or would have, before a position.
@@ -119,18 +110,19 @@ func (g *Graph) ReplayFrom(ctx context.Context, s table.Snapshot, from chunk.Has
 // follow applies a route to a snapshot, all tables at once. Every commit on it must be plain, except that a route
 // with nothing to undo may start with any. If only is set, the tables at its false positions come out empty.
 func (g *Graph) follow(ctx context.Context, s table.Snapshot, r route, only []bool) (_ table.Snapshot, err error) {
-	catalog := s.Catalog
-	first := &Commit{}
-	if len(r.undo) == 0 {
-		first = r.redo[0]
-		if catalog, err = g.Catalog(first); err != nil {
-			return s, err
-		}
+	list, err := g.listFor(s, r)
+	if err == nil {
+		err = list.addRoute(r)
 	}
-	list, err := g.sourcesAlong(r, catalog)
 	if err != nil {
 		return s, err
 	}
+	return g.applyList(ctx, s, r.first(), list, only)
+}
+
+// applyList is follow, once the route's edits have been listed.
+func (g *Graph) applyList(ctx context.Context, s table.Snapshot, first *Commit, list *sourceList, only []bool) (_ table.Snapshot, err error) {
+	catalog := list.catalog
 	sources := table.MatchTables(s.Catalog, catalog)
 	rows := slices.Repeat([]tree.Tree{g.Env.Trees.Open(chunk.Hash{})}, len(sources))
 	var due []int
