@@ -93,6 +93,8 @@ func TestSorterIsAStableSort(t *testing.T) {
 					break
 				}
 				checkSorted(t, s, want)
+				s.sorters = mostForTournament + 1
+				checkSorted(t, s, want)
 			}
 		})
 	}
