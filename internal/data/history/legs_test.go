@@ -34,3 +34,29 @@ func TestATableIsBuiltOnceWhileOthersAreAdded(t *testing.T) {
 		}
 	}
 }
+
+func TestTablesAreBuiltForwardsAcrossChangesOfSchema(t *testing.T) {
+	for seed := range uint64(12) {
+		r := rand.New(rand.NewPCG(seed, 8))
+		written := &chunk.Memory{}
+		g := history.New(table.NewEnv(written, t.TempDir, nil))
+		line := reshapingLine(t, r, g)
+		head, fork := line[len(line)-1], line[len(line)-30]
+		data := must.Get(g.Snapshot(t.Context(), fork))
+		for _, l := range data.Catalog.Tables {
+			data = withRandomRow(t, r, data, l.Name)
+		}
+		side := must.Get(g.Write(t.Context(), history.Draft{Parents: []*history.Commit{fork}, Data: data}))
+		for _, start := range []*history.Commit{line[0], side} {
+			copied := &chunk.Memory{}
+			for _, root := range []chunk.Hash{head.Hash, start.Hash, start.Snapshot} {
+				historytest.CopyReachable(written, copied, root)
+			}
+			fresh := history.New(table.NewEnv(copied, t.TempDir, nil))
+			fresh.Anchor(start.Hash)
+			if got, err := fresh.Snapshot(t.Context(), head); err != nil || got.Hash() != head.Snapshot {
+				t.Fatalf("seed %d, from height %d: the tables differ: %v", seed, start.Height, err)
+			}
+		}
+	}
+}

@@ -46,7 +46,9 @@ func (list *sourceList) addRoute(r route) error {
 			return err
 		}
 	}
-	list.count(list.undone)
+	if len(r.undo) > 0 { // otherwise the list may have the edits of an earlier leg
+		list.count(list.undone)
+	}
 	for _, c := range r.redo {
 		if err := list.add(c); err != nil {
 			return err
