@@ -219,6 +219,30 @@ func TestATextThatIsCorrectedIsWrittenOnce(t *testing.T) {
 	}
 }
 
+func TestABirthIsWrittenOnceForAllTables(t *testing.T) {
+	const commits, tables, rows = 100, 3, 20
+	sizeWith := func(birthOf func(commit int) table.Birth) int {
+		var chunks []Chunk
+		for n := range commits * tables {
+			row := birthOf(n / tables).Mark(bytes.Repeat(value.AppendCell(nil, value.Int(1)), 1+n%tables))
+			entries := map[string][]byte{}
+			for i := range rows {
+				entries[string(value.AppendIntKey(nil, int64(n*rows+i)))] = append(appendSideLength([]byte{0}, row), row...)
+			}
+			chunks = append(chunks, treeOf(t, entries)...)
+		}
+		data := appendColumns(nil, chunks)
+		if !sameChunks(must.Get(rebuild(data, sizeOf(chunks), true, "the pack")), chunks) {
+			t.Error("the rows have changed")
+		}
+		return len(data)
+	}
+	marked := sizeWith(func(commit int) table.Birth { return table.DerivedBirth([]byte{byte(commit)}) })
+	if more := marked - sizeWith(func(int) table.Birth { return 0 }); more > commits*10 {
+		t.Errorf("%d births take %d bytes", commits, more)
+	}
+}
+
 func TestNoPackIsLargerThanPlain(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 0))
 	// Rows that repeat whole, in which no column settles another, are what columns suit least.

@@ -76,6 +76,7 @@ func TestColumnsTakeLittleMoreThanTheyHold(t *testing.T) {
 		{"floats under 1", 54.7, func(int) value.Value { return value.Real(r.Float64()) }},
 		{"floats of single precision", 28.8, func(int) value.Value { return value.Real(float64(float32(r.NormFloat64()))) }},
 		{"four words", 2.05, func(int) value.Value { return value.Text(words[r.IntN(4)]) }},
+		{"one in ten is another", 0.49, func(int) value.Value { return value.Int(r.Int64N(10) / 9) }},
 		{"codes of six digits", 20.6, func(int) value.Value { return value.Text(fmt.Sprintf("J-%06d", r.IntN(1e6))) }},
 		{"days of a year", 8.7, func(int) value.Value { return value.Text(fmt.Sprintf("2024-%02d-%02d", 1+r.IntN(12), 1+r.IntN(28))) }},
 		{"UUIDs", 122.1, func(int) value.Value { return uuid(r, r.Uint64()) }},
