@@ -9,7 +9,7 @@ import (
 	"tabletrail/internal/storage/tree"
 )
 
-// longestDescent is how far OneTable follows edits down, before it builds all tables instead.
+// longestDescent is how far OneTable follows edits down, before it asks the index for those of its table.
 const longestDescent = 5000
 
 // OneTable builds, at any commit, a small table whose definition never changes, and builds no other table.
@@ -71,7 +71,7 @@ func (t OneTable) atHand(ctx context.Context, c *Commit, build bool) (rows tree.
 	case !build && !t.Graph.Built(c):
 		return rows, false, nil
 	}
-	data, err := t.Graph.Snapshot(ctx, c)
+	data, err := t.Graph.tableAt(ctx, c, catalog, at)
 	if err != nil {
 		return rows, false, err
 	}

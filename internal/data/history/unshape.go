@@ -62,6 +62,13 @@ func losesNothing(from, to *table.Layout) bool {
 	return c.SameKeys()
 }
 
+// tableAt is tablesAt for one position in a commit's catalog.
+func (g *Graph) tableAt(ctx context.Context, c *Commit, catalog *table.Catalog, position int) (table.Snapshot, error) {
+	wanted := make([]bool, len(catalog.Tables))
+	wanted[position] = true
+	return g.tablesAt(ctx, c, wanted)
+}
+
 // tablesAt returns a snapshot that has a commit's tables at the wanted positions. The others may be anything.
 func (g *Graph) tablesAt(ctx context.Context, c *Commit, wanted []bool) (s table.Snapshot, err error) {
 	if !slices.Contains(wanted, true) {

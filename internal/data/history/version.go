@@ -84,9 +84,7 @@ func (v *Version) reshaped(ctx context.Context, from *Commit, position int) (tab
 	if from != nil {
 		return v.graph.Snapshot(ctx, v.commit)
 	}
-	wanted := make([]bool, len(v.Catalog.Tables))
-	wanted[position] = true
-	return v.graph.tablesAt(ctx, v.commit, wanted)
+	return v.graph.tableAt(ctx, v.commit, v.Catalog, position)
 }
 
 // patch applies changes, which may be nil.

@@ -11,6 +11,7 @@ import (
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/tree"
 )
 
 // cloned returns an indexed graph that has a head's history, and only the head's tables.
@@ -87,5 +88,25 @@ func TestOneOldRowAndTheFirstEditTakeFewReads(t *testing.T) {
 	filter := history.Editing(history.RefTo(must.Get(g.Catalog(head)).Tables[0]))
 	if first := must.Get(fresh.First(filter, head, edits)); first.Height != 2 || store.reads.Load() > 60 {
 		t.Errorf("found height %d in %d reads", first.Height, store.reads.Load())
+	}
+}
+
+func TestOneTableFarFromAnySnapshotIsBuiltAlone(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 9))
+	g := history.New(table.NewEnv(&chunk.Memory{}, t.TempDir, nil))
+	data := reshaped(t, r, reshaped(t, r, g.Env.Empty(), "rules", 0), "work", 0)
+	var line []*history.Commit
+	for n := range 5200 {
+		if n%50 == 0 {
+			data = withRandomRow(t, r, withRandomRow(t, r, data, "rules"), "work")
+		}
+		line = append(line, must.Get(g.Write(t.Context(), history.Draft{Parents: line[max(0, n-1):], Data: data})))
+	}
+	fresh, _ := cloned(t, g, line[len(line)-1])
+	old := line[5120]
+	want := must.Get(must.Get(g.Snapshot(t.Context(), old)).Table("rules"))
+	got := must.Get(history.OneTable{Graph: fresh, Layout: want.Layout, Known: map[chunk.Hash]tree.Tree{}}.At(t.Context(), old))
+	if got.Root() != want.Rows.Root() || fresh.Built(line[120]) {
+		t.Errorf("the rows are %s, want %s; all tables were built: %v", got.Root().Short(), want.Rows.Root().Short(), fresh.Built(line[120]))
 	}
 }
