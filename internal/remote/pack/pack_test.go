@@ -220,7 +220,8 @@ func TestATextThatIsCorrectedIsWrittenOnce(t *testing.T) {
 }
 
 func TestABirthIsWrittenOnceForAllTables(t *testing.T) {
-	const commits, tables, rows = 100, 3, 20
+	const commits, tables = 100, 3
+	const rows = 20
 	sizeWith := func(birthOf func(commit int) table.Birth) int {
 		var chunks []Chunk
 		for n := range commits * tables {
