@@ -41,4 +41,4 @@ The sync of a laptop that was away read every commit a third time, only to say h
 
 - Sorting each commit's edits as it arrives would spare the last reading back, which is about 3.5 s. It needs a second way of building tables, and would still not reach 15.
 - Marks could wait until a question needs them. That would only move 4 s from the clone to somebody's first `blame`.
-- Each change of schema ends a batch of edits, and every table that the batch touched is rewritten. Five years have 22 such changes, which is probably why that clone writes six times as much as a year's. Only the table that changed need be.
+- Each change of schema ends a batch of edits, and every table that the batch touched is rewritten. Five years have 22 such changes, which is probably why that clone writes six times as much as a year's. Only the table that changed need be, which [has since been built](cheap-clone.md#changes-of-schema).

@@ -164,16 +164,11 @@ func sortDigits(items, scratch []item) {
 		insertionSort(items)
 		return
 	}
-	var differ, falls uint64
-	last := items[0].digit
+	var differ uint64
 	for i := range items {
-		digit := items[i].digit
-		_, fall := bits.Sub64(digit, last, 0)
-		falls |= fall
-		differ |= digit ^ last
-		last = digit
+		differ |= items[i].digit ^ items[0].digit
 	}
-	if falls == 0 { // as an index's entries are, once they are apart by its own columns
+	if differ == 0 {
 		return
 	}
 	shift := max(bits.Len64(differ)-8, 0) & 63

@@ -10,7 +10,7 @@ import (
 	"tabletrail/internal/storage/tree"
 )
 
-// A merger reads runs as one sorted stream. A tournament uses one core, so where there are many it cuts the keys into
+// A merger reads runs as one sorted stream. A heap of runs would use one core, so it cuts the keys into
 // ranges that fit a batch, and has several goroutines each gather a range from all the runs and sort it.
 type merger struct {
 	spill   *spill
@@ -201,43 +201,7 @@ func (q *gathering) admit(shares, most int) *gatherer {
 	return g
 }
 
-// mostForTournament is the most sorters for which one core's tournament is as quick. It takes far less work in all.
-const mostForTournament = 4
-
 func (m merger) merge(runs []*run) tree.Edits {
-	if m.sorters <= mostForTournament && largestBlocks(runs) <= m.limit*(m.sorters+1) {
-		return m.mergeByTournament(runs)
-	}
-	return m.mergeByRanges(runs)
-}
-
-// largestBlocks returns the memory that it takes to read some runs side by side.
-func largestBlocks(runs []*run) (size int) {
-	for _, r := range runs {
-		size += int(slices.MaxFunc(r.blocks, func(a, b block) int { return cmp.Compare(a.size, b.size) }).size)
-	}
-	return size
-}
-
-func (m merger) mergeByTournament(runs []*run) tree.Edits {
-	return func(yield func(tree.Edit, error) bool) {
-		readers := make([]*RunReader, len(runs))
-		for i, r := range runs {
-			readers[i] = r.reader(m.spill)
-		}
-		for all := NewTournament(readers); ; {
-			n, key, err := all.Next()
-			if err != nil {
-				yield(tree.Edit{}, err)
-			}
-			if n < 0 || !yield(tree.Edit{Key: key, Value: readers[n].value}, nil) {
-				return
-			}
-		}
-	}
-}
-
-func (m merger) mergeByRanges(runs []*run) tree.Edits {
 	return func(yield func(tree.Edit, error) bool) {
 		var running sync.WaitGroup
 		defer running.Wait()

@@ -25,7 +25,7 @@ var errSorterClosed = errors.New("the sorter is closed")
 //
 // Entries are gathered in batches, and each batch is sorted and packed into a run. Half the memory is for
 // batches and half for runs; later runs go to one temporary file. Beyond that it needs an index of about 1% of
-// the packed size. A merger reads the result.
+// the packed size. To read the result, the keys are cut into ranges, which are sorted side by side.
 type Sorter struct {
 	working int // bytes for batches
 	sorters int

@@ -93,8 +93,6 @@ func TestSorterIsAStableSort(t *testing.T) {
 					break
 				}
 				checkSorted(t, s, want)
-				s.sorters = mostForTournament + 1
-				checkSorted(t, s, want)
 			}
 		})
 	}
