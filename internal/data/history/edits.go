@@ -23,16 +23,16 @@ func appendSide(dst, cells []byte) []byte {
 
 // DecodeEdit reads an entry of an edit tree. The result shares its memory.
 func DecodeEdit(key, edit []byte) (tree.Change, error) {
-	old, rest, hasOld := cutSide(edit)
-	now, _, hasNew := cutSide(rest)
+	old, rest, hasOld := readSide(edit)
+	now, _, hasNew := readSide(rest)
 	if !hasOld || !hasNew {
 		return tree.Change{}, fmt.Errorf("%w: the edit of row %.40x is malformed", chunk.ErrCorrupt, key)
 	}
 	return tree.Change{Key: key, Old: old, New: now}, nil
 }
 
-// cutSide reads what appendSide wrote, and reports whether that is whole.
-func cutSide(data []byte) (cells, rest []byte, ok bool) {
+// readSide reads what appendSide wrote, and reports whether that is whole.
+func readSide(data []byte) (cells, rest []byte, ok bool) {
 	size, n := binary.Uvarint(data)
 	switch {
 	case n <= 0 || size > uint64(len(data)-n)+1:
