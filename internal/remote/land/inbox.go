@@ -22,6 +22,8 @@ const (
 	mostListings = 6
 	// gapPerName keeps the listings of a folder to about a quarter of a field link.
 	gapPerName = time.Millisecond
+	// Names beyond a crowd count twice, since so long a listing holds up the swaps behind it.
+	crowd = 500
 	// A listing of up to shortListing files takes hardly longer than an empty one.
 	shortListing = 96
 	// After lonelyListings with no other laptop's ticket, the lander lists half as often.
@@ -150,7 +152,7 @@ func (in *inbox) startListings(ctx context.Context) {
 
 // gap returns the least time from a folder's last listing to its next. The lock must be held.
 func (in *inbox) gap(f *folder) time.Duration {
-	gap := max(in.listTime/mostListings, time.Duration(f.files)*gapPerName)
+	gap := max(in.listTime/mostListings, time.Duration(f.files+max(0, f.files-crowd))*gapPerName)
 	if !f.leftAt.IsZero() { // only slow uploads still end there, so each gap is twice the last
 		gap = max(gap, f.listedAt.Sub(f.leftAt))
 	}

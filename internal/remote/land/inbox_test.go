@@ -37,7 +37,7 @@ func viewOf(in format.Inbox) *remote.View {
 
 // In a crowd, listings are so long that they would keep the lander's swaps from getting through.
 func TestLanderListsSeldomOnlyInACrowd(t *testing.T) {
-	for tickets, want := range map[int]struct{ least, most int64 }{96: {50, 200}, 1200: {2, 6}} {
+	for tickets, want := range map[int]struct{ least, most int64 }{96: {50, 200}, 1200: {2, 4}} {
 		synctest.Test(t, func(t *testing.T) {
 			host := &countedNames{Bucket: bucket.NewMemory()}
 			for n := range tickets {
