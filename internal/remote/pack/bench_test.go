@@ -16,7 +16,7 @@ func BenchmarkLayouts(b *testing.B) {
 	packs := [][]Chunk{sampleChunks(b)}
 	if *host != "" {
 		packs = nil
-		for _, path := range must.Get(filepath.Glob(filepath.Join(*host, "packs", "*"))) {
+		for _, path := range must.Get(filepath.Glob(filepath.Join(*host, "packs", "*-*"))) {
 			if chunks, err := Decode(must.Get(os.ReadFile(path)), Max, path); err == nil { // index files are there too
 				packs = append(packs, chunks)
 			}

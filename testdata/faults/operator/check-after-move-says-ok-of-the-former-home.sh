@@ -7,7 +7,7 @@ survey "CREATE TABLE counts (id INTEGER PRIMARY KEY, note TEXT)"
 must on office remote add new "$W/second"; must on office sync new; must on office remote home new
 must on office sql "INSERT INTO counts VALUES (1, hex(randomblob(30000)))"; must on office sync new -m work
 control && { must on office remote remove new; must on office remote set origin "$W/second"; }
-flip "$(ls -S second/packs/* | head -1)" 20000
+flip "$(ls -S second/packs/*-* | head -1)" 20000
 quiet office verify --remote "$(control && echo origin || echo new)" && exit 2
 said=$(on office verify --remote 2>&1); code=$?; echo "$said"
 ((code == 1)) || grep -qi 'carrier\|home' <<<"$said" || { echo "it says ok, and the home is damaged"; exit 1; }

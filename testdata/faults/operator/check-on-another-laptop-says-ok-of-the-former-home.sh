@@ -8,6 +8,6 @@ must on office remote add new "$W/second"; must on office sync new; must on offi
 must on office sql "INSERT INTO counts VALUES (1, hex(randomblob(30000)))"; must on office sync new -m work
 must on ana sync
 control && must on ana remote set origin "$W/second"
-flip "$(ls -S second/packs/* | head -1)" 20000
+flip "$(ls -S second/packs/*-* | head -1)" 20000
 said=$(on ana verify --remote 2>&1); code=$?; echo "$said"
 ((code == 1)) || grep -qi 'carrier\|home' <<<"$said" || { echo "it says ok, and the home is damaged"; exit 1; }

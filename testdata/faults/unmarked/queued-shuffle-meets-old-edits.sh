@@ -4,7 +4,7 @@
 begin
 keep ana seen; apply ana ana; must on ana sql "CREATE TABLE diary AS SELECT hex(randomblob(90000)) AS line"
 ls host/packs >before; must on ana sync -m edits
-pack=host/packs/$(ls -S host/packs | grep -vxFf before | head -n 1)
+pack=host/packs/$(ls -Sp host/packs | grep -v / | grep -vxFf before | head -n 1)
 ben_shuffles
 must mv "$pack" hidden; on ben --json sync | grep -q "\"queued\"" || { echo "set-up broke: nothing is queued"; exit 2; }
 mv hidden "$pack"
