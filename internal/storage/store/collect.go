@@ -38,8 +38,8 @@ func (s *Store) Size() int64 {
 // Settle makes Grown count from the store's present size. It is for one that has just been filled, and first joins
 // its packs down to a few, so that the next small updates, here and in every copy, need copy no large one.
 func (s *Store) Settle() error {
-	for v := s.current().view; v != nil && len(v.packs) > manyPacks/2; {
-		_ = s.join(manyPacks / 2) // they are only slower if they stay apart
+	for v := s.current().view; v != nil && len(v.packs) > settledPacks; {
+		_ = s.join(settledPacks) // they are only slower if they stay apart
 		before := len(v.packs)
 		if v = s.current().view; v == nil || len(v.packs) >= before {
 			break
@@ -123,9 +123,9 @@ func (s *Store) collect(ctx context.Context, e effort) (Freed, error) {
 	if err != nil {
 		return Freed{}, err
 	}
-	c := &collection{store: s, start: s.current().view, copies: newSorter(s)}
+	c := &collection{store: s, start: s.current().view, copies: &copier{store: s}}
 	defer c.copies.close()
-	if c.marks, err = mark(ctx, c.start.packs, c.start.journal.Root); err != nil {
+	if c.live, err = mark(ctx, c.start.packs, c.start.journal.Root); err != nil {
 		return Freed{}, fmt.Errorf("cleanup removed nothing: %w", err)
 	}
 	if err := c.prepare(ctx, e); err != nil {
@@ -141,8 +141,8 @@ func (s *Store) collect(ctx context.Context, e effort) (Freed, error) {
 type collection struct {
 	store  *Store
 	start  *view
-	marks  map[*pack]marks
-	copies sorter     // the live chunks of the packs that go
+	live   map[*pack]bits
+	copies *copier    // the live chunks of the packs that go
 	kept   []*pack    // the packs that stay, under their new masks
 	packs  []packInfo // both
 	bring  []string
@@ -164,7 +164,7 @@ type census struct {
 func (c *collection) count(p *pack) *census {
 	n := &census{pack: p, mask: make([]byte, (p.count()+7)/8), dead: p.size() - p.directorySize() - int64(len(packMagic))}
 	for i, e := range p.numbered {
-		if c.marks[p].live.has(i) {
+		if c.live[p].has(i) {
 			n.dead -= int64(e.size) + entrySize
 			if e.isPatch {
 				n.patches += int64(e.size) + entrySize
@@ -213,18 +213,16 @@ func (c *collection) prepare(ctx context.Context, e effort) error {
 	}
 	c.allowed = c.store.limits.choose(packs, e)
 	var going []*pack
-	var moving int64
 	for _, n := range packs {
 		c.freed.Chunks += n.dropped
 		if n.going {
 			going = append(going, n.pack)
-			moving += n.pack.size() - n.dead
 		} else if err := c.keep(n.pack, n.mask, n.dropped > 0); err != nil {
 			return err
 		}
 	}
 	slices.Reverse(going) // oldest first
-	added, err := c.copies.rewrite(ctx, going, c.marks, moving > c.store.limits.join/4)
+	added, err := c.copies.rewrite(ctx, going, func(p *pack, number int, _ entry) bool { return c.live[p].has(number) })
 	c.packs, c.bring = slices.Concat(added, c.packs), append(c.bring, fileNames(added)...)
 	c.freed.Bytes = totalSize(c.start.journal.packs) - totalSize(c.packs)
 	return err
@@ -260,7 +258,7 @@ func (c *collection) finish(v *view) error {
 	fresh := v.sources()[:1+len(newer)]
 	rescued := &copier{store: c.store}
 	defer rescued.close()
-	present := slices.Concat(fresh, asSources(c.copies.drafts()), asSources(c.kept))
+	present := slices.Concat(fresh, asSources(c.copies.drafts), asSources(c.kept))
 	if err := rescued.rescue(v.journal.Root, fresh, present, asSources(c.start.packs)); err != nil {
 		return err
 	}

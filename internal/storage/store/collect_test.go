@@ -197,23 +197,6 @@ func TestTrimCopiesOnlyTheEmptiestPacks(t *testing.T) {
 	}
 }
 
-// mixedLifetimes leave one pack with dead leaves, those of a commit, and those of a table.
-var mixedLifetimes = []step{func(s *Store, trying *chunk.Hash) error {
-	must.Get(putTree(s, 0, 15))
-	commit := must.Get(s.Put(chunk.AppendHeader(nil, chunk.KindCommit, must.Get(putTree(s, 100, 125)))))
-	*trying = must.Get(putTree(s, 200, 225, commit))
-	return setRoot(s, *trying)
-}}
-
-func TestHistoryIsCopiedOnce(t *testing.T) {
-	s := openTiny(t, prepare(t, mixedLifetimes), dir)
-	must.Get(s.Collect(t.Context()))
-	packOf := func(n int) source { return s.current().view.sources().copies(chunk.Sum(leaf(n)))[0].in }
-	if packOf(100) != packOf(124) || packOf(100) == packOf(200) {
-		t.Error("history has no pack of its own")
-	}
-}
-
 func TestCancelledCollectChangesNothing(t *testing.T) {
 	fsys := prepare(t, []step{grow(0, 50, false), grow(50, 99, false)})
 	ctx, cancel := context.WithCancel(t.Context())
@@ -242,7 +225,7 @@ func TestPacksStayFew(t *testing.T) {
 	if most := slices.Max(counts); most > tooManyPacks+1 || len(s.current().retired) > 0 {
 		t.Errorf("up to %d packs, and %d retired", most, len(s.current().retired))
 	}
-	if err := s.Settle(); err != nil || len(s.current().view.packs) > manyPacks/2 {
+	if err := s.Settle(); err != nil || len(s.current().view.packs) > settledPacks {
 		t.Errorf("settling left %d packs: %v", len(s.current().view.packs), err)
 	}
 	wantWhole(t, fsys, dir, s.Root())

@@ -45,7 +45,7 @@ func (c *copier) close() {
 func (c *copier) rewrite(ctx context.Context, packs []*pack, keep func(p *pack, number int, e entry) bool) ([]packInfo, error) {
 	for _, p := range packs {
 		want := func(number int, e entry) bool { return keep(p, number, e) }
-		if err := p.sweep(want, func(e numberedEntry, record []byte) error { return cmp.Or(c.add(e.entry, record), ctx.Err()) }); err != nil {
+		if err := p.sweep(want, func(e entry, record []byte) error { return cmp.Or(c.add(e, record), ctx.Err()) }); err != nil {
 			return nil, err
 		}
 	}

@@ -78,7 +78,6 @@ var scenarios = []struct {
 	{"revive", []step{grow(0, 30, false), grow(50, 52, false)}, []step{revive}},
 	{"patches", []step{settle, grow(0, 40, false)}, []step{revise(0, 40, 1), revise(0, 30, 2), collect}},
 	{"patches of the dead", []step{settle, grow(0, 30, false), grow(50, 52, false)}, []step{reviseTheDead}},
-	{"lifetimes", mixedLifetimes, []step{collect}},
 }
 
 // prepare returns a disk on which the steps have run, all durable.
@@ -178,7 +177,6 @@ func TestScenariosReachWhatTheyAreNamedFor(t *testing.T) {
 			"collect":             gone && strings.Contains(fmt.Sprint(fileNames(after.journal.packs)), maskSuffix),
 			"trim":                gone && strings.Contains(fmt.Sprint(fileNames(after.journal.packs)), maskSuffix),
 			"revive":              gone && len(s.current().retired) > 0,
-			"lifetimes":           len(after.packs) > len(before.packs),
 			"patches":             gone && patchesIn(after.sources()) != nil,
 			"patches of the dead": gone && patchesIn(after.sources()) != nil,
 		}

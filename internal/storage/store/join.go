@@ -9,7 +9,8 @@ import (
 
 const (
 	joinFrom     = 4  // fewer packs than this aren't worth joining
-	manyPacks    = 12 // past this, large packs are joined too, by a large update or a collection
+	settledPacks = 6  // a store that has just been filled is joined down to this many
+	manyPacks    = 20 // past this, large packs are joined too, by a large update or a collection
 	tooManyPacks = 24 // and past this by any update
 )
 

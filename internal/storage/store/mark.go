@@ -11,29 +11,20 @@ import (
 // bits has a bit for each entry of a pack.
 type bits []atomic.Uint32
 
-func newBits(n int) bits { return make(bits, n/32+1) }
-
 func (b bits) set(i int) (first bool) { return b[i/32].Or(1<<(i%32))&(1<<(i%32)) == 0 }
 func (b bits) has(i int) bool         { return b[i/32].Load()&(1<<(i%32)) != 0 }
-
-// marks say which entries of a pack are alive, and which of those were reached from a commit.
-type marks struct{ live, history bits }
 
 // A marker finds the one copy to keep of each live chunk. It reads only those that have references, and patches.
 type marker struct {
 	packs []*pack
 	all   sources
-	marks []marks
+	live  []bits
 	// sketches are nil if any index is damaged.
 	sketches []sketch
 }
 
 // A spot is an entry of one of a marker's packs.
-type spot struct {
-	pack, number int32
-	// inHistory is set if it was reached from a commit.
-	inHistory bool
-}
+type spot struct{ pack, number int32 }
 
 // A sketch is enough of a pack's index to mark by, without reading it again: a directory, and for each entry 30 more
 // bits of its hash, above its flags.
@@ -69,55 +60,45 @@ func newSketch(p *pack) sketch {
 }
 
 // mark returns which entries of some packs a root leads to, and which of them are the bases of those.
-func mark(ctx context.Context, packs []*pack, root chunk.Hash) (map[*pack]marks, error) {
+func mark(ctx context.Context, packs []*pack, root chunk.Hash) (map[*pack]bits, error) {
 	m := &marker{packs: packs, all: asSources(packs)}
-	found := map[*pack]marks{}
+	live := map[*pack]bits{}
 	sound := true
 	for _, p := range packs {
-		found[p] = marks{newBits(p.count()), newBits(p.count())}
-		m.marks = append(m.marks, found[p])
+		live[p] = make(bits, p.count()/32+1)
+		m.live = append(m.live, live[p])
 		sound = sound && p.check() == nil
 	}
 	for i := 0; sound && i < len(packs); i++ {
 		m.sketches = append(m.sketches, newSketch(packs[i]))
 	}
-	top, err := m.markAll(roots(root), false)
+	top, err := m.markAll(roots(root))
 	if err == nil {
 		err = walk(ctx, top, m.markChildren)
 	}
 	for i := 0; i < len(packs) && err == nil; i++ {
 		err = m.markBases(ctx, i)
 	}
-	return found, err
+	return live, err
 }
 
 func (m *marker) markChildren(s spot) ([]spot, error) {
 	p := m.packs[s.pack]
-	room := buffers.Get().(*[]byte)
-	defer buffers.Put(room)
-	data, err := m.all.read(p, p.entry(int(s.number)), *room, nil)
+	data, err := m.all.read(p, p.entry(int(s.number)), nil, nil)
 	if err != nil {
 		return nil, err
 	}
-	*room = data
-	if kind, _, _, _ := chunk.Split(data); kind.IsCommit() {
-		s.inHistory = true
-	}
-	return m.markAll(refsOf(data), s.inHistory)
+	return m.markAll(refsOf(data))
 }
 
 // markAll marks some chunks, and returns those that are new and must be read. So leaves take no memory.
-func (m *marker) markAll(hashes []chunk.Hash, inHistory bool) (unread []spot, err error) {
+func (m *marker) markAll(hashes []chunk.Hash) (unread []spot, err error) {
 	for _, h := range hashes {
 		s, flags, err := m.locate(h)
 		if err != nil {
 			return nil, err
 		}
-		s.inHistory = inHistory
-		if inHistory {
-			m.marks[s.pack].history.set(int(s.number))
-		}
-		if m.marks[s.pack].live.set(int(s.number)) && flags&refsFlag != 0 {
+		if m.live[s.pack].set(int(s.number)) && flags&refsFlag != 0 {
 			unread = append(unread, s)
 		}
 	}
@@ -126,11 +107,11 @@ func (m *marker) markAll(hashes []chunk.Hash, inHistory bool) (unread []spot, er
 
 // markBases marks the bases of a pack's live patches.
 func (m *marker) markBases(ctx context.Context, pack int) error {
-	isLivePatch := func(number int, e entry) bool { return e.isPatch && m.marks[pack].live.has(number) }
-	return m.packs[pack].sweep(isLivePatch, func(e numberedEntry, record []byte) error {
+	isLivePatch := func(number int, e entry) bool { return e.isPatch && m.live[pack].has(number) }
+	return m.packs[pack].sweep(isLivePatch, func(e entry, record []byte) error {
 		base, ok := baseNamedBy(e.hash, record)
 		if !ok {
-			return badChecksum(m.packs[pack], e.entry)
+			return badChecksum(m.packs[pack], e)
 		}
 		s, flags, err := m.locate(base)
 		if err == nil && flags&patchFlag != 0 {
@@ -139,7 +120,7 @@ func (m *marker) markBases(ctx context.Context, pack int) error {
 		if err != nil {
 			return baseError(e.hash, err)
 		}
-		m.marks[s.pack].live.set(int(s.number))
+		m.live[s.pack].set(int(s.number))
 		return ctx.Err()
 	})
 }
@@ -159,7 +140,7 @@ func (m *marker) locate(h chunk.Hash) (s spot, flags uint32, err error) {
 	n := slices.Index(m.all, src)
 	number, _, _ := m.packs[n].search(h)
 	e.hasRefs = e.hasRefs || m.packs[n].check() != nil
-	return spot{pack: int32(n), number: int32(number)}, flagsOf(e.extent), nil
+	return spot{int32(n), int32(number)}, flagsOf(e.extent), nil
 }
 
 // onlyLikely returns the entry that may be h's, if the sketches leave just one. That is the chunk's if the store has it.
@@ -180,7 +161,7 @@ func (m *marker) onlyLikely(h chunk.Hash) (only spot, flags uint32, ok bool) {
 				return spot{}, 0, false
 			}
 			ok = true
-			only = spot{pack: int32(n), number: int32(i)}
+			only = spot{int32(n), int32(i)}
 			flags = s.prints[i] & flagMask
 		}
 	}

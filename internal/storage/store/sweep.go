@@ -13,19 +13,14 @@ const (
 )
 
 // inFileOrder returns a source's entries as they lie on disk, which keeps a tree's neighbours together in a copy.
-func inFileOrder(src source) []entry {
-	return slices.SortedFunc(src.entries(), func(a, b entry) int { return cmp.Compare(a.off, b.off) })
-}
+func inFileOrder(src source) []entry { return slices.SortedFunc(src.entries(), byOffset) }
 
-type numberedEntry struct {
-	entry
-	number int
-}
+func byOffset(a, b entry) int { return cmp.Compare(a.off, b.off) }
 
 // sweep visits the records of the entries that want accepts, hidden or not, in file order and with few reads.
 // A record is unchecked, and valid only during the visit.
-func (p *pack) sweep(want func(number int, e entry) bool, visit func(e numberedEntry, record []byte) error) error {
-	var entries []numberedEntry
+func (p *pack) sweep(want func(number int, e entry) bool, visit func(e entry, record []byte) error) error {
+	var entries []entry
 	for i, e := range p.numbered {
 		if !want(i, e) {
 			continue
@@ -33,9 +28,9 @@ func (p *pack) sweep(want func(number int, e entry) bool, visit func(e numberedE
 		if err := p.checkExtent(e.extent); err != nil {
 			return err
 		}
-		entries = append(entries, numberedEntry{e, i})
+		entries = append(entries, e)
 	}
-	slices.SortFunc(entries, func(a, b numberedEntry) int { return cmp.Compare(a.off, b.off) })
+	slices.SortFunc(entries, byOffset)
 	var buf []byte
 	for len(entries) > 0 {
 		n, stretch := firstStretch(entries)
@@ -53,7 +48,7 @@ func (p *pack) sweep(want func(number int, e entry) bool, visit func(e numberedE
 }
 
 // firstStretch returns how many of some entries, which are in file order, to read at once, and where they lie.
-func firstStretch(entries []numberedEntry) (n int, stretch extent) {
+func firstStretch(entries []entry) (n int, stretch extent) {
 	start := entries[0].off
 	end := entries[0].end()
 	for n = 1; n < len(entries) && entries[n].off-end <= stretchGap && entries[n].end()-start <= stretchSize; n++ {
