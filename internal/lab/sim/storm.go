@@ -46,6 +46,8 @@ type Storm struct {
 	Faults Faults
 	// Behind is how many syncs the others have made, one after another, while these laptops were away.
 	Behind int
+	// Spread has them leave at different times in the first half of those syncs.
+	Spread bool
 	Link   Link
 	// Office adds a machine that is caught up, and runs `sync --watch --land`.
 	Office bool
@@ -92,8 +94,7 @@ func (s Storm) Play(t *testing.T) (out Stormed) {
 	out.Result = Run(t, config, func(w *World) {
 		first := w.Init("office")
 		w.Check(first.Push(repo.MainBranch))
-		away := first.Copy("away")
-		s.playHistory(first)
+		away := s.playHistory(first)
 		w.SetLimits(s.Limits)
 		if s.Recovery > 0 {
 			w.Go(quiet+s.Recovery, w.recover)
@@ -119,7 +120,7 @@ func (s Storm) Play(t *testing.T) (out Stormed) {
 			u.visits = []Visit{{Site: site, Count: 1, Bytes: cmp.Or(s.CommitBytes, usualBytes)}, {SetStatus: clashes}}
 			u.pushes = i >= s.Laptops
 			w.Go(quiet+start, func() {
-				l := away.Copy(fmt.Sprint("n", i))
+				l := away[i%len(away)].Copy(fmt.Sprint("n", i))
 				if s.play(l, u, &out) {
 					w.locked(func() { landed = append(landed, l) })
 				}
@@ -181,8 +182,9 @@ func (s Storm) play(l *Laptop, u user, out *Stormed) (landed bool) {
 	return outcome != land.Queued && (outcome != land.InReview || !s.HoldBacklog)
 }
 
-// playHistory has two laptops make the earlier syncs by turns, so that each is a merge.
-func (s Storm) playHistory(first *Laptop) {
+// playHistory has two laptops make the earlier syncs by turns, so that each is a merge. It returns laptops that have missed them.
+func (s Storm) playHistory(first *Laptop) (away []*Laptop) {
+	away = append(away, first.Copy("away"))
 	writers := []*Laptop{first, first.Copy("other")}
 	for i := range s.Behind {
 		l := writers[i%len(writers)]
@@ -193,7 +195,11 @@ func (s Storm) playHistory(first *Laptop) {
 		}
 		_, err := l.Sync()
 		l.world.Check(err)
+		if s.Spread && i < s.Behind/2 && i%5 == 0 {
+			away = append(away, l.Copy(fmt.Sprint("away", i)))
+		}
 	}
+	return away
 }
 
 func (out *Stormed) report(w *World, to io.Writer) {

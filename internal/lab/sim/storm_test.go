@@ -23,6 +23,7 @@ var (
 	behind   = flag.Int("behind", 0, "how many earlier syncs they lack")
 	office   = flag.Bool("office", false, "add a machine that runs sync --watch --land")
 	perMerge = flag.Duration("merge-cost", mergeCost, "how long it takes to merge one backlog")
+	spread   = flag.Bool("spread", false, "each lacks between half of those and all")
 	link     = flag.String("link", "field", "field, 3g or edge")
 	goal     = flag.Duration("goal", 5*time.Second, "the most that the saved p99 may be, in virtual time")
 )
@@ -45,6 +46,7 @@ func stormOfFlags() Storm {
 		Behind: *behind, Link: map[string]Link{"field": Field, "3g": ThreeG, "edge": Edge}[*link], SwapGap: *swapGap, Log: logTo(),
 		Limits: *limits, Recovery: *recovery, CommitBytes: *size, KillLander: *killAt,
 	}
+	s.Spread = *spread
 	s.Office = *office
 	s.MergeCost = *perMerge
 	for fault, share := range FieldFaults {
