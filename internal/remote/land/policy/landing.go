@@ -27,9 +27,9 @@ type shift struct {
 	onEnd  int
 	// tickets counts those of other laptops that it has queued, and verdicts their entries that it has decided.
 	tickets, verdicts int
-	// wonAt is when its last winning swap was sent, and pace the least time between two, for a host that allows few.
+	// wonAt is when its last winning swap was sent.
 	wonAt time.Time
-	pace  time.Duration
+	pace  pace
 	// answeredAt is when it heard that that swap had won.
 	answeredAt time.Time
 	// restUntil is the end of a gap.
@@ -59,7 +59,7 @@ func (s *State) stepLanding() {
 	if s.work.Batch || s.work.Tickets > 0 {
 		s.shift.busyAt = s.now
 	}
-	due := latest(s.shift.wonAt.Add(s.shift.pace), s.shift.restUntil)
+	due := latest(s.pacedUntil(), s.shift.restUntil)
 	next, at := s.nextSwap()
 	if due = latest(due, at); s.now.Before(due) {
 		s.emit(WakeAt{Time: due})
@@ -167,7 +167,7 @@ func (s *State) won(e Swapped) {
 	if e.Tickets+e.Verdicts > 0 {
 		s.shift.busyAt = s.now
 	}
-	s.shift.pace = s.shift.pace * 99 / 100
+	s.shift.pace.won()
 	s.shift.tickets += e.Tickets
 	s.shift.verdicts += e.Verdicts
 }
@@ -175,7 +175,7 @@ func (s *State) won(e Swapped) {
 // throttled has the lander learn the host's pace. Any other laptop backs off, and reads the manifest again.
 func (s *State) throttled(e Swapped) {
 	if s.leads() {
-		s.shift.pace = min(e.SentAt.Sub(s.shift.wonAt), longestIdle/2) + format.LeastPoll
+		s.shift.pace.throttled(e.SentAt.Sub(s.lastSwapSentBy()))
 		s.shift.restUntil = s.now.Add(format.LeastPoll)
 		return
 	}
