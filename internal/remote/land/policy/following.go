@@ -14,6 +14,9 @@ const (
 )
 
 func (s *State) stepFollowing() {
+	if s.stepIn() {
+		return
+	}
 	if !s.expectsVerdict() {
 		s.limitDownloads(s.config.MostDownloads)
 	}

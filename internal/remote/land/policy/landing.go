@@ -80,7 +80,7 @@ func (s *State) nextSwap() (next Swap, at time.Time) {
 	case s.hasRunErrand():
 		return Swap{}, s.now
 	case s.isUnproven():
-		return stay, s.shift.answeredAt.Add(2 * format.LeastPoll) // by which a sync that ends on saved has ended
+		return stay, s.provenAt()
 	case s.work.Batch && s.isAlone() && s.work.Listed:
 		return Swap{}, s.now
 	case s.work.Tickets > 0 && !s.work.Batch && s.hasBacklog():

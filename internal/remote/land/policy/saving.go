@@ -110,6 +110,8 @@ func (s *State) keepTicket() {
 
 func (s *State) becomeSaved() {
 	s.saved = true
+	s.savedAt = s.now
+	s.stepsIn = s.mayStepIn()
 	s.emit(ReportSaved{})
 	if s.leads() {
 		s.becomeLander()

@@ -50,6 +50,9 @@ type State struct {
 	roleAt, beganAt time.Time
 	// firstGeneration is that of the manifest then.
 	firstGeneration uint64
+	// savedAt is when its work was saved. stepsIn is set if it may then take the place of the laptop that saved it.
+	savedAt time.Time
+	stepsIn bool
 
 	// How far the laptop's own job has come, in order.
 	saved, decided, enough, updated bool

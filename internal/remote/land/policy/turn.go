@@ -72,6 +72,32 @@ func (s *State) anotherLeads() bool {
 // first swap saved its work, so it soon makes a second one.
 func (s *State) isUnproven() bool { return s.host.Streak == 1 && !s.host.Merges }
 
+// provenAt returns the time by which this sync would have ended, if it were closed on saved.
+func (s *State) provenAt() time.Time { return s.savedAt.Add(2 * format.LeastPoll) }
+
+// mayStepIn reports whether the laptop's ticket has been queued by a lander that may have been closed at once.
+func (s *State) mayStepIn() bool {
+	isFree := !s.onPoorLink() && !s.config.Hurried && !s.config.Errand
+	return isFree && s.ticket.written && s.anotherIsNamed() && s.isUnproven()
+}
+
+// stepIn makes one try to take such a lander's place, and reports whether that is still going on. If that one has stayed,
+// its second swap comes first. Otherwise the lead would go to another waiter, who is just as likely to be closed.
+func (s *State) stepIn() bool {
+	s.stepsIn = s.stepsIn && s.mayStepIn()
+	if !s.stepsIn {
+		return false
+	}
+	s.ticketsAhead() // so that its next swap can carry them
+	if s.now.Before(s.provenAt()) {
+		s.emit(WakeAt{Time: s.provenAt()})
+		return true
+	}
+	s.stepsIn = false
+	s.swap(Swap{Lander: s.config.Me})
+	return true
+}
+
 // isPassedOver reports whether the laptop's ticket has waited so long that listings seem not to work.
 func (s *State) isPassedOver() bool {
 	return !s.ticket.firstAt.IsZero() && s.now.Sub(s.ticket.firstAt) > ticketTimeout+s.share(ticketTimeout)
