@@ -13,6 +13,9 @@ import (
 	"tabletrail/internal/remote/land/policy"
 )
 
+// longestHurriedTail leaves room for the rest of a small manifest.
+const longestHurriedTail = format.SmallManifest - 2<<10
+
 // A swapper makes a sync's swaps.
 type swapper struct {
 	client *remote.Client
@@ -77,7 +80,9 @@ func stamp(next format.Lander, v *remote.View) format.Lander {
 // its swaps, and a swap that only adds to the queue leaves them to a later one for as long as it can. The last
 // swap of a turn waits for an upload that would otherwise be wasted.
 func (s *swapper) successor(ctx context.Context, v *remote.View, rec *format.Record, last bool) (*format.Manifest, error) {
-	long := format.TailSize(v.Manifest) >= format.LongTail
+	rec.ID = s.client.NewID()
+	next := v.FollowedBy(rec)
+	long := format.TailSize(next) >= longestHurriedTail
 	var flush *format.Flush
 	if s.flushing != nil && (long || last && len(rec.Entries) == 0 || !s.flushing.Running()) {
 		uploaded, err := async.Take(&s.flushing)
@@ -85,8 +90,6 @@ func (s *swapper) successor(ctx context.Context, v *remote.View, rec *format.Rec
 			flush = uploaded
 		}
 	}
-	rec.ID = s.client.NewID()
-	next := v.FollowedBy(rec)
 	next.Shorten(flush)
 	hurried := len(rec.Entries) > 0 || v.Lander.ID == s.me
 	if v.Generation > 0 && (len(next.Tail) <= len(v.Tail) || hurried && !long) {
