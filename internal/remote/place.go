@@ -64,7 +64,7 @@ func (client *Client) cachedPlace(v *View, place format.Mark) (found format.Mark
 		if i < 0 {
 			return format.Mark{}, nil
 		}
-		if _, ok := client.places.Load(rolledPlace{file: x.Spans[i].FileName, place: place}); ok {
+		if _, ok := client.places.Load(rolledPlace{file: x.Spans[i].FileName, place: place}); ok || client.isInKnownRoll(x.Spans[i], place) {
 			return place, nil
 		}
 		child, ok := client.cachedIndex(x.Spans[i])
@@ -73,6 +73,39 @@ func (client *Client) cachedPlace(v *View, place format.Mark) (found format.Mark
 		}
 		x = child
 	}
+}
+
+// recentPlaces is how far back LearnPlaces reads. Each takes ten bytes.
+const recentPlaces = 4096
+
+// LearnPlaces reads what HasPlace needs for any recent place, as far as it can. In a storm each laptop has its own.
+func (client *Client) LearnPlaces(ctx context.Context, v *View) {
+	first := v.Generation - min(v.Generation, recentPlaces)
+	var reading sync.WaitGroup
+	for _, s := range v.Index {
+		switch {
+		case s.Last < first:
+		case s.HasRoll():
+			s.First = max(s.First, first)
+			reading.Go(func() { client.rolls.LoadOrStore(s.FileName, client.rollOf(bucket.Aside(ctx), s)) })
+		default:
+			reading.Go(func() { _, _ = client.ReadIndex(ctx, s) }) // FindPlace meets the error again, if it matters
+		}
+	}
+	reading.Wait()
+}
+
+func (client *Client) isInKnownRoll(s format.Span, place format.Mark) bool {
+	at := int(s.Last-place.Generation) * len(place.ID)
+	roll := client.knownRoll(s)
+	return place.ID != format.ID{} && at >= 0 && at < len(roll) && bytes.HasPrefix(roll[at:], place.ID[:])
+}
+
+// knownRoll returns as much of the start of a span's roll as this command has.
+func (client *Client) knownRoll(s format.Span) []byte {
+	stored, _ := client.rolls.Load(s.FileName)
+	roll, _ := stored.([]byte)
+	return roll
 }
 
 func (client *Client) isInRoll(ctx context.Context, s format.Span, place format.Mark) bool {
@@ -106,8 +139,8 @@ func (client *Client) rollOf(ctx context.Context, s format.Span) (roll []byte) {
 		}
 		return roll
 	}
-	if written, ok := client.rolls.Load(s.FileName); ok {
-		return written.([]byte)
+	if known := client.knownRoll(s); len(known) >= s.RollSize() {
+		return known
 	}
 	offset, _ := s.RollAt(s.Last)
 	got, _ := client.Bucket.Get(ctx, s.String(), bucket.GetOptions{Offset: offset, Length: int64(s.RollSize())})

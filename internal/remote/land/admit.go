@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tabletrail/internal/base/async"
+	"tabletrail/internal/bucket"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
 )
@@ -15,6 +16,9 @@ type gate struct {
 	inbox  *inbox
 	// searches look for the places on which tickets build.
 	searches map[format.Mark]*async.Task[struct{}]
+	// learning reads all recent places at once. It begins with the first that is unknown, and is not ownBase.
+	learning *async.Task[struct{}]
+	ownBase  format.Mark
 }
 
 // admit returns, in order, those of the tickets that a swap of v may queue. One that builds on a place which has not
@@ -46,8 +50,15 @@ func isAboveFloor(t format.Ticket, v *remote.View) bool { return t.Entry.File.Ep
 // hasBase reports whether v's log is known to have all that a ticket's packs leave out. A restored host may not.
 func (g *gate) hasBase(ctx context.Context, v *remote.View, t format.Ticket) bool {
 	has, known := g.client.HasPlace(v, t.Base)
-	if !known {
+	switch {
+	case known:
+	case t.Base == g.ownBase || g.learning != nil && !g.learning.Running():
 		g.search(ctx, v, t.Base)
+	case g.learning == nil:
+		g.learning = g.start(func() error {
+			g.client.LearnPlaces(ctx, v)
+			return nil
+		})
 	}
 	return has
 }
@@ -57,10 +68,15 @@ func (g *gate) search(ctx context.Context, v *remote.View, place format.Mark) {
 	if g.searches[place].Running() || g.failure(place) != nil {
 		return
 	}
-	g.searches[place] = async.StartThen(
-		func() (struct{}, error) { return struct{}{}, g.client.FindPlace(ctx, v, place) },
-		func() { async.Signal(g.inbox.changed) },
-	)
+	if place != g.ownBase {
+		ctx = bucket.Aside(ctx)
+	}
+	g.searches[place] = g.start(func() error { return g.client.FindPlace(ctx, v, place) })
+}
+
+// start signals the inbox once read has ended.
+func (g *gate) start(read func() error) *async.Task[struct{}] {
+	return async.StartThen(func() (struct{}, error) { return struct{}{}, read() }, func() { async.Signal(g.inbox.changed) })
 }
 
 // failure returns the error with which the search for a place has ended, if it has.
@@ -74,6 +90,7 @@ func (g *gate) failure(place format.Mark) error {
 }
 
 func (g *gate) join() {
+	g.learning.Join()
 	for _, search := range g.searches {
 		search.Join()
 	}

@@ -129,6 +129,7 @@ func (d *driver) start(ctx context.Context) error {
 	d.doubtedUpTo = min(d.doubted, lastTried(v))
 	if d.own != nil {
 		d.own.request.Searched = v.Generation
+		d.gate.ownBase = d.own.base
 		d.swapper.own = d.own.request.ID
 		d.inbox.close(d.own.request.ID)
 	}
