@@ -249,7 +249,9 @@ func (r *retrier) Get(ctx context.Context, name string, opt GetOptions) (Object,
 	got, err := repeat(ctx, r, call[Object]{what: "fetch " + name, do: func(ctx context.Context) (Object, error) {
 		return r.resume(ctx, name, opt, *kept.Load())
 	}}, func(part Object) bool {
-		if part.Version != "" {
+		// A small file that is polled has probably changed again, so the first time its start is not worth keeping.
+		isStale := opt.IfNot != "" && part.Size <= bytesPerTrip && furthest == 0
+		if part.Version != "" && !isStale {
 			kept.Store(&part)
 		}
 		further := part.Version != "" && len(part.Data) > furthest

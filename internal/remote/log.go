@@ -29,6 +29,23 @@ func (client *Client) RecordsBetween(ctx context.Context, v *View, first, last u
 	return records, client.Witness(records)
 }
 
+// FirstAtHand returns the generation from which Records makes no request.
+func (client *Client) FirstAtHand(v *View) uint64 { return client.lastUnread(v.Index) + 1 }
+
+// lastUnread returns the last generation under some spans whose index file has not been read, or 0.
+func (client *Client) lastUnread(spans []format.Span) uint64 {
+	for _, s := range slices.Backward(spans) {
+		x, ok := client.cachedIndex(s)
+		if !ok {
+			return s.Last
+		}
+		if last := client.lastUnread(x.Spans); last > 0 {
+			return last
+		}
+	}
+	return 0
+}
+
 // collect returns the records of x between two generations, reading index files side by side.
 func (client *Client) collect(ctx context.Context, x format.Index, first, last uint64) ([]*format.Record, error) {
 	parts := make([][]*format.Record, len(x.Spans), len(x.Spans)+1)

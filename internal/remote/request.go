@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,7 +17,7 @@ type Request struct {
 	ID format.ID
 	// Searched is the generation up to which the log has no verdict on it.
 	Searched uint64
-	// SavedAt is the generation of the first record that has its entry or its verdict, once that has been found.
+	// SavedAt is the generation of a record that has its entry or its verdict, once that has been found.
 	SavedAt uint64
 	// Job is the joining that came with its verdict, if any did.
 	Job Stretch
@@ -64,6 +65,9 @@ func (client *Client) VerdictOn(ctx context.Context, q *Request, v *View) (found
 	})
 	return found, err
 }
+
+// GlanceAt notes whether the tail of v shows that the request is saved. It makes no request.
+func (q *Request) GlanceAt(v *View) { q.SavedAt = cmp.Or(q.SavedAt, savedAt(v.Tail, q.ID)) }
 
 // savedAt returns the generation of the first of the records that queues or decides a request, or else 0.
 func savedAt(records []*format.Record, request format.ID) uint64 {

@@ -19,6 +19,8 @@ type gate struct {
 	// learning reads all recent places at once. It begins with the first that is unknown, and is not ownBase.
 	learning *async.Task[struct{}]
 	ownBase  format.Mark
+	// reading brings the records in which requests must be looked for. The driver takes it once it has ended.
+	reading *async.Task[*remote.View]
 }
 
 // admit returns, in order, those of the tickets that a swap of v may queue. One that builds on a place which has not
@@ -28,10 +30,13 @@ func (g *gate) admit(ctx context.Context, v *remote.View, tickets []format.Ticke
 		searchable := t.Searched <= v.Generation && v.Generation <= t.Searched+format.TicketHorizon
 		return !searchable || !isAboveFloor(t, v) || !g.hasBase(ctx, v, t)
 	})
+	slices.SortFunc(tickets, format.Ticket.Compare)
+	for len(tickets) > 0 && !g.hasRead(ctx, v, tickets[0].Searched) {
+		tickets = tickets[1:]
+	}
 	if len(tickets) == 0 {
 		return nil, nil
 	}
-	slices.SortFunc(tickets, format.Ticket.Compare)
 	var taken map[format.ID]bool
 	_, err := g.client.RetryAfterCleanup(ctx, v, func(v *remote.View) error {
 		records, err := g.client.Records(ctx, v, firstUnsearched(tickets[0], v))
@@ -42,6 +47,23 @@ func (g *gate) admit(ctx context.Context, v *remote.View, tickets []format.Ticke
 		g.inbox.close(request)
 	}
 	return slices.DeleteFunc(tickets, func(t format.Ticket) bool { return taken[t.Entry.Request] }), err
+}
+
+// hasRead reports whether v's records after a generation are at hand. If not, it has them read in the background, so
+// that polls and swaps go on meanwhile.
+func (g *gate) hasRead(ctx context.Context, v *remote.View, after uint64) bool {
+	if after+1 >= g.client.FirstAtHand(v) {
+		return true
+	}
+	if g.reading == nil {
+		g.reading = async.Start(func() (*remote.View, error) {
+			return g.client.RetryAfterCleanup(ctx, v, func(v *remote.View) error {
+				_, err := g.client.Records(ctx, v, after+1)
+				return err
+			})
+		})
+	}
+	return false
 }
 
 // isAboveFloor reports whether a swap of v may begin to name a ticket's files. If not, its owner uploads them again.
@@ -91,6 +113,7 @@ func (g *gate) failure(place format.Mark) error {
 
 func (g *gate) join() {
 	g.learning.Join()
+	g.reading.Join()
 	for _, search := range g.searches {
 		search.Join()
 	}

@@ -215,6 +215,8 @@ func (d *driver) gather(ctx context.Context) error {
 		return d.await(ctx)
 	case d.catchingUp != nil && !d.catchingUp.Running():
 		return d.noteCatchUp(ctx)
+	case d.gate.reading != nil && !d.gate.reading.Running():
+		return d.noteRecords(ctx)
 	}
 	return nil
 }
@@ -230,6 +232,8 @@ func (d *driver) await(ctx context.Context) error {
 		return d.observe(ctx, policy.ManifestSeen{Polled: true, Took: took})
 	case <-d.catchingUp.Ended():
 		return d.noteCatchUp(ctx)
+	case <-d.gate.reading.Ended():
+		return d.noteRecords(ctx)
 	case <-d.counting.Ended():
 		return d.noteCount(ctx)
 	case <-d.updating.Ended():

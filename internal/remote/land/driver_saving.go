@@ -20,7 +20,9 @@ func (d *driver) observe(ctx context.Context, seen policy.ManifestSeen) error {
 	v := d.client.Current()
 	d.view = v
 	d.inbox.follow(v)
-	if err := d.findVerdict(ctx); err != nil {
+	if d.unsaved() && seen.Polled && !d.gate.hasRead(ctx, v, d.own.request.Searched) {
+		d.own.request.GlanceAt(v)
+	} else if err := d.findVerdict(ctx); err != nil {
 		return err
 	}
 	if d.unsaved() && !d.own.nameable(v.Manifest) {
@@ -30,6 +32,9 @@ func (d *driver) observe(ctx context.Context, seen policy.ManifestSeen) error {
 		}
 	}
 	seen.Saved = d.own != nil && !d.unsaved()
+	if seen.Saved {
+		d.client.NoteSaved(d.own.request.ID)
+	}
 	seen.Decided = d.hasVerdict
 	seen.Generation = v.Generation
 	seen.ReadAt = v.ReadAt
@@ -46,14 +51,19 @@ func (d *driver) observe(ctx context.Context, seen policy.ManifestSeen) error {
 	return d.noteWork(ctx)
 }
 
+// noteRecords looks again, now that the gate has read more of the log.
+func (d *driver) noteRecords(ctx context.Context) error {
+	if _, err := async.Take(&d.gate.reading); err != nil {
+		return err
+	}
+	return d.observe(ctx, policy.ManifestSeen{})
+}
+
 func (d *driver) findVerdict(ctx context.Context) error {
 	if d.own == nil || d.hasVerdict {
 		return nil
 	}
 	found, err := d.client.VerdictOn(ctx, d.own.request, d.view)
-	if d.own.request.SavedAt > 0 {
-		d.client.NoteSaved(d.own.request.ID)
-	}
 	if found == nil || err != nil {
 		return err
 	}
