@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"tabletrail/internal/base/must"
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/lab/sim"
 	"tabletrail/internal/remote"
@@ -107,6 +108,29 @@ func TestARecoveryFromALostLogFindsAPackThatWasItsOwnTicket(t *testing.T) {
 				t.Error("the work was not posted, or not found")
 			}
 			return err
+		}))
+	})
+}
+
+func TestOneReadingFindsEveryRecentPlaceAndNoOther(t *testing.T) {
+	inOffice(t, func(t *testing.T, o *office) {
+		for range 2 * format.Fanout {
+			o.Save(o.change(inlineRows))
+		}
+		o.Must(o.Online(func(ctx context.Context, r *repo.Repo, client *remote.Client) error {
+			v := must.Get(client.ReadManifest(ctx))
+			if !v.Index[0].HasRoll() {
+				t.Fatal("the log is too short to have a roll")
+			}
+			client.LearnPlaces(ctx, v)
+			for _, rec := range must.Get(client.Stranger(r).Records(ctx, v, 1)) {
+				has, _ := client.HasPlace(v, rec.Mark())
+				hasOther, _ := client.HasPlace(v, format.Mark{Generation: rec.Generation + 1, ID: rec.ID})
+				if !has || hasOther {
+					t.Errorf("record %d was found in its place: %t, and in the next: %t", rec.Generation, has, hasOther)
+				}
+			}
+			return nil
 		}))
 	})
 }

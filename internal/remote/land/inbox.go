@@ -28,7 +28,7 @@ const (
 	shortListing = 96
 	// After lonelyListings with no other laptop's ticket, the lander lists half as often.
 	lonelyListings = 6
-	// firstFolders is how many of the newest folders a laptop lists when it takes over. What waits in others is posted again.
+	// firstFolders is how many of the newest folders a laptop lists at once when it takes over.
 	firstFolders = 2
 )
 
@@ -117,13 +117,16 @@ func (in *inbox) liveFolders() []*folder {
 	return in.folders
 }
 
-// newestFolders forgets all others.
+// newestFolders returns those to list first. The others count as just listed, so that each is put off by its age.
 func (in *inbox) newestFolders() []*folder {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	live := in.liveFolders()
-	in.folders = live[max(0, len(live)-firstFolders):]
-	return slices.Clone(in.folders)
+	older := max(0, len(live)-firstFolders)
+	for _, f := range live[:older] {
+		f.listedAt = time.Now()
+	}
+	return slices.Clone(live[older:])
 }
 
 // watch keeps listing the inbox, until unwatch.
