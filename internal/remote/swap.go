@@ -25,7 +25,7 @@ func (client *Client) Successor(ctx context.Context, v *View, rec *format.Record
 	}
 	// A lander flushes the tail as it goes. Others each pick a size at which to, so that rivals are not all held up at once.
 	size := format.TailSize(v.Manifest)
-	if size < format.FlushAt+int(client.RandomWait(format.LongTail-format.FlushAt)) || size < format.LongTail && v.HasLander() {
+	if size < format.FlushAt+int(client.RandomWait(format.LongTail-format.FlushAt)) || size < format.LongestTail && v.HasLander() {
 		return next, nil
 	}
 	f, err := client.UploadFlush(ctx, v.Manifest)

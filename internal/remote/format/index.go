@@ -15,8 +15,10 @@ const (
 	maxLevel   = 16
 	// FlushAt is the size of the tail, in bytes, from which it is moved to an index file.
 	FlushAt = 3 << 10
-	// LongTail is the size from which no record is added until it has been.
+	// LongTail is the size from which no record is added until it has been, unless that would hold up a save.
 	LongTail = 7 << 10
+	// LongestTail takes its place then. It leaves room for the rest of a small manifest.
+	LongestTail = SmallManifest - 2<<10
 	// MaxIndex bounds an index file, and so one record: it leaves room to close 70,000 review branches of the longest name.
 	MaxIndex = 16 << 20
 )

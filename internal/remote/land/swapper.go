@@ -13,9 +13,6 @@ import (
 	"tabletrail/internal/remote/land/policy"
 )
 
-// longestHurriedTail leaves room for the rest of a small manifest.
-const longestHurriedTail = format.SmallManifest - 2<<10
-
 // A swapper makes a sync's swaps.
 type swapper struct {
 	client *remote.Client
@@ -82,7 +79,7 @@ func stamp(next format.Lander, v *remote.View) format.Lander {
 func (s *swapper) successor(ctx context.Context, v *remote.View, rec *format.Record, last bool) (*format.Manifest, error) {
 	rec.ID = s.client.NewID()
 	next := v.FollowedBy(rec)
-	long := format.TailSize(next) >= longestHurriedTail
+	long := format.TailSize(next) >= format.LongestTail && format.TailSize(v.Manifest) >= format.FlushAt
 	var flush *format.Flush
 	if s.flushing != nil && (long || last && len(rec.Entries) == 0 || !s.flushing.Running()) {
 		uploaded, err := async.Take(&s.flushing)
@@ -95,5 +92,10 @@ func (s *swapper) successor(ctx context.Context, v *remote.View, rec *format.Rec
 	if v.Generation > 0 && (len(next.Tail) <= len(v.Tail) || hurried && !long) {
 		return next, nil
 	}
-	return s.client.Successor(ctx, v, rec)
+	if v.Generation == 0 || !long {
+		return s.client.Successor(ctx, v, rec)
+	}
+	flush, err := s.client.UploadFlush(ctx, v.Manifest)
+	next.Shorten(flush)
+	return next, err
 }
