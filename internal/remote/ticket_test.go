@@ -114,7 +114,7 @@ func TestARecoveryFromALostLogFindsAPackThatWasItsOwnTicket(t *testing.T) {
 
 func TestOneReadingFindsEveryRecentPlaceAndNoOther(t *testing.T) {
 	inOffice(t, func(t *testing.T, o *office) {
-		for range 2 * format.Fanout {
+		for range 3 * format.Fanout { // three of these are more than a tail may hold
 			o.Save(o.change(inlineRows))
 		}
 		o.Must(o.Online(func(ctx context.Context, r *repo.Repo, client *remote.Client) error {
