@@ -72,3 +72,7 @@ The last row shows no gain at the p99. It is kept because a waiter's polls stopp
 
 - That most of the tail was the protocol's. A first trace had a tenth of the uploads waiting 0.3 s for a connection. That was the simulation, in which a request could not take one that had just become free.
 - That a new lander could forget all but the two newest folders. In a burst one ticket was in the third, and waited 4.6 s for its renewal.
+
+## Not measured
+
+No run had 3,000 laptops, five seeds of a storm that is far behind, real processes, or a real bucket with versions. With the lander killed among 1,000 laptops in 20 s, one seed gave 3.59.

@@ -14,9 +14,6 @@ const (
 )
 
 func (s *State) stepFollowing() {
-	if s.stepIn() {
-		return
-	}
 	if !s.expectsVerdict() {
 		s.limitDownloads(s.config.MostDownloads)
 	}

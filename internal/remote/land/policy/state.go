@@ -121,7 +121,9 @@ func (s *State) act() {
 	case Landing:
 		s.stepLanding()
 	case Following:
-		s.stepFollowing()
+		if !s.stepIn() {
+			s.stepFollowing()
+		}
 	case Offering:
 		s.stepOffering()
 	case Merging:
