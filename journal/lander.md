@@ -31,6 +31,7 @@ The last column also has [the pack as its own ticket](../docs/protocol.md#sync),
 | --- | --- | --- | --- |
 | 3,000 in 60 s, no office | 14.5 | | |
 | 3,000 in 60 s, office | 6.3 | | |
+| 1,000 in 20 s, no office | | | 16.9 |
 | 1,000 in 20 s, office | | | 2.2 |
 | the same, at one swap a second | 38.2 | 16.5 | 5.9 |
 | 1,000 in 5 s, office | 14.0 | 14.7 | |
@@ -64,6 +65,8 @@ Each change was then taken out alone, at scale 0.02. With all of them the mean w
 
 The last is within the noise. Tags in the node cache, one pass less over a side's shifts, and no goroutine for an unchanged table were each 2 to 3% of a profile, and were not timed alone.
 Growing batches took 10.5 s to 9.8 s of CPU and 9.1 s to 6.4 s on the clock, in one run.
+
+`.ci/stale-storm` counts 15,971 allocations for a backlog with these changes, and counted 24,931 without. All the times above are from before the store kept leaves as patches.
 
 The list of contested rows is only a hint. The replay checks every old value and the tables' hash, so a commit that passes it is the one that the comparison gives. If it fails, the tables are compared after all.
 We ran both ways on 4,300 merges of the tests and the model. 4,255 gave the same bytes, 45 fell back, and none differed.
