@@ -76,7 +76,7 @@ These have the three changes above and the chunk store's patched leaves. The two
 
 | mornings 5 to 30 | a morning | its most | an hour | the most memory | the folder at the end |
 | --- | --- | --- | --- | --- | --- |
-| before | 17.6 s; 878 MB | 0 MB | 1.44 s; 98 MB | 0 MB | 0 MB |
+| before | 18.3 s; 912 MB | 1533 MB | 1.44 s; 98 MB | 303 MB | 3501 MB |
 | after | 15.9 s; 576 MB | 1162 MB | 1.05 s; 50 MB | 275 MB | 3975 MB |
 | the aim | 4 s; 330 MB | | 0.4 s; 30 MB | | |
 
