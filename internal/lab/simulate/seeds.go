@@ -30,6 +30,9 @@ type played struct {
 func (o Options) play(enough int) (played, error) {
 	all := played{counts: map[string]int64{}, traces: map[uint64]string{}, failures: map[uint64]string{}}
 	batch := max(1, min(100, o.Seeds/uint64(8*o.Jobs)))
+	if enough == 1 {
+		batch = min(batch, 4) // every batch that has begun is played to its end
+	}
 	var next atomic.Uint64
 	var mu sync.Mutex // guards all and crashes
 	var crashes error
