@@ -41,3 +41,11 @@ Instead the count is made safe. The merge already counts an addition once if two
 
 - Between 60 and 90 tables of those 95 pairs get a conflict row. With 0.4.0 throughout it was 53 and 69 in the two scripts where we noted it. That is the price of being wary, and it ends once everybody has fetched the last old commit.
 - A merge that was really forged under format 4 is now listed, and no longer warned of, on a laptop that had not seen it.
+
+## A crowd is upgraded
+
+`.ci/upgrade 7b87ae2c 40` has 46 laptops sync at once in each of nine rounds, and upgrades a sixth of them in each of six. Pairs swap the keys of rows that the other edits.
+At ed5bd97a all 414 visits and sightings were there once, and no note was on another row.
+
+My first version also had all 46 write one cell. That left 67 branches to review, and each bulk answer settled only the next few, at 7 s an answer (C2).
+The script gave up at its limit of 200 answers, after 25 minutes, so that run checked nothing. Now only the six write that cell.

@@ -104,6 +104,7 @@ The first rows are of a merge that was half built. The commits are those of the 
 | b16c8e3f | 10,000 from 320,000,001 | about all five hard things | 8, which are below |
 | 26851429 | 10,000 from 360,000,001 | about all five hard things | 5, which are below |
 | 13e3db9c | 5,000 from 380,000,001 | about all five hard things | 1, which is below |
+| 02b4e9b6 and 26851429 | from 340,000,001 and 370,000,001, both stopped early and uncounted | plain | 0 |
 
 No sweep of 100,000 has yet been clean on this merge. The 27,005 clean stories were luck: the next sweep failed one story in 9,000.
 One from 340,000,001 was cut off without a count, and had no failure by then.
