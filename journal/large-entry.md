@@ -65,3 +65,8 @@ One seed in eleven is played again, with a sync large from a few rows on. The fi
 - Once the recode has landed, every laptop must download it to be up to date, and a new lander to merge at all.
 - A lander that is closed keeps its download, and loses its merge.
 - A second large entry waits for the first.
+
+## How many bytes are large
+
+The limit was 2 MiB at first. A lander with 20 KB/s then kept an entry of 3 MB to itself, and an office with a fast link ended without those rows (`slow-lander-keeps-fast-laptop-waiting`).
+It is now 8 MiB, which a field link fetches in seven seconds, so everybody waits for such an entry as before. Above that the fault remains, and costs time: the cure would be for a quicker laptop to take the entry over.

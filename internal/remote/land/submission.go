@@ -66,8 +66,8 @@ func (s *submission) upload(ctx context.Context, epoch uint64) (err error) {
 	return s.makeEntry(ctx, epoch)
 }
 
-// largeBytes take a field link about two seconds to download.
-const largeBytes = 2 << 20
+// largeBytes take a field link about seven seconds to download. Every sync waits for a smaller entry.
+const largeBytes = 8 << 20
 
 // isLarge reports whether the work, once it is packed, takes long to download or to merge. A commit that empties a table
 // weighs nothing.
