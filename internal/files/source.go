@@ -129,14 +129,16 @@ func (j *sourceImport) recall(ctx context.Context, name string) (_ string, err e
 	return name, nil
 }
 
-// askBeginAgain returns a Question if a source's table has gone, and it would begin again in one that has rows.
+// askBeginAgain returns a Question if a source's table has gone, and it would begin again among rows, or
+// beside that table under another name.
 func (j *sourceImport) askBeginAgain(name string) error {
-	if j.pasts[""] == nil || j.Base != "" || j.SameAs == SameAsNone || j.work.Data.Catalog.Table(name) == nil {
+	if j.pasts[""] == nil || j.Base != "" || j.SameAs == SameAsNone {
 		return nil
 	}
-	t, err := j.work.Data.Table(name)
-	if err != nil || t.Rows.Root().IsZero() {
-		return err
+	at := j.work.Data.Catalog.Position(name)
+	isEmpty := at < 0 || j.work.Data.At(at).Rows.Root().IsZero()
+	if isEmpty && !j.pasts[""].mayBeRenamed {
+		return nil
 	}
 	return &Question{
 		Kind:    AskRepeat,

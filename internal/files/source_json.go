@@ -57,6 +57,6 @@ func (im *importer) omittedMember(name string) error {
 	return &Question{
 		Kind:    AskRepeat,
 		Why:     fmt.Sprintf("no object has %s any more, which several had: if it has left the form, keep its answers with %s", name, keep),
-		Choices: []Choice{{Text: "Those answers were emptied", Answer: Answer{SameAs: SameAsNone}}},
+		Choices: []Choice{{Text: "It is the newest download, and every member that it or a repeat no longer has was emptied", Answer: Answer{SameAs: SameAsNone}}},
 	}
 }

@@ -134,6 +134,8 @@ type sourcePast struct {
 	table     table.ID
 	downloads []*download
 	last      *download
+	// mayBeRenamed says that its table was not found, and that no download has the ID which it would have.
+	mayBeRenamed bool
 }
 
 // recallSource returns the pasts of a source's parts.
@@ -164,6 +166,9 @@ func recallSource(ctx context.Context, w *repo.Work, name string) (map[string]*s
 	for part, downloads := range parts {
 		pasts[part] = pastOf(w.Data.Catalog, downloads)
 	}
+	if form := pasts[""]; form != nil {
+		maps.DeleteFunc(pasts, func(_ string, past *sourcePast) bool { return past.last.Round < form.last.Round })
+	}
 	return pasts, nil
 }
 
@@ -174,14 +179,15 @@ func pastOf(catalog *table.Catalog, all []*download) *sourcePast {
 	all = slices.DeleteFunc(all, func(d *download) bool { return d.Round < round })
 	last := all[len(all)-1]
 	var l *table.Layout
-	if slices.ContainsFunc(all, func(d *download) bool { return d.field.Table != last.field.Table }) {
+	isJoint := slices.ContainsFunc(all, func(d *download) bool { return d.field.Table != last.field.Table })
+	if isJoint {
 		l = catalog.Table(last.Schema.Name)
 	}
 	for _, d := range all {
 		l = cmp.Or(withID(catalog, d.field.Table), l)
 	}
 	if l == nil {
-		return &sourcePast{table: last.field.Table, last: last}
+		return &sourcePast{table: last.field.Table, last: last, mayBeRenamed: isJoint}
 	}
 	all = slices.DeleteFunc(all, func(d *download) bool { return cmp.Or(withID(catalog, d.field.Table), l) != l })
 	for _, other := range all {

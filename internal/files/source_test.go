@@ -231,3 +231,16 @@ func TestASourceAsksBeforeItBeginsAgainAmongRows(t *testing.T) {
 	d.load("kept", "again.csv", ImportOptions{Source: "people", SameAs: SameAsNone})
 	d.expect("SELECT KEY FROM kept", "'a' 'test'")
 }
+
+func TestARepeatThatWasEmptyWhenItsSourceBeganAgainComesIn(t *testing.T) {
+	d := newDB(t, "SELECT 1")
+	load := func(members string) {
+		d.load("", d.zipped(map[string]string{"people.csv": "KEY a", "people-member.csv": "name,PARENT_KEY,KEY" + members}), fromServer)
+		d.commit()
+	}
+	load(" Ana,a,a/member[1]")
+	d.colleague("DROP TABLE people_member; DROP TABLE people")
+	load("")
+	load(" Ben,a,a/member[1]")
+	d.expect("SELECT name FROM people_member", "'Ben'")
+}

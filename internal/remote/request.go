@@ -66,8 +66,13 @@ func (client *Client) VerdictOn(ctx context.Context, q *Request, v *View) (found
 	return found, err
 }
 
-// GlanceAt notes whether the tail of v shows that the request is saved. It makes no request.
-func (q *Request) GlanceAt(v *View) { q.SavedAt = cmp.Or(q.SavedAt, savedAt(v.Tail, q.ID)) }
+// GlanceAt notes whether the tail of v shows that the request is saved. It makes no request, and leaves work that was
+// set aside to VerdictOn.
+func (q *Request) GlanceAt(v *View) {
+	if found := findVerdict(v.Tail, q.ID); found == nil || found.Outcome != format.SetAside {
+		q.SavedAt = cmp.Or(q.SavedAt, savedAt(v.Tail, q.ID))
+	}
+}
 
 // savedAt returns the generation of the first of the records that queues or decides a request, or else 0.
 func savedAt(records []*format.Record, request format.ID) uint64 {

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # The office and Ana each begin a source, and each has a test that the other's download lacks. The office deletes both tests.
-# The next download has all, and may bring neither back. In the control Ana syncs before she imports.
+# The next download has all, and may bring neither back, even if the table was renamed. In the control Ana syncs before she imports.
 . "$(dirname "$0")/lib.sh"
 start "CREATE TABLE notes (id INTEGER PRIMARY KEY)" ana
 printf '%s\n' site,KEY a,k1 test,k2 > h.csv
@@ -12,5 +12,8 @@ must on ana sync -m first
 must on office sync
 edit office "DELETE FROM h WHERE site = 'test'"
 printf '%s\n' site,KEY a,k1 test,k2 test,k3 c,k4 > h.csv
+must on ana sync; must on ana sql "ALTER TABLE h RENAME TO homes"
+run on ana import --source h h.csv
+refused "would come back" || want "sites after a rename" "$(ask ana "SELECT site FROM homes")" "a c"
 works on office import --source h h.csv
 want "sites" "$(ask office "SELECT site FROM h")" "a c"
