@@ -39,7 +39,7 @@ type ImportOptions struct {
 	// "now" to overwrite. It may be empty if the file says so itself, or overwrites nobody's work.
 	Base string
 	// SameAs names the earlier imports, as a Question has named them and with commas between, of which this file is a
-	// later save. "none" among them says that there is no other.
+	// later save. "none" among them says that there is no other. For a Source, it lists the answers to its Questions.
 	SameAs string
 	// Removed is "keep" or "delete". It says what an Update does with rows that were taken out of the file.
 	Removed string

@@ -42,6 +42,8 @@ ODK Central and Kobo know a repeat's row only by its place. I first asked when t
 | A member that every object of the JSON left out kept its cells. | The record lists the members that the source's JSON has had, and a missing one is empty. | Emptying every missing heading would erase the columns that only the server's CSV has. |
 | That rule emptied a whole column when its question left the form. | If several rows would lose such a member, the import asks. | A note, which nobody reads at night. |
 | Two laptops began one source with different downloads. Their merge gave the table a third ID, so the source began again, and deleted rows came back. | A record counts the times that its source has begun. All records of the last round add up. Beginning again among rows is asked about. | I took it that one record hid the other. In fact both were lost. |
+| Such a table was found by its name. Once it was renamed, a repeat was passed over as dropped, and a real drop of the form's table was asked about. | The table is followed through the history, as `log` follows it, to the IDs that it has had. | Asking for repeats too would stop every night after a drop. Matching column IDs would take a copy for the table. |
+| `--same-as none` answered three questions, and emptied members that no question had named. | Each question, and each member, has an answer of its own. | Wording the one answer more widely, which still hid what it would empty. |
 
 The losing options were reasoned through, and not built. A record now also has the old version of each changed row. So records add up cell by cell, as the merge does, in whichever order two laptops' commits come.
 

@@ -63,6 +63,9 @@ func importSource(ctx context.Context, r *repo.Repo, name string, data *io.Secti
 }
 
 func (j *sourceImport) run(ctx context.Context, name string, data *io.SectionReader) (_ *Imported, err error) {
+	if err := j.refuseUnknownAnswers(); err != nil {
+		return nil, err
+	}
 	if name, err = j.recall(ctx, name); err != nil {
 		return nil, err
 	}
@@ -129,27 +132,25 @@ func (j *sourceImport) recall(ctx context.Context, name string) (_ string, err e
 	return name, nil
 }
 
-// askBeginAgain returns a Question if a source's table has gone, and it would begin again among rows, or
-// beside that table under another name.
+// askBeginAgain returns a Question if a source's table has gone, and it would begin again among rows.
 func (j *sourceImport) askBeginAgain(name string) error {
-	if j.pasts[""] == nil || j.Base != "" || j.SameAs == SameAsNone {
+	if j.pasts[""] == nil || j.Base != "" || j.hasAnswer(answerBeginAgain) {
 		return nil
 	}
-	at := j.work.Data.Catalog.Position(name)
-	isEmpty := at < 0 || j.work.Data.At(at).Rows.Root().IsZero()
-	if isEmpty && !j.pasts[""].mayBeRenamed {
+	if at := j.work.Data.Catalog.Position(name); at < 0 || j.work.Data.At(at).Rows.Root().IsZero() {
 		return nil
 	}
 	return &Question{
 		Kind:    AskRepeat,
 		Why:     fmt.Sprintf("%s is not the table that the earlier downloads of %s went into, so rows that were deleted would come back", name, j.Source),
-		Choices: []Choice{{Text: "Begin again, with all that the download has", Answer: Answer{SameAs: SameAsNone}}},
+		Choices: []Choice{j.choice("Begin again, with all that the download has", answerBeginAgain)},
 	}
 }
 
 func (j *sourceImport) prepare(ctx context.Context, name string, p *part, data *io.SectionReader) error {
 	f := &feed{part: p, source: j, past: j.pasts[p.name]}
 	im := &importer{ImportOptions: j.ImportOptions, work: j.work, who: j.who, feed: f, opened: p.file, result: Imported{Table: name, DryRun: j.DryRun}}
+	im.SameAs = "" // it names no earlier save
 	if p.file != nil {
 		im.Format = p.format
 	}

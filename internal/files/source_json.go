@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"tabletrail/internal/files/setting"
 	"tabletrail/internal/storage/tree"
@@ -28,35 +29,48 @@ func (f *feed) addOmittedMembers(s *sheet) {
 	}
 }
 
-// askOmittedMembers returns a Question if such a member would be emptied in several rows, since it may have left the form.
+// askOmittedMembers returns a Question if such members would be emptied in several rows, since they may have left the form.
 func (im *importer) askOmittedMembers(_ context.Context, d *draft) error {
-	if im.feed == nil || im.SameAs == SameAsNone || len(d.Names) == im.feed.width {
+	f := im.feed
+	if f == nil || len(d.Names) == f.width {
 		return nil
 	}
-	isEmptied := map[int]bool{}
+	emptied, err := f.countEmptied(d)
+	if err != nil {
+		return err
+	}
+	var names, keeps, answers []string
+	for at, name := range f.headings {
+		if emptied[at] > 1 && !f.source.hasAnswer(answerEmptied(name)) {
+			names = append(names, name)
+			keeps = append(keeps, im.Spell.Text(setting.Messagef("%v", setting.Ignore.To(name))))
+			answers = append(answers, answerEmptied(name))
+		}
+	}
+	if names == nil {
+		return nil
+	}
+	return &Question{
+		Kind: AskRepeat,
+		Why: fmt.Sprintf("no object has %s any more, which several had: if a question has left the form, keep its answers with %s",
+			strings.Join(names, " or "), strings.Join(keeps, " or ")),
+		Choices: []Choice{f.source.choice("Those answers were emptied", answers...)},
+	}
+}
+
+// countEmptied returns, by the place of each omitted member, how many rows would lose its value.
+func (f *feed) countEmptied(d *draft) (map[int]int, error) {
+	emptied := map[int]int{}
 	for change, err := range tree.Diff(d.base, d.rows) {
 		before, after, _, decodeErr := decodeChange(d.layout, change, d.rows)
 		if err := cmp.Or(err, decodeErr); err != nil {
-			return err
+			return nil, err
 		}
-		for at := im.feed.width; at < len(d.Names) && before != nil && after != nil; at++ {
-			if i := d.places[at]; i < 0 || before[i].IsNull() {
-				continue
+		for at := f.width; at < len(d.Names) && before != nil && after != nil; at++ {
+			if i := d.places[at]; i >= 0 && !before[i].IsNull() {
+				emptied[at]++
 			}
-			if isEmptied[at] {
-				return im.omittedMember(im.feed.headings[at])
-			}
-			isEmptied[at] = true
 		}
 	}
-	return nil
-}
-
-func (im *importer) omittedMember(name string) error {
-	keep := im.Spell.Text(setting.Messagef("%v", setting.Ignore.To(name)))
-	return &Question{
-		Kind:    AskRepeat,
-		Why:     fmt.Sprintf("no object has %s any more, which several had: if it has left the form, keep its answers with %s", name, keep),
-		Choices: []Choice{{Text: "It is the newest download, and every member that it or a repeat no longer has was emptied", Answer: Answer{SameAs: SameAsNone}}},
-	}
+	return emptied, nil
 }

@@ -18,6 +18,7 @@ import (
 	"tabletrail/internal/files/grid"
 	"tabletrail/internal/files/origin"
 	"tabletrail/internal/repo"
+	"tabletrail/internal/repo/inspect"
 	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
 )
@@ -134,8 +135,6 @@ type sourcePast struct {
 	table     table.ID
 	downloads []*download
 	last      *download
-	// mayBeRenamed says that its table was not found, and that no download has the ID which it would have.
-	mayBeRenamed bool
 }
 
 // recallSource returns the pasts of a source's parts.
@@ -164,7 +163,9 @@ func recallSource(ctx context.Context, w *repo.Work, name string) (map[string]*s
 	}
 	pasts := map[string]*sourcePast{}
 	for part, downloads := range parts {
-		pasts[part] = pastOf(w.Data.Catalog, downloads)
+		if pasts[part], err = pastOf(w, downloads); err != nil {
+			return nil, err
+		}
 	}
 	if form := pasts[""]; form != nil {
 		maps.DeleteFunc(pasts, func(_ string, past *sourcePast) bool { return past.last.Round < form.last.Round })
@@ -174,28 +175,47 @@ func recallSource(ctx context.Context, w *repo.Work, name string) (map[string]*s
 
 // pastOf keeps the downloads of the last round that went into the part's present table. Two laptops may have begun that
 // round side by side. Their merge made one table of both, under the ID of either or of neither.
-func pastOf(catalog *table.Catalog, all []*download) *sourcePast {
+func pastOf(w *repo.Work, all []*download) (*sourcePast, error) {
 	round := slices.MaxFunc(all, func(a, b *download) int { return a.Round - b.Round }).Round
 	all = slices.DeleteFunc(all, func(d *download) bool { return d.Round < round })
 	last := all[len(all)-1]
-	var l *table.Layout
-	isJoint := slices.ContainsFunc(all, func(d *download) bool { return d.field.Table != last.field.Table })
-	if isJoint {
-		l = catalog.Table(last.Schema.Name)
-	}
-	for _, d := range all {
-		l = cmp.Or(withID(catalog, d.field.Table), l)
-	}
+	l, err := tableFedBy(w, all)
 	if l == nil {
-		return &sourcePast{table: last.field.Table, last: last, mayBeRenamed: isJoint}
+		return &sourcePast{table: last.field.Table, last: last}, err
 	}
-	all = slices.DeleteFunc(all, func(d *download) bool { return cmp.Or(withID(catalog, d.field.Table), l) != l })
+	all = slices.DeleteFunc(all, func(d *download) bool { return cmp.Or(withID(w.Data.Catalog, d.field.Table), l) != l })
 	for _, other := range all {
 		for i := 0; other.IsNewTable && i < len(all); i++ {
 			all[i].takeColumnIDs(other, l)
 		}
 	}
-	return &sourcePast{table: l.ID, downloads: all, last: all[len(all)-1]}
+	return &sourcePast{table: l.ID, downloads: all, last: all[len(all)-1]}, nil
+}
+
+// tableFedBy returns the present table that has, or once had, the ID that some downloads went into. It is nil after a drop.
+func tableFedBy(w *repo.Work, downloads []*download) (*table.Layout, error) {
+	for _, d := range slices.Backward(downloads) {
+		if l := withID(w.Data.Catalog, d.field.Table); l != nil {
+			return l, nil
+		}
+	}
+	committed, err := w.Repo.Graph.Catalog(w.Head)
+	if err != nil {
+		return nil, err
+	}
+	for i, at := range table.MatchTables(committed, w.Data.Catalog) {
+		if at < 0 {
+			continue
+		}
+		past, err := inspect.Follow(w.Repo.Graph, w.Head, committed.Tables[at].Name)
+		if err != nil {
+			return nil, err
+		}
+		if slices.ContainsFunc(downloads, func(d *download) bool { return past.HadID(d.field.Table) }) {
+			return w.Data.Catalog.Tables[i], nil
+		}
+	}
+	return nil, nil
 }
 
 // takeColumnIDs is for a table that two laptops made side by side. Their merge gave each column the ID of either.
@@ -328,7 +348,7 @@ func (s sourceOptions) equal(other sourceOptions) bool {
 
 // askOlderDownload returns a Question if a download brings nothing but what earlier ones had, and later ones changed.
 func (im *importer) askOlderDownload(ctx context.Context, d *draft) error {
-	if im.feed == nil || im.feed.past == nil || im.SameAs == SameAsNone || d.Added > 0 || d.edits() == 0 {
+	if im.feed == nil || im.feed.past == nil || im.feed.source.hasAnswer(SameAsNone) || d.Added > 0 || d.edits() == 0 {
 		return nil
 	}
 	if d.deletes && slices.Contains(im.feed.earlier, d.rows.Root()) {
@@ -359,7 +379,7 @@ func (im *importer) askOlderDownload(ctx context.Context, d *draft) error {
 
 func (im *importer) olderDownload(rows []string) error {
 	why := fmt.Sprintf("the download may be older than the last of %s, since it only puts rows back as earlier ones had them", im.Source)
-	return &Question{Kind: AskRepeat, Why: why, Rows: rows, Choices: []Choice{{Text: "It is the newest download", Answer: Answer{SameAs: SameAsNone}}}}
+	return &Question{Kind: AskRepeat, Why: why, Rows: rows, Choices: []Choice{im.feed.source.choice("It is the newest download", SameAsNone)}}
 }
 
 // describePutBack describes the first rows that the draft changes in some columns, if it gives them all earlier values.

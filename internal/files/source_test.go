@@ -218,8 +218,25 @@ func TestAMemberThatSeveralObjectsLoseIsAskedAbout(t *testing.T) {
 	d.load("", d.write("a.json", `[{"_id":1,"age":9},{"_id":2,"age":7}]`), fromServer)
 	later := d.write("b.json", `[{"_id":1},{"_id":2}]`)
 	d.ask("", later, fromServer, AskRepeat, "--ignore age")
-	d.load("", later, ImportOptions{Source: "people", SameAs: SameAsNone})
+	d.answer("", later, fromServer, AskRepeat, "emptied")
 	d.expect("SELECT count(*), count(age) FROM people", "2,0")
+}
+
+func TestAnAnswerSettlesOnlyItsOwnQuestion(t *testing.T) {
+	d := newDB(t, "SELECT 1")
+	old := d.write("old.json", `[{"_id":1,"name":"Ana"},{"_id":2,"name":"Ben"}]`)
+	d.load("", old, fromServer)
+	d.commit()
+	d.load("", d.write("new.json", `[{"_id":1,"name":"Ana","age, years":9,"size":1},{"_id":2,"name":"Ben","age, years":7,"size":2}]`), fromServer)
+	d.commit()
+	answering := func(answer string) ImportOptions { return ImportOptions{Source: "people", SameAs: answer} }
+	d.ask("", old, answering(SameAsNone), AskRepeat, "no object has age, years or size any more")
+	d.ask("", old, answering("emptied:size"), AskRepeat, "no object has age, years any more")
+	d.refuse("", old, answering("nome"), `"nome"`)
+
+	emptied := d.choose(d.ask("", old, fromServer, AskRepeat), fromServer, "emptied")
+	d.answer("", old, emptied, AskRepeat, "newest")
+	d.expect("SELECT * FROM people", "1,'Ana',NULL,NULL 2,'Ben',NULL,NULL")
 }
 
 func TestASourceAsksBeforeItBeginsAgainAmongRows(t *testing.T) {
@@ -228,7 +245,8 @@ func TestASourceAsksBeforeItBeginsAgainAmongRows(t *testing.T) {
 	d.colleague("DROP TABLE people")
 	d.colleague("CREATE TABLE kept (KEY TEXT PRIMARY KEY, age INTEGER); INSERT INTO kept VALUES ('a', 34)")
 	d.ask("kept", d.write("again.csv", "KEY,age\na,34\ntest,8\n"), fromServer, AskRepeat, "would come back")
-	d.load("kept", "again.csv", ImportOptions{Source: "people", SameAs: SameAsNone})
+	d.ask("kept", "again.csv", ImportOptions{Source: "people", SameAs: SameAsNone}, AskRepeat, "would come back")
+	d.answer("kept", "again.csv", fromServer, AskRepeat, "Begin again")
 	d.expect("SELECT KEY FROM kept", "'a' 'test'")
 }
 

@@ -49,6 +49,16 @@ func (f *Follower) Filter() history.Filter {
 // Found reports whether any commit has had the table.
 func (f *Follower) Found() bool { return f.found != nil }
 
+// HadID reports whether the table has had an ID. A merge of two tables that were made side by side may give it another.
+func (f *Follower) HadID(id table.ID) bool {
+	for _, l := range f.layouts {
+		if l != nil && l.ID == id {
+			return true
+		}
+	}
+	return false
+}
+
 // Changed returns the table's name in a commit, if that changed its rows or its definition, and otherwise nothing. A merge
 // changes a table only with edits of its own.
 func (f *Follower) Changed(c *history.Commit) (name string, err error) {

@@ -13,7 +13,9 @@ must on office sync
 edit office "DELETE FROM h WHERE site = 'test'"
 printf '%s\n' site,KEY a,k1 test,k2 test,k3 c,k4 > h.csv
 must on ana sync; must on ana sql "ALTER TABLE h RENAME TO homes"
-run on ana import --source h h.csv
-refused "would come back" || want "sites after a rename" "$(ask ana "SELECT site FROM homes")" "a c"
+works on ana import --source h h.csv
+want "sites after a rename" "$(ask ana "SELECT site FROM homes")" "a c"
+run on ana sql "SELECT * FROM h"
+refused "no such table" || wrong "the source began again beside its table"
 works on office import --source h h.csv
 want "sites" "$(ask office "SELECT site FROM h")" "a c"

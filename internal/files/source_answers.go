@@ -1,0 +1,36 @@
+package files
+
+import (
+	"fmt"
+	"net/url"
+	"slices"
+	"strings"
+)
+
+// For a source, SameAs lists answers. Each question has its own, so that none settles another. SameAsNone says only that
+// the download is the newest.
+const (
+	answerBeginAgain = "begin-again"
+	emptiedPrefix    = "emptied:"
+)
+
+// answerEmptied says that one member's cells were emptied on the server. It has no comma, and needs no quotes in a shell.
+func answerEmptied(member string) string { return emptiedPrefix + url.QueryEscape(member) }
+
+func (j *sourceImport) hasAnswer(answer string) bool {
+	return slices.Contains(splitSaves(j.SameAs), answer)
+}
+
+// choice returns one that adds some answers to those that were given.
+func (j *sourceImport) choice(text string, answers ...string) Choice {
+	return Choice{Text: text, Answer: Answer{SameAs: strings.Join(append(splitSaves(j.SameAs), answers...), ",")}}
+}
+
+func (j *sourceImport) refuseUnknownAnswers() error {
+	for _, answer := range splitSaves(j.SameAs) {
+		if answer != SameAsNone && answer != answerBeginAgain && !strings.HasPrefix(answer, emptiedPrefix) {
+			return fmt.Errorf("%q answers no question that a source asks", answer)
+		}
+	}
+	return nil
+}
