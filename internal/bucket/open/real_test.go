@@ -26,6 +26,7 @@ import (
 	"tabletrail/internal/bucket/buckettest"
 	"tabletrail/internal/bucket/open"
 	"tabletrail/internal/host/link"
+	"tabletrail/internal/lab/proc"
 )
 
 // These tests run on other people's servers, each started from the program that
@@ -39,10 +40,9 @@ func program(t *testing.T, variable string) string {
 	return path
 }
 
+// freePort returns a port that no connection or other test is given before the server listens on it.
 func freePort() string {
-	l := must.Get(net.Listen("tcp", "127.0.0.1:0"))
-	defer func() { _ = l.Close() }()
-	_, port, _ := net.SplitHostPort(l.Addr().String())
+	_, port, _ := net.SplitHostPort(must.Get(proc.SteadyAddress()))
 	return port
 }
 
