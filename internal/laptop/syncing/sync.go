@@ -84,7 +84,7 @@ func Sync(ctx context.Context, l *laptop.Laptop, o Options) (Report, error) {
 	})
 	stopChecking()
 	if errors.Is(err, land.ErrClashes) {
-		return pullAndSync(ctx, l, o, host.Name)
+		return openClash(ctx, l, o, before, host.Name)
 	}
 	if err != nil {
 		return Report{}, first.explain(err)
@@ -105,13 +105,23 @@ func Sync(ctx context.Context, l *laptop.Laptop, o Options) (Report, error) {
 	return report, unsent
 }
 
-// pullAndSync is Sync for a side branch that clashes with the host's.
-func pullAndSync(ctx context.Context, l *laptop.Laptop, o Options, remoteName string) (Report, error) {
-	pulled, err := committing.Pull(ctx, l, remoteName, "")
+// openClash ends the sync of a side branch that clashes with the host's, by opening that merge. It fetches nothing more,
+// so the clash is the one that the sync met, unless another program has fetched a cure meanwhile.
+func openClash(ctx context.Context, l *laptop.Laptop, o Options, before *repo.Work, remoteName string) (Report, error) {
+	if err := l.CheckArrivals(ctx, before); err != nil {
+		return Report{}, err
+	}
+	merged, err := committing.MergeBy(ctx, l, func(w *repo.Work, who repo.Authorship) (repo.MergeOutcome, error) {
+		branches, err := w.Metadata.RemoteBranches(remoteName)
+		if err := cmp.Or(err, w.RequireClean()); err != nil {
+			return repo.MergeOutcome{}, err
+		}
+		return committing.PullInto(ctx, l, w, who, before.Branch, remoteName, before.Branch, branches)
+	})
 	if errors.Is(err, repo.ErrDirty) {
 		return Report{}, fmt.Errorf("this branch clashes with %s's, which can't be settled yet: %w", remoteName, err)
 	}
-	if err := cmp.Or(err, pulled.Err()); err != nil {
+	if err := cmp.Or(err, merged.Err()); err != nil {
 		return Report{}, err
 	}
 	return Sync(ctx, l, o)
