@@ -90,14 +90,19 @@ func (env *Env) LoadCatalog(h chunk.Hash) (*Catalog, error) {
 	return first.(*Catalog), nil
 }
 
+// CompileChecks prepares a layout's CHECK constraints.
+func (env *Env) CompileChecks(l *Layout) (CheckFunc, error) {
+	if env.compileChecks == nil {
+		return nil, fmt.Errorf("table %s has CHECK constraints, and nothing here can evaluate them", l.Name)
+	}
+	return env.compileChecks(l)
+}
+
 func (env *Env) checksOf(l *Layout) (CheckFunc, error) {
 	if check, ok := env.checks.Load(l); ok {
 		return check.(CheckFunc), nil
 	}
-	if env.compileChecks == nil {
-		return nil, fmt.Errorf("table %s has CHECK constraints, and nothing here can evaluate them", l.Name)
-	}
-	check, err := env.compileChecks(l)
+	check, err := env.CompileChecks(l)
 	if err == nil {
 		env.checks.Store(l, check)
 	}

@@ -61,7 +61,7 @@ func (w *writer) hasPlainTwin(name string) bool {
 // createPlainTables makes a view without the added columns for each table that some view may read.
 func (w *writer) createPlainTables() error {
 	for _, l := range w.layers {
-		if !w.hasPlainTwin(l.Name) || !slices.ContainsFunc(w.Views, func(v table.View) bool { return mentions(v.SQL, l.Name) }) {
+		if !w.hasPlainTwin(l.Name) || !slices.ContainsFunc(w.Views, func(v table.View) bool { return sqltext.Mentions(v.SQL, l.Name) }) {
 			continue
 		}
 		names := l.Names
@@ -73,10 +73,6 @@ func (w *writer) createPlainTables() error {
 		}
 	}
 	return nil
-}
-
-func mentions(sql, name string) bool {
-	return slices.ContainsFunc(sqltext.Tokens(sql), func(t sqltext.Token) bool { return table.Fold(t.Unquoted()) == table.Fold(name) })
 }
 
 // definition returns the statement that makes the plain view.
@@ -93,7 +89,7 @@ func (w *writer) definition(v table.View) string {
 	body := v.SQL[tokens[as].End():]
 	var sources []string
 	for _, name := range w.names() {
-		if name != v.Name && w.hasPlainTwin(name) && mentions(body, name) {
+		if name != v.Name && w.hasPlainTwin(name) && sqltext.Mentions(body, name) {
 			sources = append(sources, fmt.Sprintf("%s AS (SELECT * FROM %s)", sqltext.Quote(name), w.plainName(name)))
 		}
 	}
