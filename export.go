@@ -3,7 +3,10 @@ package tabletrail
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
+	"regexp"
+	"strconv"
 
 	"tabletrail/internal/base/seq"
 	"tabletrail/internal/data/value"
@@ -38,8 +41,23 @@ type ExportOptions struct {
 	Spell func(Setting) string
 }
 
-// A Point names two columns of degrees in WGS 84. Without a Table, it is for every table that has both.
-type Point struct{ Table, Longitude, Latitude string }
+// A Point names two columns of coordinates. Without a Table, it is for every table that has both.
+type Point struct {
+	// In a projected system, Longitude names the eastings and Latitude the northings.
+	Table, Longitude, Latitude string
+	// EPSG is the code of their system, such as 32612 for UTM zone 12N. Zero means degrees of WGS 84.
+	EPSG int
+}
+
+// ParsePoint reads a Point that is written as in lon,lat or sites:east,north,EPSG:32612.
+func ParsePoint(text string) (Point, error) {
+	parts := regexp.MustCompile(`^(?:([^:,]*):)?([^,]+),([^,]+)(?:, *(?i:EPSG:)?([1-9][0-9]{0,8}))?$`).FindStringSubmatch(text)
+	if parts == nil {
+		return Point{}, fmt.Errorf("a point's columns are written as in lon,lat or sites:east,north,EPSG:32612, not %q", text)
+	}
+	code, _ := strconv.Atoi(parts[4]) // it is digits, or nothing
+	return Point{Table: parts[1], Longitude: parts[2], Latitude: parts[3], EPSG: code}, nil
+}
 
 // Exported is what an export did.
 type Exported struct {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 
 	"tabletrail"
 
@@ -37,7 +36,7 @@ not in the database, is kept as NAME-edited-ID.`,
 		Example: `  tabletrail export samples samples.xlsx
   tabletrail export samples last-year.csv --at season-2025
   tabletrail export --query 'SELECT site, sum(n) FROM counts GROUP BY site' totals.xlsx
-  tabletrail export --all survey.gpkg --point sites:gps_x,gps_y
+  tabletrail export --all survey.gpkg --point sites:east,north,EPSG:32612
   tabletrail export samples - | head`,
 		Args: func(cmd *cobra.Command, args []string) error {
 			return fileArgs(f.all || cmd.Flags().Changed("query"))(cmd, args)
@@ -52,7 +51,7 @@ not in the database, is kept as NAME-edited-ID.`,
 	flags := cmd.Flags()
 	flags.BoolVar(&f.all, "all", false, "export every table and view, to one .sqlite or .gpkg file")
 	flags.StringVar(&f.query, "query", "", "export the rows of this `SQL`")
-	flags.StringArrayVar(&f.points, "point", nil, "in a .gpkg file, make points of these `columns`: [TABLE:]LONGITUDE,LATITUDE")
+	flags.StringArrayVar(&f.points, "point", nil, "in a .gpkg file, make points of these `columns`: [TABLE:]X,Y[,EPSG:CODE]")
 	flags.StringVar(&f.At, "at", "", "export this `revision` or date, not the working set")
 	flags.StringVar((*string)(&f.Format), "format", "", "write this `format`, whatever the file's name")
 	flags.BoolVar(&f.Files, "files", false, "write the files of FILE cells in the folder NAME_files beside it, and their paths in the cells")
@@ -71,15 +70,11 @@ func fileArgs(onlyFile bool) cobra.PositionalArgs {
 
 func (f *exportFlags) readPoints() error {
 	for _, text := range f.points {
-		table, columns, hasTable := strings.Cut(text, ":")
-		if !hasTable {
-			table, columns = "", text
+		p, err := tabletrail.ParsePoint(text)
+		if err != nil {
+			return usageError{fmt.Errorf("--point: %w", err)}
 		}
-		longitude, latitude, ok := strings.Cut(columns, ",")
-		if !ok {
-			return usageError{fmt.Errorf("--point is written as in --point lon,lat or --point sites:lon,lat, not %q", text)}
-		}
-		f.Points = append(f.Points, tabletrail.Point{Table: table, Longitude: longitude, Latitude: latitude})
+		f.Points = append(f.Points, p)
 	}
 	return nil
 }

@@ -33,10 +33,10 @@ func (im *importer) fitLayer(names dictionary) error {
 	if s.Layer.Geometry == "" || s.places[last] == ignored {
 		return nil
 	}
-	if s.fresh && s.Layer.OtherSystem != "" && !im.Verbatim {
-		return setting.Errorf("its geometry %s is in the coordinate system %s, and only one in WGS 84 can be exported as a layer again: "+
-			"save the layer in EPSG:4326, leave that column out with %v, or keep just its bytes with %v",
-			s.Names[last], s.Layer.OtherSystem, setting.Ignore.To(s.Names[last]), setting.Verbatim)
+	if s.Layer.HasOwnSystem && !im.Verbatim {
+		return setting.Errorf("its geometry %s is in a coordinate system without an EPSG code, so it could not be exported as a layer again: "+
+			"save the layer in one that has a code, leave that column out with %v, or keep just its bytes with %v",
+			s.Names[last], setting.Ignore.To(s.Names[last]), setting.Verbatim)
 	}
 	if !s.fresh && names.find(s.Names[last]) < 0 {
 		s.usePoints()

@@ -64,10 +64,43 @@ func TestAnotherProgramsLayerIsExportedAsALayer(t *testing.T) {
 	d.expect("SELECT code FROM t WHERE geom = "+high, "'A' 'C'")
 }
 
-func TestALayerInAnotherSystemIsRefused(t *testing.T) {
+const systems = "SELECT organization || ':' || organization_coordsys_id FROM gpkg_geometry_columns JOIN gpkg_spatial_ref_sys USING (srs_id)"
+
+func TestALayerKeepsItsCoordinateSystem(t *testing.T) {
 	d := newDB(t, "")
-	d.refuse("t", d.layer("in.gpkg", "fid", 28992, shape(28992, 1, 155000, 463000)+", 'A', 0, 0"), ImportOptions{}, "28992", "--ignore geom")
-	d.load("t", "in.gpkg", ImportOptions{Ignore: []string{"geom"}})
+	in := whole{d, d.layer("in.gpkg", "fid", 300001, shape(300001, 1, 155000, 463000)+", 'A', 0, 0")}
+	in.inFile("CREATE TABLE gpkg_spatial_ref_sys AS SELECT 300001 AS srs_id, 'NONE' AS organization, 28992 AS organization_coordsys_id")
+	o := ImportOptions{Ignore: []string{"lon", "lat"}}
+	d.refuse("t", in.name, o, "without an EPSG code", "--ignore geom")
+	in.inFile("UPDATE gpkg_spatial_ref_sys SET organization = 'epsg'")
+	d.load("t", in.name, o)
+	d.export("t", "out.gpkg")
+	if got := (whole{d, "out.gpkg"}).inFile(systems + ", t WHERE geom = " + shape(28992, 1, 155000, 463000)); got != "EPSG:28992" {
+		t.Errorf("the layer is in %q", got)
+	}
+}
+
+func TestPointsOfEastingsAndNorthings(t *testing.T) {
+	w := whole{newDB(t, "CREATE TABLE t (id INTEGER PRIMARY KEY, e INTEGER, n REAL); INSERT INTO t VALUES (1, 680000, 3530000.5)"), "all.gpkg"}
+	w.commit()
+	_, err := ExportFile(t.Context(), w.repo, "", w.path(w.name), ExportOptions{All: true, Points: []Point{{Longitude: "e", Latitude: "n", EPSG: 32612}}})
+	w.ok(err)
+	if got := w.inFile(systems + ", t WHERE geom = " + shape(32612, 1, 680000, 3530000.5)); got != "EPSG:32612" {
+		t.Errorf("the layer is in %q", got)
+	}
+	w.inFile("UPDATE t SET geom = " + shape(4326, 1, -109, 32))
+	w.refuseAll(ImportOptions{}, "must be in EPSG:32612")
+	w.inFile("UPDATE t SET geom = " + shape(32612, 1, 680010.2, 3530020.25))
+	w.importAll(ImportOptions{})
+	w.expect("SELECT e, n FROM t", "680010,3530020.25")
+}
+
+func TestAKeyIsMadeUpWhereAProgramWritesNull(t *testing.T) {
+	inBothFormats(t, "CREATE TABLE a (id INTEGER PRIMARY KEY); CREATE TABLE b (id UUID PRIMARY KEY DEFAULT (uuid()))", func(w whole) {
+		keys := w.inFile("INSERT INTO a (id) VALUES (NULL); INSERT INTO b (id) VALUES (NULL); SELECT a.id || ',' || quote(b.id) FROM a, b")
+		w.importAll(ImportOptions{})
+		w.expect("SELECT * FROM a, b", keys)
+	})
 }
 
 func TestALayerWithoutItsLabelStillMovesPoints(t *testing.T) {

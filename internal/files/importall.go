@@ -261,9 +261,8 @@ func (j *wholeImport) refusal() error {
 // noteOthers tells of the tables that were added to the file.
 func (j *wholeImport) noteOthers(exported []sqlitefile.Exported) {
 	others := slices.DeleteFunc(slices.Clone(j.file.Tables), func(name string) bool {
-		isStyles := name == "layer_styles" || name == "qgis_projects"
 		isView := slices.ContainsFunc(j.work.Data.Catalog.Views, func(v table.View) bool { return v.Name == name }) // which a copy makes a table
-		return isStyles || isView || slices.ContainsFunc(exported, func(t sqlitefile.Exported) bool { return table.Fold(t.Name) == table.Fold(name) })
+		return isView || slices.ContainsFunc(exported, func(t sqlitefile.Exported) bool { return table.Fold(t.Name) == table.Fold(name) })
 	})
 	if len(others) > 0 {
 		j.notes = append(j.notes, setting.Messagef("passed over %s, which the export didn't have: import such a table by itself", some(others)))

@@ -17,8 +17,12 @@ import (
 	"tabletrail/internal/files/sqlitefile"
 )
 
-// A Point names two columns of degrees in WGS 84. Without a Table, it is for every table that has both.
-type Point struct{ Table, Longitude, Latitude string }
+// A Point names two columns of coordinates. Without a Table, it is for every table that has both.
+type Point struct {
+	Table, Longitude, Latitude string
+	// EPSG is the code of their system. Zero means degrees of WGS 84.
+	EPSG int
+}
 
 // usualPoints are tried in turn. Letter case and punctuation don't count.
 var usualPoints = []Point{
@@ -36,12 +40,15 @@ func (p Point) in(t grid.Table) *grid.Point {
 	if isOther || x < 0 || y < 0 || x == y || !isNumeric(t.Types[x].Kind) || !isNumeric(t.Types[y].Kind) {
 		return nil
 	}
-	return &grid.Point{Longitude: x, Latitude: y}
+	return &grid.Point{Longitude: x, Latitude: y, System: cmp.Or(p.EPSG, sqlitefile.WGS84)}
 }
 
 // placePoints gives points to the tables that have the columns for them.
 func (e *exporter) placePoints() error {
 	for _, p := range e.Points {
+		if p.EPSG != 0 && !sqlitefile.IsEPSG(p.EPSG) {
+			return setting.Errorf("%v: EPSG has no coordinate system with the code %d", setting.Point, p.EPSG)
+		}
 		if !slices.ContainsFunc(e.tables, func(t grid.Table) bool { return p.in(t) != nil }) {
 			return setting.Errorf("%v: there are no two columns of numbers called %q and %q in %s", setting.Point, p.Longitude, p.Latitude, cmp.Or(p.Table, "any table"))
 		}
@@ -76,12 +83,12 @@ func (e *exporter) checkPlaces(t grid.Table, isNamed bool) func(func([]value.Val
 	return func(visit func([]value.Value) error) error {
 		return t.Rows(func(row []value.Value) error {
 			x, y := row[t.Point.Longitude], row[t.Point.Latitude]
-			if _, ok := sqlitefile.PlaceOf(x, y); ok || isNoted || x.IsNull() || y.IsNull() {
+			if _, ok := sqlitefile.PlaceOf(x, y, t.Point.System); ok || isNoted || x.IsNull() || y.IsNull() {
 				return visit(row)
 			}
 			what := fmt.Sprintf("%s has %v for %s and %v for %s, which are no degrees of WGS 84", t.Name, x, t.Names[t.Point.Longitude], y, t.Names[t.Point.Latitude])
 			if isNamed {
-				return setting.Errorf("%v: %s: name a longitude and a latitude, or make the points in the GIS", setting.Point, what)
+				return setting.Errorf("%v: %s: give their coordinate system too, such as EPSG:32612", setting.Point, what)
 			}
 			isNoted = true
 			e.note("%s, so such rows have no point", what)
@@ -121,7 +128,7 @@ func (r *pointReader) readExported() (map[uint64]bool, error) {
 			return nil, err
 		}
 		row = stored.AppendValues(row[:0])
-		p := placeOf(row[r.x], row[r.y])
+		p := r.placeOf(row[r.x], row[r.y])
 		places[r.hash(cursor.Key(), p)] = true
 		places[maphash.Comparable(r.seed, p)] = true
 	}
@@ -131,8 +138,8 @@ func (r *pointReader) readExported() (map[uint64]bool, error) {
 // nowhere stands for the place of a row that has none.
 var nowhere = sqlitefile.Place{X: math.Inf(1)}
 
-func placeOf(longitude, latitude value.Value) sqlitefile.Place {
-	if p, ok := sqlitefile.PlaceOf(longitude, latitude); ok {
+func (r *pointReader) placeOf(longitude, latitude value.Value) sqlitefile.Place {
+	if p, ok := sqlitefile.PlaceOf(longitude, latitude, r.Point.System); ok {
 		return p
 	}
 	return nowhere
@@ -145,7 +152,7 @@ func (r *pointReader) hash(key []byte, p sqlitefile.Place) uint64 {
 // settle gives a row's columns the place of its point, if that is the one that was edited. key is the exported row's.
 func (r *pointReader) settle(row []value.Value, key []byte, geometry value.Value) error {
 	longitude, latitude, err := r.columnsOf(geometry)
-	point, columns := placeOf(longitude, latitude), placeOf(row[r.x], row[r.y])
+	point, columns := r.placeOf(longitude, latitude), r.placeOf(row[r.x], row[r.y])
 	if err != nil || point == columns {
 		return err
 	}
@@ -172,7 +179,7 @@ func (r *pointReader) settle(row []value.Value, key []byte, geometry value.Value
 
 // columnsOf returns a point as the two columns would hold it.
 func (r *pointReader) columnsOf(geometry value.Value) (longitude, latitude value.Value, err error) {
-	p, ok, err := sqlitefile.ReadPoint(geometry)
+	p, ok, err := sqlitefile.ReadPoint(geometry, r.Point.System)
 	if !ok {
 		return longitude, latitude, err
 	}

@@ -101,13 +101,18 @@ type Move struct{ From, To []value.Value }
 
 // A Point has the positions of two columns that give each row's place on a map. In a File, the last column has that
 // place too, as its format writes it.
-type Point struct{ Longitude, Latitude int }
+type Point struct {
+	Longitude, Latitude int
+	// System is an EPSG code. In a projected one, the two are an easting and a northing.
+	System int
+}
 
 // A Layer names the columns that a GIS adds to a table, where it has them. The geometry is a File's last.
 type Layer struct {
 	FeatureID, Geometry string
-	// OtherSystem names the geometry's coordinate system, unless that is WGS 84.
-	OtherSystem string
+	// System is the EPSG code of the geometry's coordinate system, unless HasOwnSystem says that only the file defines it.
+	System       int
+	HasOwnSystem bool
 }
 
 // An Origin says which export a file began as, in the formats that can carry that.

@@ -9,22 +9,24 @@ import (
 	"tabletrail/internal/data/value"
 )
 
-// wgs84 is the number of the system of longitudes and latitudes that GPS uses.
-const wgs84 = 4326
-
-// A Place is a longitude and a latitude.
+// A Place is a longitude and a latitude, or an easting and a northing.
 type Place struct{ X, Y float64 }
 
-// PlaceOf returns false unless both values are numbers of degrees.
-func PlaceOf(longitude, latitude value.Value) (Place, bool) {
-	p := Place{degrees(longitude), degrees(latitude)}
-	return p, p.isOnEarth()
+// PlaceOf returns false unless both values are numbers that the system may have.
+func PlaceOf(x, y value.Value, system int) (Place, bool) {
+	p := Place{coordinate(x), coordinate(y)}
+	return p, p.isIn(system)
 }
 
-// isOnEarth allows for longitudes that are counted eastwards all the way round.
-func (p Place) isOnEarth() bool { return -180 <= p.X && p.X <= 360 && math.Abs(p.Y) <= 90 }
+// isIn allows for longitudes that are counted eastwards all the way round.
+func (p Place) isIn(system int) bool {
+	if system != WGS84 {
+		return math.Abs(p.X)+math.Abs(p.Y) < math.MaxFloat64
+	}
+	return -180 <= p.X && p.X <= 360 && math.Abs(p.Y) <= 90
+}
 
-func degrees(v value.Value) float64 {
+func coordinate(v value.Value) float64 {
 	switch v.Class() {
 	case value.ClassInt:
 		return float64(v.Int())
@@ -41,10 +43,14 @@ func degrees(v value.Value) float64 {
 // The thousands of the kind say whether a height (1), a measure (2) or both (3) follow.
 const (
 	flagsAt      = 3
+	systemAt     = 4
 	headerSize   = 8
 	shapeHead    = 5
+	numberSize   = 8
 	littleEndian = 1
 	pointKind    = 1
+	lineKind     = 2
+	polygonKind  = 3
 	withHeight   = 1
 	withMeasure  = 2
 )
@@ -54,10 +60,10 @@ var shapeNames = [...]string{"GEOMETRY", "POINT", "LINESTRING", "POLYGON", "MULT
 
 // A geometry is the head of one, and the numbers after that.
 type geometry struct {
-	system      int32
-	kind, extra uint32
-	order       binary.ByteOrder
-	numbers     []byte
+	system              int
+	kind, extra         uint32
+	order               binary.ByteOrder
+	box, shape, numbers []byte
 }
 
 func readGeometry(v value.Value) (g geometry, ok bool) {
@@ -65,12 +71,14 @@ func readGeometry(v value.Value) (g geometry, ok bool) {
 	if v.Class() != value.ClassBlob || len(data) < headerSize || string(data[:3]) != "GP\x00" {
 		return g, false
 	}
-	g.system = int32(byteOrder(data[flagsAt]).Uint32(data[flagsAt+1:]))
+	g.system = int(int32(byteOrder(data[flagsAt]).Uint32(data[systemAt:])))
 	boxSize := [8]int{0, 32, 48, 48, 64}[data[flagsAt]>>1&7]
 	shape := data[min(headerSize+boxSize, len(data)):]
 	if len(shape) < shapeHead {
 		return g, false
 	}
+	g.box = data[headerSize : headerSize+boxSize]
+	g.shape = shape
 	g.order = byteOrder(shape[0])
 	kind := g.order.Uint32(shape[1:])
 	g.kind, g.extra = kind%1000, kind/1000
@@ -85,54 +93,55 @@ func byteOrder(flags byte) binary.ByteOrder {
 	return binary.BigEndian
 }
 
-func appendPoint(dst []byte, p Place) []byte {
-	dst = binary.LittleEndian.AppendUint32(append(dst, 'G', 'P', 0, littleEndian), wgs84)
+func appendPoint(dst []byte, p Place, system int) []byte {
+	dst = binary.LittleEndian.AppendUint32(append(dst, 'G', 'P', 0, littleEndian), uint32(system))
 	dst = binary.LittleEndian.AppendUint32(append(dst, littleEndian), pointKind)
 	dst = binary.LittleEndian.AppendUint64(dst, math.Float64bits(p.X))
 	return binary.LittleEndian.AppendUint64(dst, math.Float64bits(p.Y))
 }
 
 // ReadPoint returns false for a geometry that is NULL or empty. It refuses one that has more than a Place holds.
-func ReadPoint(v value.Value) (p Place, ok bool, err error) {
-	const size = 8
+func ReadPoint(v value.Value, system int) (p Place, ok bool, err error) {
 	if v.IsNull() {
 		return p, false, nil
 	}
 	g, ok := readGeometry(v)
-	if !ok || g.kind != pointKind || len(g.numbers) < 2*size {
+	if !ok || g.kind != pointKind || len(g.numbers) < 2*numberSize {
 		return p, false, errors.New("it is not a point")
 	}
-	if g.system != wgs84 {
-		return p, false, fmt.Errorf("it is in the coordinate system %d, and must be in WGS 84 (EPSG:%d)", g.system, wgs84)
+	if g.system != system {
+		return p, false, fmt.Errorf("it is in the coordinate system %d, and must be in EPSG:%d", g.system, system)
 	}
-	number := func(i int) float64 { return math.Float64frombits(g.order.Uint64(g.numbers[i*size:])) }
-	for i := 2; i < len(g.numbers)/size; i++ {
+	number := func(i int) float64 { return float(g.order, g.numbers, i) }
+	for i := 2; i < len(g.numbers)/numberSize; i++ {
 		if n := number(i); n != 0 && !math.IsNaN(n) { // a GIS fills in one of those where it has none
-			return p, false, fmt.Errorf("the point has a height or a measure (Z or M) of %v, which a longitude and a latitude can't hold: "+
+			return p, false, fmt.Errorf("the point has a height or a measure (Z or M) of %v, which its two columns can't hold: "+
 				"put that in a column, and make the point flat", n)
 		}
 	}
 	p = Place{number(0), number(1)}
-	if !p.isOnEarth() && !math.IsNaN(p.X+p.Y) {
+	if !p.isIn(system) && !math.IsNaN(p.X+p.Y) {
 		return p, false, fmt.Errorf("the point is at %v, %v, which are no degrees of WGS 84", p.X, p.Y)
 	}
-	return p, p.isOnEarth(), nil
+	return p, p.isIn(system), nil
 }
 
 // shapes sum up a column of geometries, as a GeoPackage declares it.
 type shapes struct {
-	count int64
+	count  int64
+	system int
 	// kind is that of them all, or zero. heights and measures count those that have any.
 	kind              uint32
 	heights, measures int64
 }
 
-// add reports whether a value is NULL, or a geometry in WGS 84.
+// add reports whether a value is NULL, or a geometry in the same system as the others.
 func (s *shapes) add(v value.Value) bool {
 	g, ok := readGeometry(v)
-	if !ok || g.system != wgs84 {
+	if !ok || !isPortable(g.system) || s.count > 0 && g.system != s.system {
 		return v.IsNull()
 	}
+	s.system = g.system
 	if s.count++; s.count == 1 {
 		s.kind = g.kind
 	} else if s.kind != g.kind {

@@ -10,6 +10,7 @@ import (
 
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
+	"tabletrail/internal/files/setting"
 )
 
 // geoPackageTables are what version 1.3 of the GeoPackage standard requires of every file.
@@ -21,9 +22,7 @@ CREATE TABLE gpkg_spatial_ref_sys (
   organization_coordsys_id INTEGER NOT NULL, definition TEXT NOT NULL, description TEXT);
 INSERT INTO gpkg_spatial_ref_sys VALUES
   ('Undefined Cartesian SRS', -1, 'NONE', -1, 'undefined', NULL),
-  ('Undefined geographic SRS', 0, 'NONE', 0, 'undefined', NULL),
-  ('WGS 84', 4326, 'EPSG', 4326, 'GEOGCS["WGS 84",DATUM["WGS_1984",SPHEROID["WGS 84",6378137,298.257223563]],' ||
-    'PRIMEM["Greenwich",0],UNIT["degree",0.0174532925199433],AUTHORITY["EPSG","4326"]]', NULL);
+  ('Undefined geographic SRS', 0, 'NONE', 0, 'undefined', NULL);
 CREATE TABLE gpkg_contents (
   table_name TEXT NOT NULL PRIMARY KEY, data_type TEXT NOT NULL, identifier TEXT UNIQUE, description TEXT DEFAULT '',
   last_change DATETIME NOT NULL DEFAULT (strftime('%Y-%m-%dT%H:%M:%fZ','now')),
@@ -36,10 +35,10 @@ CREATE TABLE gpkg_geometry_columns (
 // features are a layer's rows as a GeoPackage has them.
 type features struct {
 	*layer
-	// least and most are the corners of the box around the points so far, if there are any.
-	least, most *Place
-	row         []value.Value
-	buffer      []byte
+	// extent is that of the points so far.
+	extent box
+	row    []value.Value
+	buffer []byte
 	// ids is set if the file replaces another.
 	ids *featureIDs
 	// cut says that a timestamp has lost decimals.
@@ -85,35 +84,37 @@ func (f *features) instant(text []byte, exact bool) value.Value {
 }
 
 func (f *features) point(longitude, latitude value.Value) value.Value {
-	p, ok := PlaceOf(longitude, latitude)
+	p, ok := PlaceOf(longitude, latitude, f.system())
 	if !ok {
 		return value.Value{}
 	}
-	if f.least == nil {
-		f.least, f.most = new(p), new(p)
-	}
-	*f.least = Place{min(f.least.X, p.X), min(f.least.Y, p.Y)}
-	*f.most = Place{max(f.most.X, p.X), max(f.most.Y, p.Y)}
+	f.extent.add(p)
 	start := len(f.buffer)
-	f.buffer = appendPoint(f.buffer, p)
+	f.buffer = appendPoint(f.buffer, p, f.system())
 	return value.Blob(f.buffer[start:])
+}
+
+// geometryColumn returns "" for a table that has no place on a map.
+func (l *layer) geometryColumn() string {
+	if l.shapes != nil {
+		return l.Names[l.shapesAt]
+	}
+	return l.Geometry
 }
 
 // register lists the layer among the file's contents, once its rows are in.
 func (f *features) register(conn *sqlite3.Conn) error {
-	column, all := f.Geometry, &shapes{kind: pointKind}
-	if f.shapes != nil {
-		column, all = f.Names[f.shapesAt], f.shapes
-	}
+	column, all := f.geometryColumn(), cmp.Or(f.shapes, &shapes{kind: pointKind, system: f.system()})
 	if column == "" {
 		return registerAttributes(conn, f.Name)
 	}
-	name, system := value.Text(f.Name), value.Int(wgs84)
+	name, system := value.Text(f.Name), value.Int(int64(all.system))
 	contents := make([]value.Value, 4, 6)
-	if f.least != nil {
-		contents = []value.Value{value.Real(f.least.X), value.Real(f.least.Y), value.Real(f.most.X), value.Real(f.most.Y)}
+	if b := f.extent; b.hasPlaces {
+		contents = []value.Value{value.Real(b.least.X), value.Real(b.least.Y), value.Real(b.most.X), value.Real(b.most.Y)}
 	}
 	return cmp.Or(
+		registerSystem(conn, all.system),
 		run(conn, "INSERT INTO gpkg_contents (min_x, min_y, max_x, max_y, table_name, identifier, srs_id, data_type) VALUES (?1, ?2, ?3, ?4, ?5, ?5, ?6, 'features')",
 			append(contents, name, system)...),
 		run(conn, "INSERT INTO gpkg_geometry_columns VALUES (?, ?, ?, ?, ?, ?)",
@@ -121,11 +122,11 @@ func (f *features) register(conn *sqlite3.Conn) error {
 }
 
 func registerAttributes(conn *sqlite3.Conn, name string) error {
-	return run(conn, "INSERT INTO gpkg_contents (table_name, identifier, data_type) VALUES (?1, ?1, 'attributes')", value.Text(name))
+	return run(conn, "INSERT OR IGNORE INTO gpkg_contents (table_name, identifier, data_type) VALUES (?1, ?1, 'attributes')", value.Text(name))
 }
 
 // findShapes looks for a column of a table without points that holds a layer's geometries, as an import leaves them.
-func (l *layer) findShapes() error {
+func (l *layer) findShapes(note func(setting.Message)) error {
 	for i, t := range l.Types {
 		if t.Kind != value.KindBlob || l.Geometry != "" || l.shapes != nil {
 			continue
@@ -135,7 +136,9 @@ func (l *layer) findShapes() error {
 		if err != nil {
 			return err
 		}
-		if !other && all.count > 0 {
+		if other && all.count > 0 {
+			note(setting.Messagef("%s is no layer, since not all of its column %s holds geometries of one coordinate system", l.Name, l.Names[i]))
+		} else if all.count > 0 {
 			l.shapes, l.shapesAt = all, i
 		}
 	}

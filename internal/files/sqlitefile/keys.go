@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"tabletrail/internal/data/sqltext"
+	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 )
 
@@ -20,7 +21,7 @@ const (
 )
 
 func (w *writer) scatterKeys() error {
-	for i, l := range w.layers {
+	for _, l := range w.layers {
 		if !l.hasSerialKey() || w.IsGeo {
 			continue
 		}
@@ -33,7 +34,7 @@ func (w *writer) scatterKeys() error {
 		err = cmp.Or(
 			run(w.conn, "DELETE FROM sqlite_sequence WHERE name = ?", name),
 			run(w.conn, "INSERT INTO sqlite_sequence VALUES (?, ?)", name, value.Int(max(next, highest))),
-			run(w.conn, l.leapTrigger(fmt.Sprintf("%sleap_%d", ownPrefix, i+1))))
+			run(w.conn, l.leapTrigger(sqltext.Quote(ownPrefix+"leap_"+string(l.ID)))))
 		if err != nil {
 			return err
 		}
@@ -60,4 +61,37 @@ func (l *layer) leapTrigger(name string) string {
   INSERT OR IGNORE INTO %[2]s (%[6]s) VALUES (%[7]s);
   DELETE FROM %[2]s WHERE %[3]s = last_insert_rowid() AND changes() = 1;
 END`, name, table, key, last, int64(mostKey), quoted(slices.Concat(l.Key, others)), strings.Join(values, ", "))
+}
+
+// fillKeys adds a trigger that makes up a key where its default can't, because QGIS or a data frame has written NULL.
+func (w *writer) fillKeys() error {
+	for _, l := range w.layers {
+		var missing, filled []string
+		for _, c := range l.Schema.Columns {
+			if made, name := l.madeUp(c), sqltext.Quote(c.Name); made != "" {
+				missing = append(missing, name+" IS NULL")
+				filled = append(filled, fmt.Sprintf("%[1]s = coalesce(%[1]s, (%s))", name, made))
+			}
+		}
+		if missing == nil {
+			continue
+		}
+		err := run(w.conn, fmt.Sprintf("CREATE TRIGGER %s AFTER INSERT ON %s WHEN NEW.%s BEGIN UPDATE %[2]s SET %[4]s WHERE _rowid_ = NEW._rowid_; END",
+			sqltext.Quote(ownPrefix+"key_"+string(l.ID)), sqltext.Quote(l.Name), strings.Join(missing, " OR NEW."), strings.Join(filled, ", ")))
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// madeUp returns the expression that fills a column of the key, or "" if there is none or SQLite needs none.
+func (l *layer) madeUp(c table.Column) string {
+	switch {
+	case position(l.Key, c.Name) < 0 || l.hasSerialKey() && !l.isGeo:
+		return ""
+	case l.hasSerialKey():
+		return randomInteger
+	}
+	return withoutUUID(c.Default)
 }

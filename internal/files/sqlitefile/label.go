@@ -32,8 +32,12 @@ type label struct {
 	Geometry  string `json:"geometry,omitempty"`
 	Longitude string `json:"longitude,omitempty"`
 	Latitude  string `json:"latitude,omitempty"`
-	Seal      *seal  `json:"seal,omitempty"`
+	// System is the EPSG code of those two. Earlier releases left it out.
+	System int   `json:"system,omitempty"`
+	Seal   *seal `json:"seal,omitempty"`
 }
+
+func (l *label) system() int { return cmp.Or(l.System, WGS84) }
 
 // A seal shows that a table is untouched, without reading its rows. A new file is filled table by table, so each
 // has its root and one run of pages. No row can change unless one of those does.

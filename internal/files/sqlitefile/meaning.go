@@ -60,7 +60,9 @@ func (w *writer) usesExtension(v table.View) (uses bool, err error) {
 func (w *writer) readsTypedText(v table.View, seen map[string]bool) bool {
 	seen[v.Name] = true
 	isTyped := func(t value.Type) bool { return lite.CollationOf(table.Column{Type: t}).OfType() }
-	return slices.ContainsFunc(w.Tables, func(t grid.Table) bool { return slices.ContainsFunc(t.Types, isTyped) && sqltext.Mentions(v.SQL, t.Name) }) ||
+	return slices.ContainsFunc(w.Tables, func(t grid.Table) bool {
+		return slices.ContainsFunc(t.Types, isTyped) && sqltext.Mentions(v.SQL, t.Name)
+	}) ||
 		slices.ContainsFunc(w.Views, func(other table.View) bool {
 			return !seen[other.Name] && sqltext.Mentions(v.SQL, other.Name) && w.readsTypedText(other, seen)
 		})

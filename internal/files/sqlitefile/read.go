@@ -50,7 +50,7 @@ func NewReader(ctx context.Context, in grid.Input) (_ *Reader, err error) {
 	return r, nil
 }
 
-// listTables leaves out those of SQLite, of the GeoPackage standard, of a spatial index and of an export.
+// listTables leaves out those of SQLite, of the GeoPackage standard, of a spatial index, of QGIS and of an export.
 func (r *Reader) listTables() error {
 	prefixes := []string{"sqlite_", "gpkg_", storedPrefix, shapePrefix}
 	var all []string
@@ -64,7 +64,8 @@ func (r *Reader) listTables() error {
 		return nil
 	})
 	r.Tables = slices.DeleteFunc(all, func(name string) bool {
-		return r.labelOf(name) == nil && slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+		isReserved := slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+		return r.labelOf(name) == nil && (isReserved || name == styleTable || name == "qgis_projects")
 	})
 	return err
 }
@@ -149,6 +150,9 @@ func (r *Reader) Table(name string) (*grid.File, error) {
 			for i := range cells {
 				cells[i] = grid.Cell{Value: lite.Column(s, i), Form: grid.Native}
 			}
+			if last := &cells[len(cells)-1]; f.Layer != nil && f.Layer.Geometry != "" {
+				last.Value = withSystem(last.Value, f.Layer.System)
+			}
 			task.Add(1)
 			line++
 			return visit(line, cells)
@@ -212,10 +216,7 @@ func (r *Reader) describeLayer(f *grid.File, name string, l *label) error {
 		layer.Geometry = f.Names[at]
 		f.Names = append(slices.Delete(f.Names, at, at+1), layer.Geometry)
 		f.Types = append(slices.Delete(f.Types, at, at+1), value.Type{Kind: value.KindBlob})
-		if s.ColumnInt64(1) != wgs84 {
-			layer.OtherSystem = fmt.Sprint(s.ColumnInt64(1))
-		}
-		return nil
+		return r.describeSystem(layer, s.ColumnInt(1))
 	})
 }
 
@@ -247,7 +248,7 @@ func (l *label) apply(f *grid.File) error {
 	if !hasGeometry {
 		return nil
 	}
-	f.Point = &grid.Point{Longitude: position(f.Names, l.Longitude), Latitude: position(f.Names, l.Latitude)}
+	f.Point = &grid.Point{Longitude: position(f.Names, l.Longitude), Latitude: position(f.Names, l.Latitude), System: l.system()}
 	f.Names = append(f.Names, l.Geometry)
 	f.Types = append(f.Types, value.Type{Kind: value.KindBlob})
 	if min(f.Point.Longitude, f.Point.Latitude) < 0 {

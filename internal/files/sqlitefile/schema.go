@@ -37,6 +37,7 @@ func newLayer(t grid.Table, isGeo bool) *layer {
 		l.Geometry = unusedName(t.Names, "geom")
 		l.Longitude = t.Names[t.Point.Longitude]
 		l.Latitude = t.Names[t.Point.Latitude]
+		l.System = t.Point.System
 	}
 	return l
 }

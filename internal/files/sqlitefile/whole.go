@@ -53,7 +53,7 @@ func (all Whole) Write(ctx context.Context, path string) (err error) {
 	nameParentColumns(w.layers)
 	steps := []func() error{
 		w.begin, w.surveyTables, w.createTables, func() error { return w.fillTables(ctx) },
-		w.createIndexes, w.scatterKeys, w.watchKeys, w.createViews, w.commit, func() error { return w.writeLabels(path) },
+		w.createIndexes, w.scatterKeys, w.fillKeys, w.addStyles, w.watchKeys, w.createViews, w.commit, func() error { return w.writeLabels(path) },
 	}
 	for _, step := range steps {
 		if err := step(); err != nil {
@@ -84,7 +84,7 @@ func run(conn *sqlite3.Conn, sql string, args ...value.Value) error {
 func (w *writer) begin() error {
 	err := w.conn.Exec("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA foreign_keys = OFF; PRAGMA cache_size = -65536; BEGIN")
 	if err == nil && w.IsGeo {
-		err = w.conn.Exec(geoPackageTables)
+		err = cmp.Or(w.conn.Exec(geoPackageTables), registerSystem(w.conn, WGS84))
 	}
 	return err
 }
@@ -93,7 +93,7 @@ func (w *writer) commit() error { return w.conn.Exec("COMMIT") }
 
 func (w *writer) surveyTables() error {
 	for i := 0; i < len(w.layers) && w.IsGeo; i++ {
-		if err := cmp.Or(w.layers[i].findShapes(), w.layers[i].findExactTimes()); err != nil {
+		if err := cmp.Or(w.layers[i].findShapes(w.Note), w.layers[i].findExactTimes()); err != nil {
 			return err
 		}
 	}
