@@ -3,7 +3,7 @@
 **Partly replaced by [decisions.md](decisions.md).** A split no longer lists unknown cells or puts a decided row back, and only `main` at home splits work. The open question at the end is settled in [ledger.md](ledger.md).
 
 One clashing cell used to keep a laptop's whole backlog from everyone, and everyone's work from that laptop, until a curator acted. The backlog is
-now split by two commits: H puts the held rows back and lands, and R writes them again and waits. docs/protocol.md has the picture.
+now split by two commits: H puts the held rows back and lands, and R writes them again and waits. docs/inside/protocol.md has the picture.
 Timings are from a shared 32-core machine at a load of about 100.
 
 ## What it is worth

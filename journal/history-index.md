@@ -1,6 +1,6 @@
 # One index of the graph, and one walk
 
-Figures are CPU seconds of single runs on a shared machine at a load of 35 to 100, in surveys that `lab age` made. [The docs](../docs/history-index.md) describe the result.
+Figures are CPU seconds of single runs on a shared machine at a load of 35 to 100, in surveys that `lab age` made. [The docs](../docs/inside/history-index.md) describe the result.
 
 ## The problem
 

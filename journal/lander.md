@@ -25,7 +25,7 @@ One batch waits for a swap, the next is uploaded, and a third takes entries unti
 We also thought of putting several batches in one record. That needs rules for verdicts that a later batch overturns, and larger batches share more leaves anyway.
 
 These are p99s of the wait until the host has merged a laptop's work, closed or not, in seconds. Each is one seed of `lab simulate storm -- -behind 1000 -lids 0.9`, at 15 ms a merge.
-The last column also has [the pack as its own ticket](../docs/protocol.md#sync), a candidate that names a laptop which offers, and a truer pool of connections in the simulation.
+The last column also has [the pack as its own ticket](../docs/inside/protocol.md#sync), a candidate that names a laptop which offers, and a truer pool of connections in the simulation.
 
 | storm | batches of 32 | growing batches | and offers heard |
 | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # A large entry beside the queue
 
-docs/protocol.md has the rules, under "A large entry".
+docs/inside/protocol.md has the rules, under "A large entry".
 
 ## The problem
 

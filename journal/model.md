@@ -10,7 +10,7 @@ Nothing said what a right merge is, apart from the merge.
 **A second merge was rejected.** It would have to say where the clashes are, so it would repeat the product's rules and their mistakes, and change with them.
 
 **The model knows facts and events, and demands only safety.** Rows have true names. Each value is used once, and each sighting is a power of four, so a table shows where everything in it came from.
-Where the latest events to touch a fact agree, the tables must agree with them. [The manual](../docs/merge-model.md) has the rest. A wider clash never fails it, so the merge could be simplified under it.
+Where the latest events to touch a fact agree, the tables must agree with them. [The manual](../docs/inside/merge-model.md) has the rest. A wider clash never fails it, so the merge could be simplified under it.
 A second list says what must not clash.
 
 **It drives the real program**, through the Go package and SQL, with a folder as the host. That costs about 0.1 s of CPU a story. In a profile, system calls took a quarter of that and nothing else stood out.
@@ -91,7 +91,7 @@ The large holes were not among those. They had been there from the start, or had
 | One listed definition, or one listed relative, hid any row that `trail_held` lacked. | Each row must be listed. |
 | An emptied cell was no fact, so a merge could silently prefer a value to it. | That is the failure `picked`. |
 | Keys, types and `NOT NULL` were no facts, and nobody looked at what `restore` or `undo` gave. | All are checked. |
-| Nothing counted clashes or refusals. | A sweep has [limits](../docs/merge-model.md#how-much-it-checks) on both. |
+| Nothing counted clashes or refusals. | A sweep has [limits](../docs/inside/merge-model.md#how-much-it-checks) on both. |
 
 The excuse for labels had hidden a wrong answer: `resolve --theirs` removed a row that no conflict row had shown.
 

@@ -6,7 +6,7 @@ Three of the last were serious. A laptop could start a new log over saved work (
 
 ## The decision
 
-One place judges. A side branch is a pull and a push, a copy or a former home takes no work, and a `main` that the home has lost either goes back whole or waits whole. [The protocol](../docs/protocol.md#a-lost-main) has the rules.
+One place judges. A side branch is a pull and a push, a copy or a former home takes no work, and a `main` that the home has lost either goes back whole or waits whole. [The protocol](../docs/inside/protocol.md#a-lost-main) has the rules.
 
 It works because any revocation or new lock makes the two `main`s differ in their rules or members, and that always ends in a review. The first commit of it took out 2,125 lines of the program and added 1,407.
 

@@ -10,7 +10,7 @@ went without a ticket, one to a swap.
 
 | option | saved, 1,000 behind | cost elsewhere |
 | --- | --- | --- |
-| Catch up faster, and keep saving as merging | at best the link's time: over 4 s on the field link, and 3 minutes on EDGE | none, and it is [worth doing anyway](../docs/protocol.md) |
+| Catch up faster, and keep saving as merging | at best the link's time: over 4 s on the field link, and 3 minutes on EDGE | none, and it is [worth doing anyway](../docs/inside/protocol.md) |
 | Push a branch for each laptop, and merge those later | one swap for each laptop | 300 rivals for one file, and 1,200 refs in every fetch |
 | Call a posted ticket saved | 0.7 s | untrue: no swap names it, so cleanup or a restore may lose it |
 | **Queue tickets in the log, and merge behind** | **1.2 s** | a second swap for each sync; about 100 bytes more in the log; a lander that has caught up must be found |

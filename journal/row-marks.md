@@ -1,6 +1,6 @@
 # A row carries its identity
 
-This replaces the record that [moves.md](moves.md), [refills.md](refills.md) and [revivals.md](revivals.md) describe. docs/format.md has the bytes.
+This replaces the record that [moves.md](moves.md), [refills.md](refills.md) and [revivals.md](revivals.md) describe. docs/inside/format.md has the bytes.
 
 ## The problem
 

@@ -9,7 +9,7 @@ Every time below is from a shared 32-core machine whose load was between 40 and 
 
 ## The benchmark
 
-[`lab mornings`](../docs/fleet.md#a-season-on-one-laptop) writes a host once, and takes any build through it by replacing the manifest. Playing 31,000 syncs with real laptops would take hours, so a generator writes the commits.
+[`lab mornings`](../docs/inside/fleet.md#a-season-on-one-laptop) writes a host once, and takes any build through it by replacing the manifest. Playing 31,000 syncs with real laptops would take hours, so a generator writes the commits.
 It could drift from the product, as the study's did: that one had no row marks, no signatures, and no backlog that forked before the last sync. So a test has the product write and merge the generated commits again, and compares their trees and fields.
 
 Two things needed care. A copy of the home is a carrier, and a laptop that syncs with a carrier keeps no index of history, which would have flattered it. So the laptop clones through a link to the real folder, and the copy then takes the link's place.

@@ -1,5 +1,5 @@
 // Package format encodes and decodes what a host holds: the manifest, the records of its log, index files, packs and
-// the names of tickets. It does no I/O, and trusts no byte that it reads. docs/format.md has the layouts.
+// the names of tickets. It does no I/O, and trusts no byte that it reads. docs/inside/format.md has the layouts.
 package format
 
 import (

@@ -1,4 +1,4 @@
-// Package ship moves the bytes of FILE cells between a laptop and its hosts. docs/protocol.md has the rules.
+// Package ship moves the bytes of FILE cells between a laptop and its hosts. docs/inside/protocol.md has the rules.
 //
 // Rows never wait for it: Send runs once they are saved. It uploads the files that the laptop owes, a shipment at a
 // time, and has a swap name each shipment once it is whole. Every laptop learns eight bytes of each file's hash from

@@ -1,5 +1,5 @@
 // Package upkeep looks after a host: it cleans up, joins small files, writes snapshots, verifies, repairs and recovers.
-// docs/protocol.md has the rules that make each of those safe beside any other command.
+// docs/inside/protocol.md has the rules that make each of those safe beside any other command.
 package upkeep
 
 import (

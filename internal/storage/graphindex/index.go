@@ -12,7 +12,7 @@
 // The row is cut into stretches. Once a stretch is full it gets marks: numbers that the caller gives to each node, and
 // by which the few nodes that matter to a question are found without reading the rest.
 //
-// An index is four trees under one chunk, and never changes. docs/format.md has the bytes.
+// An index is four trees under one chunk, and never changes. docs/inside/format.md has the bytes.
 package graphindex
 
 import (

@@ -23,5 +23,5 @@
 //  6. A chunk may be stored as a patch of one that is stored whole. Whatever keeps or publishes a patch keeps a whole
 //     copy of that base, so of two copies the whole one stays.
 //
-// docs/format.md has the bytes.
+// docs/inside/format.md has the bytes.
 package store

@@ -10,5 +10,5 @@
 // history independence for cheap scattered writes.
 //
 // The node layout (node.go) and the boundary rule (boundary.go) decide every hash, and laptops rebuild each
-// other's trees from edits, so both are part of the stored format. See docs/format.md.
+// other's trees from edits, so both are part of the stored format. See docs/inside/format.md.
 package tree

@@ -9,7 +9,7 @@ import (
 	"tabletrail/internal/storage/chunk"
 )
 
-// This file builds a tree in the plainest way that docs/format.md allows, and shares no code with the package.
+// This file builds a tree in the plainest way that docs/inside/format.md allows, and shares no code with the package.
 
 type referenceEntry struct {
 	key        string

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Ana's saved sync clashes in 40,000 rows. Tom lands it, and must upload the commits that hold those rows, at 15 kB/s.
-# Ben, on a fast link, then syncs one row. A lander that only waits for its link is to hand over (docs/protocol.md says so of downloads).
+# Ben, on a fast link, then syncs one row. A lander that only waits for its link is to hand over (docs/inside/protocol.md says so of downloads).
 # Right: Ben's row is merged within 30 s. CONTROL=1: Tom's program is paused once that upload has begun.
 . "$(dirname "$0")/lib.sh"
 serve

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Ana syncs a change of 150,000 rows over a satellite link, whose round trip is 0.7 s. The office, on a fast link, pushes one new
-# row about every second. A push is to wait for the last round of a large entry's merge (docs/protocol.md).
+# row about every second. A push is to wait for the last round of a large entry's merge (docs/inside/protocol.md).
 # Right: her sync is merged within 35 s, while the pushes go on. CONTROL=1: her round trip is 0.4 s.
 . "$(dirname "$0")/lib.sh"
 serve

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Tom is the lander, on a link with a round trip of 0.2 s and 50 kB/s down. The office pushes a side branch of 3 MB.
-# Ben, on a fast link, then syncs one row of main. A lander "that has only waited for downloads for 5 s" hands over (docs/protocol.md).
+# Ben, on a fast link, then syncs one row of main. A lander "that has only waited for downloads for 5 s" hands over (docs/inside/protocol.md).
 # Right: Ben's row is merged within 30 s. CONTROL=1: the office sends that branch with sync, and so through the queue.
 . "$(dirname "$0")/lib.sh"
 serve

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# A team names its server in AWS_ENDPOINT_URL, as docs/bucket-server.md shows. The server is lost, and the backup is uploaded to a new one.
+# A team names its server in AWS_ENDPOINT_URL, as docs/inside/bucket-server.md shows. The server is lost, and the backup is uploaded to a new one.
 # The curator changes the variable, and gives the four commands of docs/guides/backups.md, "Restoring at a new address".
 # Expected: they work, and a new clone has the row from after the backup. CONTROL=1: the endpoints are given with --endpoint.
 . "$(dirname "$0")/../hosts/lib.sh"

@@ -1,7 +1,7 @@
 // Package column compresses sequences of bytes, of numbers and of cells, each in whichever of a few ways is the smallest.
 //
 // All that is written goes to one of two parts. The head has the counts, the choices and short runs of text, and is compressed
-// as a whole. The body has what is compressed already, or can't be. docs/format.md has the bytes.
+// as a whole. The body has what is compressed already, or can't be. docs/inside/format.md has the bytes.
 //
 // A reader must ask for the same sequences in the same order. It trusts nothing: after a fault it returns zeros, and End
 // reports it. All its memory comes out of one budget.

@@ -1,5 +1,5 @@
 /*
- * A model of sync's queue, for the Spin model checker. docs/protocol.md has the rules in words, and .ci/model runs it.
+ * A model of sync's queue, for the Spin model checker. docs/inside/protocol.md has the rules in words, and .ci/model runs it.
  *
  * With every rule in place, no history breaks a promise. Each name below that starts with NO_ is a switch that takes
  * one rule out, and some history then does. To see it, in an empty folder with a copy of this file:

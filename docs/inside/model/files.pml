@@ -1,5 +1,5 @@
 /*
- * A model of how the bytes of a FILE cell reach a host, for the Spin model checker. docs/protocol.md has the rules in
+ * A model of how the bytes of a FILE cell reach a host, for the Spin model checker. docs/inside/protocol.md has the rules in
  * words, and .ci/model runs it. As in queue.pml, each name that starts with NO_ takes one rule out.
  *
  * The world. A laptop whose rows are saved has one file to send. Its shipment is a list and a piece, and it may
