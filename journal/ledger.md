@@ -46,6 +46,16 @@ by whether the two decisions had been merged first. Both are safe. So a cell mus
 
 "Never" is kept as wide as the program allows, since a wide "may" would hide needless holds. docs/promises.md lists where it had to give way.
 
+The program asks more widely where histories are tangled, and the ledger allows it that in these cases alone:
+
+| a cell may also clash if | example |
+| --- | --- |
+| its base is unknown | Both laptops have merged two versions that clash there. |
+| a merge by hand, or a review, brings a hold | Lou merges `main` into `lab`, which has a row that `main` holds back. He is asked if `lab` has changed that row since. If not, it leaves `lab` too, until a review takes it. |
+| one side went on with a held row before it heard of the hold | Ben adds to a count in his held row, and that meets the commit which writes the row again. |
+| a rejection meets a side that has part of the rejected work | Ines rejects Ben's week, of which `lab` has Monday. Every row of that week may be asked about. |
+| an acceptance meets a decision in the same table | Tom accepts a branch's new species, while Ines settles a clash over another. |
+
 ## Wrong guesses
 
 Each showed as a false alarm in the simulation, within a few hundred seeds.

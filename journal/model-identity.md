@@ -109,6 +109,26 @@ The first rows are of a merge that was half built. The commits are those of the 
 No sweep of 100,000 has yet been clean on this merge. The 27,005 clean stories were luck: the next sweep failed one story in 9,000.
 One from 340,000,001 was cut off without a count, and had no failure by then.
 
+## The shares of a sweep
+
+A merge could pass by clashing everywhere. So a sweep prints these shares, and fails if one passes its limit.
+
+| share | in a sweep of 100,000 | limit |
+| --- | --- | --- |
+| syncs that hold work | 16% | 20% |
+| merges that clash | 31% | 40% |
+| clashes that are about a whole table | 23% | 35% |
+| the same, in stories that alter no table | 0% | 1% |
+| answers of `theirs` that are refused | 0% | 5% |
+| edits that are refused | 3% | 6% |
+| imports, restores and reverts that are refused | 5% to 6% | 20% |
+| `undo` and `review --reject` that are refused | 47% | 70% |
+| facts that an answer has settled | 12% | 18% |
+| facts that may be either way | 2.5% | 5% |
+
+The last two count the facts that a story has touched, at its end. The other 86% must be just as people's edits left them.
+The stories are made to clash, and often try to undo what is synced. So these shares say nothing about a real survey.
+
 ## What the late sweeps found
 
 These were faults of the product.

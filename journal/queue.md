@@ -54,7 +54,7 @@ a batch spends 5 ms on each entry in turn, and 3.5 ms for each in building, reco
 | Starting a lander's downloads of tickets before it has caught up | gained nothing in six simulated storms | not kept |
 
 A reading of the first version against the design's rules, by a model that had not written it, gave nine faults where queued work met cleanup, a restored host or a failed retry.
-Each is now a test in `internal/remote/queue_faults_test.go` or `queue_upkeep_test.go`. The [model](../docs/promises.md#the-model-of-the-queue) and the simulation each catch the removal of every rule.
+Each is now a test in `internal/remote/queue_faults_test.go` or `queue_upkeep_test.go`. The [model](../docs/inside/checks.md#the-model-of-the-queue) and the simulation each catch the removal of every rule.
 
 ## Figures
 
