@@ -44,7 +44,7 @@ The value is what remains, less what a later write had seen.
 The first plan was to predict each clash exactly. That can't be done from the history alone. If Ines and Tom both keep `ann` and Eve then edits Ines's version, a three-way merge clashes or not
 by whether the two decisions had been merged first. Both are safe. So a cell must clash, must never, or may. Where it may, the value is still fixed if nobody is asked.
 
-"Never" is kept as wide as the program allows, since a wide "may" would hide needless holds. docs/promises.md lists where it had to give way.
+"Never" is kept as wide as the program allows, since a wide "may" would hide needless holds.
 
 The program asks more widely where histories are tangled, and the ledger allows it that in these cases alone:
 
