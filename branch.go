@@ -30,6 +30,7 @@ func (db *DB) DeleteBranch(ctx context.Context, name string, force bool) error {
 
 // Switch makes another branch the current one. With create, it makes the branch first, at the current commit.
 func (db *DB) Switch(ctx context.Context, branch string, create bool) error {
+	defer db.links().Refresh(ctx)
 	return db.repo.Edit(ctx, func(w *repo.Work) error {
 		if create {
 			if err := w.AddBranch(branch, w.Head); err != nil {

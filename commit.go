@@ -36,15 +36,17 @@ func (n RowCounts) String() string {
 	return committing.DescribeRows(table.Counts(n))
 }
 
-// Commit commits every change, and ends an open merge. The commit is on disk when it returns. The error may wrap
-// ErrNothingToCommit or ErrConflicts.
+// Commit commits every change, also those in linked files, and ends an open merge. The commit is on disk when it returns.
+// The error may wrap ErrNothingToCommit or ErrConflicts.
 func (db *DB) Commit(ctx context.Context, message string) (CommitResult, error) {
-	return commitResult(committing.Commit(ctx, db.laptop, message, func(*repo.Work) error { return nil }))
+	defer db.links().Refresh(ctx)
+	return commitResult(db.links().Commit(ctx, message))
 }
 
 // CommitVersion is Commit for a caller that has shown someone a Status: it commits that Version and no other.
 // The error wraps ErrStale if anything has changed since.
 func (db *DB) CommitVersion(ctx context.Context, message, version string) (CommitResult, error) {
+	defer db.links().Refresh(ctx)
 	return commitResult(committing.Commit(ctx, db.laptop, message, func(w *repo.Work) error { return w.RequireVersion(version) }))
 }
 
@@ -97,6 +99,7 @@ type UndoResult struct {
 //
 // The error wraps ErrCannotUndo if a commit may have left this copy, or if another branch or a tag holds it.
 func (db *DB) Undo(ctx context.Context, o UndoOptions) (result UndoResult, err error) {
+	defer db.links().Refresh(ctx)
 	if o.Commits < 0 {
 		return result, fmt.Errorf("%d is no number of commits", o.Commits)
 	}

@@ -39,6 +39,9 @@ type DB struct {
 	// NeedsName, if it is set before first use, decides whether a commit is refused that would be signed with a login
 	// which many people have, such as root. It is told whether the database has a remote.
 	NeedsName func(shared bool) bool
+	// Linked, if it is set before first use, is told whenever a linked file's edits are taken in, it is refreshed, or either
+	// can't be done. The call that tried goes on all the same.
+	Linked func(Link)
 
 	repo        *repo.Repo
 	laptop      *laptop.Laptop

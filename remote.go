@@ -157,6 +157,7 @@ func (db *DB) Queued(remote string) (int, error) {
 // Pull fetches, and merges a remote's branch into the current one, which an empty name stands for. Unlike Sync, it
 // brings a clash to this copy.
 func (db *DB) Pull(ctx context.Context, remote, branch string) (MergeResult, error) {
+	defer db.links().Refresh(ctx)
 	return mergeResult(committing.Pull(ctx, db.laptop, remote, branch))
 }
 

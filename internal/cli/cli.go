@@ -74,6 +74,7 @@ func (a *app) inDB(run func(context.Context, *tabletrail.DB, []string) error) fu
 			a.tell("%s", note)
 		}
 		db.NeedsName = a.needsName
+		db.Linked = a.tellLink
 		err = errors.Join(run(cmd.Context(), db, args), late(db.CloseContext(cmd.Context())))
 		if db.Changed() && cmd.Name() != "sync" { // whose code tells of the host, and which is safe to repeat
 			return late(err)

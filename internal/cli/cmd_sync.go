@@ -138,6 +138,7 @@ func (a *app) watch(ctx context.Context, o tabletrail.WatchOptions, run func(con
 		Land:    o.Land,
 		AtStart: true,
 		Sync: func(ctx context.Context, db *tabletrail.DB, o tabletrail.SyncOptions) error {
+			db.Linked = a.tellLink
 			err := run(ctx, db, o)
 			if err == nil || errors.Is(err, errInReview) || errors.Is(err, errWaitsOnCarrier) { // it is saved
 				told = ""

@@ -28,7 +28,7 @@ func (a *app) groups() []group {
 		}},
 		{"Every day", list{
 			a.uiCommand(), a.importCommand(), a.exportCommand(), a.sqlCommand(), a.statusCommand(), a.commitCommand(), a.syncCommand(),
-			a.filesCommand(),
+			a.linkCommand(), a.filesCommand(),
 		}},
 		{"Look", list{
 			a.tablesCommand(), a.schemaCommand(), a.diffCommand(), a.logCommand(), a.showCommand(), a.blameCommand(), a.hashCommand(),

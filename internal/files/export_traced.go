@@ -71,7 +71,7 @@ func (e *exporter) labelResult(ctx context.Context, result *grid.Table, sources 
 			return visit(labelled)
 		})
 	}
-	addLabelColumn(result)
+	result.AddLabelColumn()
 	return nil
 }
 

@@ -14,6 +14,7 @@ import (
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/grid"
+	"tabletrail/internal/files/linked"
 	"tabletrail/internal/files/origin"
 	"tabletrail/internal/files/setting"
 	"tabletrail/internal/files/sqlitefile"
@@ -69,6 +70,11 @@ func (j *wholeImport) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer j.file.Close()
+	if file, err := linked.Travelled(j.file.Conn()); err == nil {
+		return j.takeLinked(ctx, file)
+	} else if !errors.Is(err, linked.ErrNotLinked) {
+		return err
+	}
 	exported := j.file.Exported()
 	if len(exported) == 0 {
 		return errNotWhole

@@ -2,12 +2,10 @@ package files
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"hash/maphash"
 	"math"
 	"slices"
-	"strconv"
 	"sync"
 
 	"tabletrail/internal/data/table"
@@ -151,7 +149,7 @@ func (r *pointReader) hash(key []byte, p sqlitefile.Place) uint64 {
 
 // settle gives a row's columns the place of its point, if that is the one that was edited. key is the exported row's.
 func (r *pointReader) settle(row []value.Value, key []byte, geometry value.Value) error {
-	longitude, latitude, err := r.columnsOf(geometry)
+	longitude, latitude, err := sqlitefile.PointAs(geometry, r.Point.System, r.layout.Columns[r.x].Type, r.layout.Columns[r.y].Type)
 	point, columns := r.placeOf(longitude, latitude), r.placeOf(row[r.x], row[r.y])
 	if err != nil || point == columns {
 		return err
@@ -177,20 +175,9 @@ func (r *pointReader) settle(row []value.Value, key []byte, geometry value.Value
 	return nil
 }
 
-// columnsOf returns a point as the two columns would hold it.
-func (r *pointReader) columnsOf(geometry value.Value) (longitude, latitude value.Value, err error) {
-	p, ok, err := sqlitefile.ReadPoint(geometry, r.Point.System)
-	if !ok {
-		return longitude, latitude, err
-	}
-	longitude, xErr := degreesAs(r.layout.Columns[r.x].Type, p.X)
-	latitude, yErr := degreesAs(r.layout.Columns[r.y].Type, p.Y)
-	return longitude, latitude, errors.Join(xErr, yErr)
-}
-
-func degreesAs(t value.Type, degrees float64) (value.Value, error) {
-	if t.Kind == value.KindDecimal && t.Size > 0 || t.Class() == value.ClassInt {
-		return t.Parse(strconv.AppendFloat(nil, degrees, 'f', t.Scale, 64))
-	}
-	return t.Coerce(value.Real(degrees))
+// pointsThatFit returns those of the user's points for which some table has the columns.
+func (e *exporter) pointsThatFit() []Point {
+	return slices.DeleteFunc(slices.Clone(e.Points), func(p Point) bool {
+		return !slices.ContainsFunc(e.tables, func(t grid.Table) bool { return p.in(t) != nil })
+	})
 }

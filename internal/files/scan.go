@@ -29,16 +29,12 @@ type tableScan struct {
 
 // gridOf returns a table as the formats take it. labels may be nil.
 func gridOf(ctx context.Context, t table.Table, labels *origin.Labeller) (g grid.Table, err error) {
-	g = grid.Table{Name: t.Name, Key: t.Names(t.KeyColumns), Schema: &t.Schema}
+	g = grid.Of(t.Layout)
 	if g.Count, err = t.Rows.Count(); err != nil {
 		return g, err
 	}
-	for _, c := range t.Columns {
-		g.Names = append(g.Names, c.Name)
-		g.Types = append(g.Types, c.Type)
-	}
 	if labels != nil {
-		addLabelColumn(&g)
+		g.AddLabelColumn()
 	}
 	start := func() *tableScan {
 		return &tableScan{Table: t, ctx: ctx, count: g.Count, labels: labels, task: progress.Start(ctx, "exporting "+t.Name, progress.Rows, g.Count)}
@@ -54,18 +50,6 @@ func gridOf(ctx context.Context, t table.Table, labels *origin.Labeller) (g grid
 		return s.print(w, appendRow)
 	}
 	return g, nil
-}
-
-// addLabelColumn gives a table one more column, which its rows must then have.
-func addLabelColumn(g *grid.Table) {
-	text := value.Type{Kind: value.KindText}
-	g.HasLabels = true
-	g.Names = append(g.Names, grid.LabelColumn)
-	g.Types = append(g.Types, text)
-	if g.Schema != nil {
-		g.Schema = new(g.Schema.Clone())
-		g.Schema.Columns = append(g.Schema.Columns, table.Column{Name: grid.LabelColumn, Type: text})
-	}
 }
 
 // between visits the rows from one key up to another. A nil key is no bound.

@@ -14,6 +14,7 @@ const (
 	TagImportUndone Tag = 18 // a revert or a restore took an import back
 	TagDownload     Tag = 94 // what was new in a download of a source; package files reads it
 	TagGuessed      Tag = 95 // the types that an import guessed for a table's columns
+	TagLinked       Tag = 96 // which edits of a linked file's table it took in; package linked reads it
 )
 
 // MostSampled is how many rows an Import's Sample names.

@@ -17,13 +17,18 @@ type Series struct {
 
 // NewSeries returns a series that starts at a random place.
 func NewSeries() (s Series) {
-	const least, span = 100_000_000_000_000, 899_000_000_000_000
 	var seed [14]byte
 	rand.Read(seed[:])
 	binary.BigEndian.PutUint64(s.hidden[:], uint64(time.Now().UnixMilli())<<16)
 	copy(s.hidden[6:], seed[8:])
-	s.integer = least + int64(binary.LittleEndian.Uint64(seed[:])%span)
+	s.integer = IntegerKeyFrom(binary.LittleEndian.Uint64(seed[:]))
 	return s
+}
+
+// IntegerKeyFrom turns a random number into a key of 15 digits.
+func IntegerKeyFrom(chance uint64) int64 {
+	const least, span = 100_000_000_000_000, 899_000_000_000_000
+	return least + int64(chance%span)
 }
 
 // Integer returns key n, of 15 digits: all that a spreadsheet keeps.

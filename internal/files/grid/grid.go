@@ -201,3 +201,25 @@ func Show(text []byte) string {
 	}
 	return fmt.Sprintf("%q", text)
 }
+
+// Of returns one of the database's tables, without its rows.
+func Of(l *table.Layout) Table {
+	t := Table{Name: l.Name, Key: l.Names(l.KeyColumns), Schema: &l.Schema}
+	for _, c := range l.Columns {
+		t.Names = append(t.Names, c.Name)
+		t.Types = append(t.Types, c.Type)
+	}
+	return t
+}
+
+// AddLabelColumn gives a table one more column, which its rows must then have.
+func (t *Table) AddLabelColumn() {
+	text := value.Type{Kind: value.KindText}
+	t.HasLabels = true
+	t.Names = append(t.Names, LabelColumn)
+	t.Types = append(t.Types, text)
+	if t.Schema != nil {
+		t.Schema = new(t.Schema.Clone())
+		t.Schema.Columns = append(t.Schema.Columns, table.Column{Name: LabelColumn, Type: text})
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strconv"
 
 	"tabletrail/internal/data/value"
 )
@@ -124,6 +125,24 @@ func ReadPoint(v value.Value, system int) (p Place, ok bool, err error) {
 		return p, false, fmt.Errorf("the point is at %v, %v, which are no degrees of WGS 84", p.X, p.Y)
 	}
 	return p, p.isIn(system), nil
+}
+
+// PointAs returns a point as columns of two types would hold it.
+func PointAs(geometry value.Value, system int, x, y value.Type) (longitude, latitude value.Value, err error) {
+	p, ok, err := ReadPoint(geometry, system)
+	if !ok {
+		return longitude, latitude, err
+	}
+	longitude, xErr := degreesAs(x, p.X)
+	latitude, yErr := degreesAs(y, p.Y)
+	return longitude, latitude, errors.Join(xErr, yErr)
+}
+
+func degreesAs(t value.Type, degrees float64) (value.Value, error) {
+	if t.Kind == value.KindDecimal && t.Size > 0 || t.Class() == value.ClassInt {
+		return t.Parse(strconv.AppendFloat(nil, degrees, 'f', t.Scale, 64))
+	}
+	return t.Coerce(value.Real(degrees))
 }
 
 // shapes sum up a column of geometries, as a GeoPackage declares it.

@@ -47,21 +47,26 @@ type features struct {
 
 func (f *features) rows(visit func([]value.Value) error) error {
 	return f.Rows(func(row []value.Value) error {
-		f.row = append(f.row[:0], row...)
-		f.buffer = f.buffer[:0]
-		for i, t := range f.Types {
-			if t.Kind == value.KindTimestamp && !row[i].IsNull() {
-				f.row[i] = f.instant(row[i].Bytes(), f.exact[i])
-			}
-		}
-		if f.Geometry != "" {
-			f.row = append(f.row, f.point(row[f.Point.Longitude], row[f.Point.Latitude]))
-		}
+		f.spell(row)
 		if f.ids != nil {
 			f.row = append(f.row, f.ids.of(f.row))
 		}
 		return visit(f.row)
 	})
+}
+
+func (f *features) spell(row []value.Value) []value.Value {
+	f.row = append(f.row[:0], row...)
+	f.buffer = f.buffer[:0]
+	for i, t := range f.Types {
+		if t.Kind == value.KindTimestamp && !row[i].IsNull() {
+			f.row[i] = f.instant(row[i].Bytes(), f.exact[i])
+		}
+	}
+	if f.Geometry != "" {
+		f.row = append(f.row, f.point(row[f.Point.Longitude], row[f.Point.Latitude]))
+	}
+	return f.row
 }
 
 const toMilliseconds = ".000"
@@ -148,6 +153,16 @@ func (l *layer) findShapes(note func(setting.Message)) error {
 // findExactTimes finds the timestamps that tell rows apart by more than milliseconds, as any may in a table without a
 // key. They are written whole, as text.
 func (l *layer) findExactTimes() (err error) {
+	for i := 0; i < len(l.Names) && err == nil; i++ {
+		if l.Types[i].Kind == value.KindTimestamp && l.identifies(i) {
+			l.exact[i], err = l.hasRow(func(row []value.Value) bool { return isFine(row[i].Bytes()) })
+		}
+	}
+	return err
+}
+
+// identifies reports whether a column may tell rows apart.
+func (l *layer) identifies(i int) bool {
 	identifying := slices.Clone(l.Key)
 	for _, fk := range l.Schema.ForeignKeys {
 		identifying = append(identifying, fk.Columns...)
@@ -155,12 +170,7 @@ func (l *layer) findExactTimes() (err error) {
 	for _, index := range slices.DeleteFunc(slices.Clone(l.Schema.Indexes), func(index table.Index) bool { return !index.Unique }) {
 		identifying = append(identifying, index.Columns...)
 	}
-	for i := 0; i < len(l.Names) && err == nil; i++ {
-		if l.Types[i].Kind == value.KindTimestamp && (len(l.Key) == 0 || position(identifying, l.Names[i]) >= 0) {
-			l.exact[i], err = l.hasRow(func(row []value.Value) bool { return isFine(row[i].Bytes()) })
-		}
-	}
-	return err
+	return len(l.Key) == 0 || position(identifying, l.Names[i]) >= 0
 }
 
 // hasRow reads the rows up to the first that is wanted.

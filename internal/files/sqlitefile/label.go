@@ -55,7 +55,7 @@ func (w *writer) withPages(fill func() error) (*seal, error) {
 	if err := cmp.Or(freeErr, fromErr); err != nil {
 		return nil, err
 	}
-	if err := fill(); err != nil || free > 0 {
+	if err := fill(); err != nil || free > 0 || w.Logged {
 		return nil, err
 	}
 	to, err := number(w.conn, "PRAGMA page_count")

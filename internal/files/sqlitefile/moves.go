@@ -20,7 +20,7 @@ func moveTrigger(name string) string { return moveTable + "_in_" + name }
 
 func (w *writer) watchKeys() error {
 	for _, l := range w.layers {
-		if l.HasLabels || len(l.Key) == 0 || w.IsGeo {
+		if l.HasLabels || len(l.Key) == 0 || w.IsGeo || w.Logged {
 			continue
 		}
 		if err := w.conn.Exec("CREATE TABLE IF NOT EXISTS " + moveTable + " (name TEXT NOT NULL, was, now);" + l.moveTriggers()); err != nil {

@@ -52,13 +52,13 @@ func NewReader(ctx context.Context, in grid.Input) (_ *Reader, err error) {
 
 // listTables leaves out those of SQLite, of the GeoPackage standard, of a spatial index, of QGIS and of an export.
 func (r *Reader) listTables() error {
-	prefixes := []string{"sqlite_", "gpkg_", storedPrefix, shapePrefix}
+	prefixes := []string{"sqlite_", "gpkg_", ownPrefix}
 	var all []string
 	err := each(r.conn, "SELECT name, sql LIKE 'CREATE VIRTUAL TABLE % USING rtree%' FROM sqlite_schema WHERE type = 'table'", func(s *sqlite3.Stmt) error {
 		name := s.ColumnText(0)
 		if s.ColumnBool(1) {
 			prefixes = append(prefixes, name+"_node", name+"_rowid", name+"_parent")
-		} else if name != labelTable && name != moveTable {
+		} else {
 			all = append(all, name)
 		}
 		return nil

@@ -22,6 +22,8 @@ import (
 type Whole struct {
 	// IsGeo makes it a GeoPackage.
 	IsGeo bool
+	// Logged says that the file will get a log of its edits.
+	Logged bool
 	// Replaces is the path that the file will have, if that is known.
 	Replaces string
 	Tables   []grid.Table
@@ -41,16 +43,12 @@ type writer struct {
 
 // Write fills the file at path, which is empty or missing. After an error it is of no use.
 func (all Whole) Write(ctx context.Context, path string) (err error) {
-	w := &writer{Whole: all}
+	w := all.writerOn(nil)
 	if w.conn, err = lite.Connect(ctx, fileAddress(path, "mode=rwc")); err != nil {
 		return plain(err)
 	}
 	defer lite.Close(w.conn)
 	w.conn.SetInterrupt(ctx)
-	for _, t := range all.Tables {
-		w.layers = append(w.layers, newLayer(t, all.IsGeo))
-	}
-	nameParentColumns(w.layers)
 	steps := []func() error{
 		w.begin, w.surveyTables, w.createTables, func() error { return w.fillTables(ctx) },
 		w.createIndexes, w.scatterKeys, w.fillKeys, w.addStyles, w.watchKeys, w.createViews, w.commit, func() error { return w.writeLabels(path) },
@@ -102,8 +100,8 @@ func (w *writer) surveyTables() error {
 
 func (w *writer) createTables() error {
 	var names []string
-	for _, l := range w.layers {
-		names = append(names, l.Name)
+	for _, t := range w.Tables {
+		names = append(names, t.Name)
 	}
 	for _, l := range w.layers {
 		if err := run(w.conn, l.create(names)); err != nil {

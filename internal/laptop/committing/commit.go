@@ -27,9 +27,15 @@ type Result struct {
 }
 
 // Commit commits every change and ends an open merge, unless check refuses the work.
-func Commit(ctx context.Context, l *laptop.Laptop, message string, check func(*repo.Work) error) (result Result, err error) {
+func Commit(ctx context.Context, l *laptop.Laptop, message string, check func(*repo.Work) error) (Result, error) {
+	return CommitAfter(ctx, l, func(w *repo.Work) (string, error) { return message, check(w) })
+}
+
+// CommitAfter is Commit for work that prepare may add to. That returns the message.
+func CommitAfter(ctx context.Context, l *laptop.Laptop, prepare func(*repo.Work) (string, error)) (result Result, err error) {
 	err = l.Edit(ctx, func(w *repo.Work, who repo.Authorship) error {
-		if err := check(w); err != nil {
+		message, err := prepare(w)
+		if err != nil {
 			return err
 		}
 		was := w.Head

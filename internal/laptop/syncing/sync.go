@@ -13,6 +13,7 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/laptop"
 	"tabletrail/internal/laptop/committing"
+	"tabletrail/internal/laptop/linking"
 	"tabletrail/internal/laptop/news"
 	"tabletrail/internal/laptop/roster"
 	"tabletrail/internal/remote"
@@ -25,6 +26,7 @@ import (
 type Options struct {
 	Remote                  string
 	Message                 string
+	Links                   linking.Links
 	KeepEdits, Land         bool
 	Committed               func(committing.Result)
 	Saved                   func(Report)
@@ -41,7 +43,7 @@ func Sync(ctx context.Context, l *laptop.Laptop, o Options) (Report, error) {
 	began := time.Now()
 	stats := &bucket.Stats{}
 	host, err := l.Dial(ctx, cmp.Or(o.Remote, l.UsualRemote()), stats)
-	if err == nil && o.Message != "" {
+	if err == nil {
 		err = commitBeforeSync(ctx, l, o)
 	}
 	if err == nil {
@@ -127,8 +129,16 @@ func openClash(ctx context.Context, l *laptop.Laptop, o Options, before *repo.Wo
 	return Sync(ctx, l, o)
 }
 
+// commitBeforeSync commits all changes if there is a message, and in any case the edits of linked files.
 func commitBeforeSync(ctx context.Context, l *laptop.Laptop, o Options) error {
-	done, err := committing.Commit(ctx, l, o.Message, func(*repo.Work) error { return nil })
+	o.Links.Laptop = l
+	var done committing.Result
+	var err error
+	if o.Message == "" {
+		done, err = o.Links.CommitEdits(ctx)
+	} else {
+		done, err = o.Links.Commit(ctx, o.Message)
+	}
 	if err == nil && o.Committed != nil {
 		o.Committed(done)
 	}

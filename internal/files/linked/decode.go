@@ -1,0 +1,203 @@
+package linked
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"slices"
+
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/files/grid"
+	"tabletrail/internal/files/sqlitefile"
+	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/tree"
+)
+
+// A speller writes a table's rows as the file has them.
+type speller struct {
+	spelling *sqlitefile.Layer
+	keyless  bool
+	reader   *table.Row
+	finder   *tree.Finder
+	// values are those of the last row, as the database has them.
+	values []value.Value
+}
+
+func newSpeller(t table.Table, layer *sqlitefile.Layer) speller {
+	return speller{spelling: layer.Twin(), keyless: t.Keyless(), reader: t.NewRow(), finder: t.Rows.Edit().Finder()}
+}
+
+// spell returns a row that is valid until the next call.
+func (s *speller) spell(key, cells []byte) ([]value.Value, error) {
+	if err := s.reader.Reset(key, cells); err != nil {
+		return nil, err
+	}
+	s.values = s.reader.AppendValues(s.values[:0])
+	if s.keyless {
+		s.values = append(s.values, hiddenKeyOf(s.reader))
+	}
+	return s.spelling.Spell(s.values), nil
+}
+
+// hiddenKeyOf returns the trail_row of a row without a key.
+func hiddenKeyOf(r *table.Row) value.Value {
+	return value.Text(fmt.Sprintf("%X", r.KeyValues()[0].Bytes()))
+}
+
+// The name of a key is one of these, and then the key as the database stores it, or else as the file has it.
+const (
+	storedKey = "="
+	unreadKey = "?"
+)
+
+func (s *sheet) nameOf(key []value.Value) string {
+	name := append(make([]byte, 0, 64), storedKey...)
+	for n, v := range key {
+		part, err := s.keyPart(n, v)
+		if err != nil || part.IsNull() {
+			return unreadKey + string(value.AppendJSONArray(nil, key))
+		}
+		name = value.AppendKey(name, part)
+	}
+	return string(name)
+}
+
+func (s *sheet) keyPart(n int, v value.Value) (value.Value, error) {
+	if !s.Keyless() {
+		return s.Columns[s.key[n]].Type.Coerce(v)
+	}
+	key, err := hex.AppendDecode(nil, v.Bytes())
+	if err != nil || len(key) == 0 {
+		return value.Value{}, fmt.Errorf("%v is no %s: leave that column as it is, and empty in a new row", v, grid.LabelColumn)
+	}
+	return value.Blob(key), nil
+}
+
+// inBase returns the base's row under the key with a name. The cells are nil if there is none.
+func (s *sheet) inBase(name string) (key, cells []byte, err error) {
+	if name[:1] != storedKey {
+		return nil, nil, nil
+	}
+	key = []byte(name[1:])
+	cells, _, err = s.finder.Get(key)
+	return key, cells, err
+}
+
+// encode returns a row as the database would store it, without its mark. It takes only the cells that differ from the base's.
+func (s *sheet) encode(ctx context.Context, r *row) (key, cells []byte, err error) {
+	if r.values == nil {
+		return nil, nil, nil
+	}
+	values, was, err := s.startOf(r)
+	if err != nil {
+		return nil, nil, err
+	}
+	for i, c := range s.Columns {
+		if s.names[i] == "" || same(was[i], r.values[i]) {
+			continue
+		}
+		v, err := s.env.FitNew(ctx, c.Type, r.values[i])
+		if isRounded(c.Type, values[i], r.values[i], v) {
+			continue
+		}
+		if err != nil {
+			return nil, nil, fmt.Errorf("%s: %w", c.Name, err)
+		}
+		values[i] = v
+	}
+	if err := s.placePoint(values, was, r.values); err != nil {
+		return nil, nil, err
+	}
+	if key, err = s.keyOf(r, values); err != nil {
+		return nil, nil, err
+	}
+	cells = s.AppendCells(nil, values)
+	return key, cells, s.CheckSize(key, cells)
+}
+
+// startOf returns a row as the base has it, and as that was written in the file. A new row has only the defaults of the
+// columns that the file has lost.
+func (s *sheet) startOf(r *row) (values, spelled []value.Value, err error) {
+	if r.from == nil {
+		values = make([]value.Value, len(s.Columns))
+		for i, c := range s.Columns {
+			if s.names[i] == "" && len(c.Fill) > 0 {
+				values[i] = value.DecodeCell(c.Fill, new([]byte))
+			}
+		}
+		return values, make([]value.Value, len(s.names)), nil
+	}
+	cells, _, err := s.finder.Get(r.from)
+	if err == nil {
+		spelled, err = s.spell(r.from, cells)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	return slices.Clone(s.values[:len(s.Columns)]), spelled, nil
+}
+
+// isRounded reports whether a program has only lost digits of a value: GDAL those of a time, or pandas those of an integer.
+func isRounded(t value.Type, was, written, fitted value.Value) bool {
+	if was.Class() == value.ClassInt {
+		rounded := float64(was.Int())
+		return same(written, value.Real(rounded)) || same(written, value.Int(int64(rounded)))
+	}
+	return t.Kind == value.KindTimestamp && sqlitefile.IsCutFrom(fitted, was)
+}
+
+// placePoint gives a row's columns the place of its point, if that was moved.
+func (s *sheet) placePoint(values, was, now []value.Value) error {
+	at, last := s.layer.Point, len(now)-1
+	if at == nil || s.names[last] == "" || same(was[last], now[last]) {
+		return nil
+	}
+	x, y, err := s.layer.ReadPoint(now[last])
+	if err != nil {
+		return fmt.Errorf("%s: %w", s.names[last], err)
+	}
+	oldX, oldY, _ := s.layer.ReadPoint(was[last]) // which this program wrote
+	if x.Equal(oldX) && y.Equal(oldY) {
+		return nil
+	}
+	givesWay := func(i int, to value.Value) bool {
+		return values[i].Equal(was[i]) || values[i].Equal(to) || values[i].IsNull()
+	}
+	if givesWay(at.Longitude, x) && givesWay(at.Latitude, y) {
+		values[at.Longitude], values[at.Latitude] = x, y
+	} else if !x.IsNull() {
+		return fmt.Errorf("the point is at %v, %v, but %s and %s say %v, %v, and both are new: make them agree, or empty those two columns",
+			x, y, s.names[at.Longitude], s.names[at.Latitude], values[at.Longitude], values[at.Latitude])
+	}
+	return nil
+}
+
+// keyOf returns a row's stored key. If a new row has none, it makes up one that is the same whenever the file is read.
+func (s *sheet) keyOf(r *row, values []value.Value) ([]byte, error) {
+	seed := func() []byte {
+		sum := chunk.Sum(value.AppendCells(fmt.Append(nil, s.file.Link, s.file.Generation, r.rowid), r.values))
+		return sum[:]
+	}
+	if s.Keyless() {
+		if owner := s.rows[s.nameOf(r.key)]; r.key[0].IsNull() || owner != r {
+			return value.AppendKey(nil, value.Blob(seed()[:16])), nil
+		}
+		part, err := s.keyPart(0, r.key[0])
+		if err != nil {
+			return nil, err
+		}
+		return value.AppendKey(nil, part), nil
+	}
+	for _, i := range s.KeyColumns {
+		switch {
+		case !values[i].IsNull() || r.from != nil:
+		case i == s.MadeUpKey():
+			values[i] = value.Int(table.IntegerKeyFrom(binary.LittleEndian.Uint64(seed())))
+		case s.Columns[i].DefaultsToUUID():
+			values[i] = table.DerivedUUID(seed())
+		}
+	}
+	return s.AppendKey(nil, values)
+}

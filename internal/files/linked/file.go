@@ -1,0 +1,135 @@
+package linked
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/files/sqlitefile"
+	"tabletrail/internal/query/lite"
+)
+
+// patience is how long another program's lock is waited for.
+const patience = time.Second
+
+// A File is an open linked file, as it was at one moment.
+type File struct {
+	Header
+	conn    *sqlite3.Conn
+	objects objects
+	// path is empty if the connection is the caller's.
+	path string
+	// hasEditor says that another program had the file open with a write-ahead log, as QGIS has while it edits.
+	hasEditor bool
+}
+
+// ErrMissing means that there is no file at a path.
+var ErrMissing = errors.New("it is not there")
+
+// Open opens the file at a path. It never changes the journal mode, which would empty a layer that QGIS is showing.
+func Open(ctx context.Context, path string) (*File, error) {
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil, ErrMissing
+	}
+	_, noLog := os.Stat(path + "-wal")
+	conn, err := sqlitefile.Connect(ctx, path)
+	if err != nil {
+		return nil, plain(err)
+	}
+	conn.SetInterrupt(ctx)
+	f := &File{conn: conn, path: path, hasEditor: noLog == nil}
+	err = conn.Exec(fmt.Sprintf(`PRAGMA busy_timeout = %d; PRAGMA foreign_keys = OFF; PRAGMA secure_delete = ON; PRAGMA legacy_alter_table = ON;
+		PRAGMA cache_size = -65536; BEGIN; SELECT count(*) FROM sqlite_schema`, patience.Milliseconds()))
+	if err == nil {
+		err = f.load()
+	}
+	if err != nil {
+		f.Close()
+		return nil, plain(err)
+	}
+	return f, nil
+}
+
+// Travelled returns the file that a connection reads. Its log is not trusted to be complete.
+func Travelled(conn *sqlite3.Conn) (*File, error) {
+	f := &File{conn: conn}
+	return f, f.load()
+}
+
+func (f *File) load() (err error) {
+	if f.objects, err = readObjects(f.conn); err == nil {
+		f.Header, err = readHeader(f.conn, f.objects)
+	}
+	return err
+}
+
+// Close closes a file that Open returned, and drops whatever was not committed to it.
+func (f *File) Close() { lite.Close(f.conn) }
+
+// Distrust has every row compared, as in a file that has been elsewhere.
+func (f *File) Distrust() {
+	for id, was := range f.Tables {
+		f.Tables[id] = standing{Highest: was.Highest}
+	}
+}
+
+// Create fills the file at path, which is empty or missing, with the part of some tables that a header names. Of that, the
+// caller sets Branch, Commit, Part and Options. After an error the file is of no use.
+func Create(ctx context.Context, path string, h *Header, data table.Snapshot, describe Describer) error {
+	h.Link, h.Data = rand.Text(), data.Hash()
+	data, err := h.Part.Cut(ctx, data)
+	if err != nil {
+		return err
+	}
+	whole, err := describe(ctx, *h, data)
+	if err != nil {
+		return err
+	}
+	if err := whole.Write(ctx, path); err != nil {
+		return err
+	}
+	conn, err := sqlitefile.Connect(ctx, path)
+	if err != nil {
+		return plain(err)
+	}
+	defer lite.Close(conn)
+	return plain(h.install(conn, whole, Tables(data)))
+}
+
+func (h *Header) install(conn *sqlite3.Conn, whole sqlitefile.Whole, tables []table.Table) error {
+	layers, err := sqlitefile.Layers(conn, whole.Tables)
+	if err != nil {
+		return err
+	}
+	err = conn.Exec("BEGIN; CREATE TABLE " + headerTable + " (fid INTEGER PRIMARY KEY AUTOINCREMENT NOT NULL, header TEXT, recording INTEGER, nudges INTEGER);" +
+		"INSERT INTO " + headerTable + " (nudges) VALUES (0);" + createLog + ";" + createReplaced)
+	if err == nil && whole.IsGeo { // a GIS copies only the tables that are listed
+		err = sqlitefile.ListAttributes(conn, headerTable)
+	}
+	for i := 0; i < len(tables) && err == nil; i++ {
+		err = watch(conn, tables[i].Layout, layers[i])
+	}
+	if err == nil {
+		err = h.seal(conn, tables)
+	}
+	if err != nil {
+		return err
+	}
+	return conn.Exec("COMMIT")
+}
+
+// CopyTo writes the file, with all that a log beside it holds, to a path that is empty or missing.
+func (f *File) CopyTo(path string) error {
+	if err := f.conn.Exec("COMMIT"); err != nil {
+		return plain(err)
+	}
+	return plain(sqlitefile.Run(f.conn, "VACUUM INTO ?", value.Text(path)))
+}

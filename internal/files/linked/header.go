@@ -1,0 +1,106 @@
+package linked
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/files/part"
+	"tabletrail/internal/files/sqlitefile"
+	"tabletrail/internal/storage/chunk"
+)
+
+const (
+	headerTable  = "trail_link"
+	headerFormat = 1
+)
+
+// ErrNotLinked means that a file has no header.
+var ErrNotLinked = errors.New("it is not a linked file, or has lost its table " + headerTable)
+
+// A Header is what a linked file says of itself.
+type Header struct {
+	Format int `json:"format"`
+	// Link is the same in all copies of the file. Generation changes with each refresh, which begins a new log.
+	Link       string `json:"link"`
+	Generation string `json:"generation"`
+	// Commit is the base, which was the head of Branch. Data names the base's tables, which may be uncommitted ones.
+	Branch string     `json:"branch"`
+	Commit chunk.Hash `json:"commit"`
+	Data   chunk.Hash `json:"data"`
+	Part   part.Spec  `json:"part,omitzero"`
+	// Options are for the Describer.
+	Options json.RawMessage `json:"options,omitempty"`
+	// Tables has what was last known of each.
+	Tables map[table.ID]standing `json:"tables"`
+}
+
+// A standing is what a refresh left of one table.
+type standing struct {
+	// Print is the table's place.print. While that stays the same, the log is believed to have every edit.
+	Print string `json:"print"`
+	// Highest is the highest feature id that it has had.
+	Highest int64 `json:"highest,omitempty"`
+}
+
+// A Describer says how a file with some header holds some tables.
+type Describer func(ctx context.Context, h Header, data table.Snapshot) (sqlitefile.Whole, error)
+
+func readHeader(conn *sqlite3.Conn, objects objects) (h Header, err error) {
+	if objects.table(headerTable) == nil {
+		return h, ErrNotLinked
+	}
+	err = sqlitefile.Each(conn, "SELECT header FROM "+headerTable+" LIMIT 1", func(s *sqlite3.Stmt) error {
+		return json.Unmarshal(s.ColumnRawText(0), &h)
+	})
+	switch {
+	case err == nil && h.Format > headerFormat:
+		return h, errors.New("a later release of tabletrail made it: upgrade this one")
+	case err != nil || h.Generation == "" || h.Tables == nil:
+		return h, fmt.Errorf("its table %s is damaged", headerTable)
+	}
+	return h, nil
+}
+
+// seal ends the writing of a file whose log is empty. It begins a generation, and lets the triggers record.
+func (h *Header) seal(conn *sqlite3.Conn, tables []table.Table) error {
+	objects, err := readObjects(conn)
+	if err != nil {
+		return err
+	}
+	highest, err := highestIDs(conn)
+	if err != nil {
+		return err
+	}
+	standings := map[table.ID]standing{}
+	for _, t := range tables {
+		at := objects.placeOf(t.Layout)
+		standings[t.ID] = standing{Print: at.print, Highest: highest[at.name]}
+	}
+	h.Tables = standings
+	h.Format = headerFormat
+	h.Generation = rand.Text()
+	return h.write(conn)
+}
+
+func highestIDs(conn *sqlite3.Conn) (map[string]int64, error) {
+	highest := map[string]int64{}
+	return highest, sqlitefile.Each(conn, "SELECT name, seq FROM sqlite_sequence", func(s *sqlite3.Stmt) error {
+		highest[s.ColumnText(0)] = s.ColumnInt64(1)
+		return nil
+	})
+}
+
+func (h *Header) write(conn *sqlite3.Conn) error {
+	text, err := json.Marshal(h)
+	if err != nil {
+		return err
+	}
+	return sqlitefile.Run(conn, "UPDATE "+headerTable+" SET header = ?, recording = 1", value.TextBytes(text))
+}

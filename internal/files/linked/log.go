@@ -1,0 +1,164 @@
+package linked
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"tabletrail/internal/data/sqltext"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/files/grid"
+	"tabletrail/internal/files/sqlitefile"
+	"tabletrail/internal/query/lite"
+)
+
+// The log has an entry for each row that a statement writes. Its columns c1, c2 and so on have the key that the row had,
+// and then all its new values. The triggers use nothing that a plain SQLite lacks.
+const (
+	logTable  = "trail_log"
+	createLog = "CREATE TABLE IF NOT EXISTS " + logTable +
+		" (seq INTEGER PRIMARY KEY, id INTEGER DEFAULT (random()), at REAL DEFAULT (julianday('now')), tbl TEXT, op TEXT)"
+)
+
+// What an entry says of the row under its key.
+const (
+	opWritten = "w"
+	opDeleted = "d"
+	// opAtRisk is for a row that REPLACE may remove, which fires no trigger.
+	opAtRisk = "r"
+)
+
+const (
+	beforeInsert = "BEFORE INSERT"
+	beforeUpdate = "BEFORE UPDATE"
+	afterInsert  = "AFTER INSERT"
+	afterUpdate  = "AFTER UPDATE"
+	afterDelete  = "AFTER DELETE"
+)
+
+var events = []string{beforeInsert, beforeUpdate, afterInsert, afterUpdate, afterDelete}
+
+func triggerName(l *table.Layout, event string) string {
+	return fmt.Sprintf("%s_%s_%x", logTable, strings.ReplaceAll(strings.ToLower(event), " ", "_"), string(l.ID))
+}
+
+// keyColumns returns where a layer has the columns that say which row each is. Without a key that is trail_row.
+func keyColumns(l *table.Layout) []int {
+	if l.Keyless() {
+		return []int{len(l.Columns)}
+	}
+	return l.KeyColumns
+}
+
+// uniqueColumns returns the key's columns, and those of each unique index.
+func uniqueColumns(l *table.Layout) [][]int {
+	all := [][]int{keyColumns(l)}
+	for _, p := range l.Paths[1:] {
+		if p.Unique {
+			all = append(all, p.Columns)
+		}
+	}
+	return all
+}
+
+func cellNames(n int) (names []string) {
+	for i := range n {
+		names = append(names, fmt.Sprint("c", i+1))
+	}
+	return names
+}
+
+// intoLog returns the start of a statement that adds entries with so many cells, which are to follow.
+func intoLog(l *table.Layout, op string, cells int) string {
+	return fmt.Sprintf("INSERT INTO %s (tbl, op, %s) SELECT %s, '%s', ", logTable, commas(cellNames(cells)), value.Text(string(l.ID)), op)
+}
+
+// newHiddenKey makes up a trail_row. It starts with the time, as the database's own do, so that rows keep their order.
+const newHiddenKey = `printf('%012X%08X%s', CAST((julianday('now') - 2440587.5) * 86400000 AS INTEGER), NEW._rowid_ & 4294967295, hex(randomblob(6)))`
+
+// triggerBodies returns the statements of a table's triggers, by event.
+func triggerBodies(l *table.Layout, columns []string) map[string]string {
+	name, key := sqltext.Quote(l.Name), pick(columns, keyColumns(l))
+	rivals := []string{"_rowid_ = NEW._rowid_"}
+	for _, unique := range uniqueColumns(l) {
+		rivals = append(rivals, list(pick(columns, unique), "@ = NEW.@", " AND "))
+	}
+	atRisk := intoLog(l, opAtRisk, len(key)) + commas(key) + " FROM " + name + " AS rival WHERE (" + strings.Join(rivals, " OR ") + ")"
+	written := func(keyPattern string) string {
+		return intoLog(l, opWritten, len(key)+len(columns)) + list(key, keyPattern, ", ") + ", " + list(columns, "NEW.@", ", ")
+	}
+	bodies := map[string]string{
+		beforeInsert: atRisk,
+		beforeUpdate: atRisk + " AND _rowid_ <> OLD._rowid_",
+		afterInsert:  written("NEW.@"),
+		afterUpdate:  written("OLD.@"),
+		afterDelete:  intoLog(l, opDeleted, len(key)) + list(key, "OLD.@", ", "),
+	}
+	if l.Keyless() { // a new row, or a copy of one, is given its trail_row by an update, which is logged
+		bodies[afterInsert] = fmt.Sprintf("UPDATE %[1]s SET %[2]s = CASE (SELECT count(*) FROM %[1]s AS twin WHERE %[2]s = NEW.%[2]s) WHEN 1 THEN %[2]s ELSE %[3]s END "+
+			"WHERE _rowid_ = NEW._rowid_", name, grid.LabelColumn, newHiddenKey)
+		bodies[beforeUpdate] = atRisk
+		bodies[afterUpdate] = written("NEW.@")
+	}
+	return bodies
+}
+
+// watch gives a table that has just been written its triggers.
+func watch(conn *sqlite3.Conn, l *table.Layout, layer *sqlitefile.Layer) error {
+	present, err := columnsOf(conn, logTable)
+	if err != nil {
+		return err
+	}
+	var statements []string
+	for _, cell := range cellNames(len(keyColumns(l)) + len(layer.Columns)) {
+		if !slices.Contains(present, cell) {
+			statements = append(statements, "ALTER TABLE "+logTable+" ADD COLUMN "+cell)
+		}
+	}
+	bodies := triggerBodies(l, layer.Columns)
+	for _, event := range events {
+		when := event
+		if event == beforeUpdate {
+			when += " OF " + commas(slices.DeleteFunc(append(pick(layer.Columns, slices.Concat(uniqueColumns(l)...)), layer.FeatureID), isEmpty))
+		}
+		statements = append(statements, fmt.Sprintf("CREATE TRIGGER %s %s ON %s WHEN (SELECT recording FROM %s) BEGIN %s; END",
+			triggerName(l, event), when, sqltext.Quote(l.Name), headerTable, bodies[event]))
+	}
+	// With the index last in the schema, a trigger that is dropped and made again can't get its serial back.
+	statements = append(statements, "DROP INDEX IF EXISTS "+replacedIndex, "CREATE INDEX "+replacedIndex+" ON "+replacedTable+" (tbl)")
+	if l.Keyless() {
+		statements = append(statements, fmt.Sprintf("CREATE INDEX %s_%x ON %s (%[1]s)", grid.LabelColumn, string(l.ID), sqltext.Quote(l.Name)))
+	}
+	return conn.Exec(strings.Join(statements, ";\n"))
+}
+
+func isEmpty(name string) bool { return name == "" }
+
+// An entry is one row of the log.
+type entry struct {
+	id       int64
+	at       float64
+	op       string
+	key, row []value.Value
+}
+
+// readLog returns a table's entries, oldest first.
+func (s *sheet) readLog() (entries []entry, err error) {
+	if s.file.objects.table(logTable) == nil {
+		return nil, nil
+	}
+	const fixed = 3
+	sql := fmt.Sprintf("SELECT id, at, op, %s FROM %s WHERE tbl = %s ORDER BY seq",
+		list(cellNames(len(s.key)+len(s.layer.Columns)), logTable+".@", ", "), logTable, value.Text(string(s.ID)))
+	var row []value.Value
+	err = sqlitefile.Each(s.file.conn, sql, func(stmt *sqlite3.Stmt) error {
+		row = lite.AppendRow(row[:0], stmt)
+		cells := kept(row[fixed:])
+		entries = append(entries, entry{row[0].Int(), row[1].Real(), string(row[2].Bytes()), cells[:len(s.key)], cells[len(s.key):]})
+		return nil
+	})
+	return entries, err
+}

@@ -1,0 +1,169 @@
+package linked
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"tabletrail/internal/base/seq"
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/files/sqlitefile"
+	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/tree"
+)
+
+// A reading is a whole file, read against its base.
+type reading struct {
+	commit *history.Commit
+	// base has the file's tables as they were written, and whole those that it leaves out.
+	base   table.Snapshot
+	sheets []*sheet
+	// views are those that the file was given.
+	views []table.View
+}
+
+// read takes for taken in what the head's history records, and what some facts do.
+func (f *File) read(ctx context.Context, w *repo.Work, facts history.Fields) (*reading, error) {
+	r := &reading{}
+	written, err := r.findBase(ctx, w.Repo, f.Header)
+	if err != nil {
+		return nil, err
+	}
+	r.views = written.Catalog.Views
+	records, err := readRecords(w, r.commit, f.Generation, facts)
+	if err != nil {
+		return nil, err
+	}
+	grids, err := Grids(ctx, written)
+	if err != nil {
+		return nil, err
+	}
+	layers, err := sqlitefile.Layers(f.conn, grids)
+	if err != nil {
+		return nil, err
+	}
+	for i, g := range grids {
+		s, err := f.newSheet(r.base, g.Name, layers[i])
+		if err == nil {
+			err = s.read(ctx, records[s.ID], f.path != "")
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", g.Name, plain(err))
+		}
+		r.sheets = append(r.sheets, s)
+	}
+	return r, nil
+}
+
+// findBase sets commit and base, and returns just the tables that the file was given.
+func (r *reading) findBase(ctx context.Context, db *repo.Repo, h Header) (written table.Snapshot, err error) {
+	if !db.Store.Has(h.Commit) {
+		return written, fmt.Errorf("it shows the commit %s, which this laptop lacks: sync the laptop that it came from, and then this one", h.Commit.Short())
+	}
+	if r.commit, err = db.Graph.Load(h.Commit); err != nil {
+		return written, err
+	}
+	if r.base, err = db.Graph.Snapshot(ctx, r.commit); err == nil && r.base.Hash() != h.Data {
+		if !db.Store.Has(h.Data) {
+			return written, errUncommitted
+		}
+		r.base, err = db.Env.Load(h.Data)
+	}
+	if err != nil {
+		return written, err
+	}
+	if written, err = h.Part.Cut(ctx, r.base); err != nil || h.Part.IsWhole() {
+		return written, err
+	}
+	// To the merge, the rows outside a part are then newer work, which no edit of the file can overwrite or orphan unasked.
+	for _, t := range written.Tables() {
+		if t.Rows, err = stored(ctx, db.Env, t.Rows); err != nil {
+			return written, err
+		}
+		if r.base, err = r.base.With(t); err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
+
+var errUncommitted = errors.New("it began as changes that were not committed, so only the laptop that made it can take its edits in")
+
+// stored returns rows, which may be only in memory, as a tree of the database.
+func stored(ctx context.Context, env *table.Env, rows tree.Tree) (tree.Tree, error) {
+	if env.Trees.Chunks().Has(rows.Root()) {
+		return env.Trees.Open(rows.Root()), nil
+	}
+	empty := env.Trees.Open(chunk.Hash{})
+	return empty.Patch(ctx, tree.Diff(rows.Store().Open(chunk.Hash{}), rows))
+}
+
+func (f *File) newSheet(base table.Snapshot, name string, layer *sqlitefile.Layer) (*sheet, error) {
+	t, err := base.Table(name)
+	if err != nil {
+		return nil, err
+	}
+	s := &sheet{
+		Table: t, place: f.objects.placeOf(t.Layout), file: f, env: base.Env, layer: layer,
+		key: keyColumns(t.Layout), rows: map[string]*row{}, speller: newSpeller(t, layer), names: layer.Columns,
+	}
+	if s.name != "" {
+		s.present, err = columnsOf(f.conn, s.name)
+		s.names = s.namesOf(layer.Columns, s.present)
+	}
+	return s, err
+}
+
+func (r *reading) isPending() bool { return slices.ContainsFunc(r.sheets, (*sheet).isPending) }
+
+// added returns the columns that somebody has added to the table in the file.
+func (s *sheet) added() []string {
+	return slices.DeleteFunc(slices.Clone(s.present), func(name string) bool { return hasName(s.names, name) || name == s.layer.FeatureID })
+}
+
+// Findings are what a person should know of a file.
+type Findings struct {
+	// Waiting counts the rows that can't be taken in as they are, and Problems says why for the first few, and for whole tables.
+	Waiting  int
+	Problems []string
+	// Notes tell of what stays in the file.
+	Notes []string
+}
+
+// Sentences words all the findings.
+func (f Findings) Sentences() []string {
+	lines := seq.Map(f.Problems, func(problem string) string { return "this waits until it is corrected in the file: " + problem })
+	if f.Waiting > mostShown {
+		lines = append(lines, fmt.Sprintf("so do other rows (%d)", f.Waiting-mostShown))
+	}
+	return append(lines, f.Notes...)
+}
+
+const mostShown = 5
+
+func (r *reading) findings() (found Findings) {
+	for _, s := range r.sheets {
+		if s.refusal != nil {
+			found.Problems = append(found.Problems, s.refusal.Error())
+		}
+		for _, row := range s.waiting() {
+			if found.Waiting++; found.Waiting <= mostShown {
+				found.Problems = append(found.Problems, fmt.Sprintf("%s, row %s: %v", s.Name, strings.Join(seq.Map(row.key, value.Value.String), ", "), row.problem))
+			}
+		}
+		if added := s.added(); len(added) > 0 {
+			found.Notes = append(found.Notes, fmt.Sprintf("what was added to %s in the file stays there, and is not shared: %s", s.Name, strings.Join(added, ", ")))
+		}
+		if s.name == "" {
+			found.Notes = append(found.Notes, fmt.Sprintf("the file had lost the table %s, which the database keeps", s.Name))
+		} else if at := slices.Index(s.names, ""); at >= 0 && s.refusal == nil {
+			found.Notes = append(found.Notes, fmt.Sprintf("the file had lost the column %s of %s, which the database keeps", s.layer.Columns[at], s.Name))
+		}
+	}
+	return found
+}

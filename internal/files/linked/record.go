@@ -1,0 +1,129 @@
+package linked
+
+import (
+	"context"
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/tree"
+	"tabletrail/internal/storage/wire"
+)
+
+// A record says which edits of one table a commit took in.
+//
+//	generation | the table's ID in the base | IDs of entries
+//
+// A copy of the file may go its own way after any transaction, so it has the last entry of each millisecond. Its one tree has
+// a digest of each row that differed from what the log says, by key.
+type record struct {
+	ids     []int64
+	digests tree.Tree
+}
+
+// readRecords returns, by table and oldest first, the records of a generation in the head's history and in some facts.
+func readRecords(w *repo.Work, base *history.Commit, generation string, facts history.Fields) (map[table.ID][]record, error) {
+	commits, err := w.Repo.Graph.Ancestry(base).MissingOf(history.Tagged(history.TagLinked), w.Head)
+	if err != nil {
+		return nil, err
+	}
+	var fields history.Fields
+	for _, c := range commits {
+		fields = append(fields, c.Fields...)
+	}
+	records := map[table.ID][]record{}
+	for _, f := range fields.With(facts...).Tagged(history.TagLinked) {
+		in := wire.NewReader(f.Bytes)
+		if in.Text() != generation {
+			continue
+		}
+		id := table.ID(in.Text())
+		r := record{digests: w.Repo.Env.Trees.Open(append(slices.Clip(f.Trees), chunk.Hash{})[0])}
+		for in.More() {
+			r.ids = append(r.ids, in.Int())
+		}
+		if err := in.End("the record of a linked file"); err != nil {
+			return nil, err
+		}
+		records[id] = append(records[id], r)
+	}
+	return records, nil
+}
+
+// field returns the record of all that is new in a sheet. now is the table's present ID.
+func (s *sheet) field(ctx context.Context, now table.ID) (history.Field, error) {
+	var out wire.Writer
+	out.Text(s.file.Generation)
+	out.Text(string(s.ID))
+	for _, id := range s.fresh {
+		out.Int(id)
+	}
+	f := history.Field{Tag: history.TagLinked, Table: now, Bytes: out}
+	digests, err := s.unlogged.Flush(ctx)
+	if !digests.Root().IsZero() {
+		f.Trees = []chunk.Hash{digests.Root()}
+	}
+	return f, err
+}
+
+// stages cuts a log where one intake ended and another began. The last stage is what none has taken, and may be empty.
+func stages(entries []entry, records []record) (all [][]entry) {
+	takers := map[int64]int{}
+	for i, r := range slices.Backward(records) {
+		for _, id := range r.ids {
+			takers[id] = i
+		}
+	}
+	start, end := 0, 0
+	for i, e := range entries {
+		taker, isTaken := takers[e.id]
+		if !isTaken {
+			continue
+		}
+		if end > start && taker != takers[entries[end-1].id] {
+			all = append(all, entries[start:end])
+			start = end
+		}
+		end = i + 1
+	}
+	return append(all, entries[start:end], entries[end:])
+}
+
+// lastIDs returns the IDs by which a record names some entries.
+func lastIDs(entries []entry) (ids []int64) {
+	for i, e := range entries {
+		if i+1 == len(entries) || entries[i+1].at != e.at {
+			ids = append(ids, e.id)
+		}
+	}
+	return ids
+}
+
+// digest stands for a row, or for its absence. Link is nowhere but in the file, so the history gives no value away.
+func (h *Header) digest(key, cells []byte) []byte {
+	if cells == nil {
+		return []byte{0}
+	}
+	sum := chunk.Sum(slices.Concat([]byte(h.Link), key, table.Bare(cells)))
+	return sum[:8]
+}
+
+// lastDigests returns, by key, the digest that the latest of some records has.
+func lastDigests(records []record) (map[string][]byte, error) {
+	digests := map[string][]byte{}
+	for _, r := range records {
+		cursor := r.digests.Cursor()
+		for ok := cursor.Seek(nil); ok; ok = cursor.Next() {
+			digests[string(cursor.Key())] = slices.Clone(cursor.Value())
+		}
+		if err := cursor.Err(); err != nil {
+			return nil, err
+		}
+	}
+	return digests, nil
+}
+
+// unloggedBirth returns that of the new rows of which the log says nothing.
+func (h *Header) unloggedBirth() table.Birth { return table.DerivedBirth([]byte(h.Generation)) }

@@ -1,0 +1,343 @@
+package linked
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"tabletrail/internal/base/seq"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/files/sqlitefile"
+	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/tree"
+)
+
+// ErrEdited means that a file has edits which no commit has taken in.
+var ErrEdited = errors.New("it has edits that the next commit or sync takes in")
+
+// RefreshOptions say what a refresh may let go of.
+type RefreshOptions struct {
+	// Discard drops the edits that have not been committed.
+	Discard bool
+	// Reloaded says that no program holds rows which it read before.
+	Reloaded bool
+}
+
+// Refreshed is what a refresh did.
+type Refreshed struct {
+	Findings
+	// Wrote is false if the file was up to date. Rows counts those that were written.
+	Wrote bool
+	Rows  int64
+}
+
+// A refresher is one refresh.
+type refresher struct {
+	*File
+	*reading
+	RefreshOptions
+	Refreshed
+	describe Describer
+	// next is the header that the file is to have, and target its tables.
+	next   Header
+	target table.Snapshot
+}
+
+// Refresh makes the file show the head of the current branch, all or nothing. The error may wrap ErrEdited or ErrLocked.
+func (f *File) Refresh(ctx context.Context, db *repo.Repo, describe Describer, o RefreshOptions) (Refreshed, error) {
+	r := &refresher{File: f, RefreshOptions: o, describe: describe}
+	isDue, err := r.plan(ctx, db)
+	if err != nil || !isDue {
+		return r.Refreshed, plain(err)
+	}
+	if err = r.lock(); err == nil {
+		err = r.write(ctx)
+	}
+	if errors.Is(err, errUnseen) {
+		f.Distrust()
+		err = errors.Join(f.conn.Exec("ROLLBACK"), f.Header.write(f.conn), ErrEdited)
+	}
+	if err != nil {
+		return Refreshed{Findings: r.Findings}, plain(err)
+	}
+	f.Header = r.next
+	r.Wrote = true
+	// A GIS reads without locks, and may have cached pages of the half-written file. Another change makes it drop them.
+	_ = f.conn.Exec("UPDATE " + headerTable + " SET nudges = nudges + 1") // whoever has a lock by now sees the change anyway
+	return r.Refreshed, nil
+}
+
+// plan reads the file, and reports whether there is anything to write.
+func (r *refresher) plan(ctx context.Context, db *repo.Repo) (isDue bool, err error) {
+	w, err := db.View()
+	if err != nil {
+		return false, err
+	}
+	w.Merge = chunk.Hash{} // this Work is never saved
+	if err := w.MoveTo(ctx, w.Head); err != nil {
+		return false, err
+	}
+	r.next = r.Header
+	r.next.Branch = w.Branch
+	r.next.Commit, r.next.Data = w.Head.Hash, w.Data.Hash()
+	if isIdle, err := r.isIdle(w.Data); isIdle || err != nil {
+		return false, err
+	}
+	if r.reading, err = r.read(ctx, w, nil); err != nil {
+		return false, err
+	}
+	if r.next.Part, err = r.Part.Follow(db.Env, r.base.Catalog, w.Data.Catalog); err != nil {
+		return false, err
+	}
+	if r.target, err = r.next.Part.Cut(ctx, w.Data); err != nil || r.Discard {
+		return true, err
+	}
+	r.Findings = r.findings()
+	return true, r.requireTaken(ctx, w)
+}
+
+// isIdle reports whether nothing has happened to the file or to the branch.
+func (r *refresher) isIdle(head table.Snapshot) (isIdle bool, err error) {
+	if r.Commit != r.next.Commit || r.Data != r.next.Data || r.Branch != r.next.Branch || r.Reloaded || r.objects.table(logTable) == nil {
+		return false, nil
+	}
+	for _, t := range Tables(head) {
+		if was, isHeld := r.Tables[t.ID]; isHeld && (was.Print == "" || was.Print != r.objects.placeOf(t.Layout).print) {
+			return false, nil
+		}
+	}
+	entries, err := r.number("SELECT count(*) FROM (SELECT 1 FROM " + logTable + " LIMIT 1)")
+	return entries == 0, err
+}
+
+// requireTaken returns an error if the file has anything that the head lacks, apart from single rows that wait.
+func (r *refresher) requireTaken(ctx context.Context, w *repo.Work) error {
+	if slices.ContainsFunc(r.sheets, func(s *sheet) bool { return s.refusal != nil }) {
+		return errWaiting
+	}
+	if !r.isPending() {
+		return nil
+	}
+	outcome, err := r.merge(ctx, w, "", repo.Authorship{})
+	if err == nil && (outcome.Conflicts > 0 || w.Data.Hash() != r.next.Data) {
+		return ErrEdited
+	}
+	return err
+}
+
+var errWaiting = errors.New("that would overwrite edits which can't be taken in as they are")
+
+func (f *File) number(sql string) (n int64, err error) {
+	err = sqlitefile.Each(f.conn, sql, func(s *sqlite3.Stmt) error {
+		n = s.ColumnInt64(0)
+		return nil
+	})
+	return n, err
+}
+
+// lock goes from reading to writing, unless another program has written in between.
+func (r *refresher) lock() error {
+	before, err := r.number("PRAGMA data_version")
+	if err == nil {
+		err = r.conn.Exec("COMMIT; BEGIN EXCLUSIVE")
+	}
+	if err != nil {
+		return err
+	}
+	now, err := r.number("PRAGMA data_version")
+	if err == nil && now != before {
+		return ErrOvertaken
+	}
+	return err
+}
+
+// ErrOvertaken means that the file changed while it was being read. It may be opened and refreshed again.
+var ErrOvertaken = errors.New("another program keeps writing to it")
+
+func (r *refresher) write(ctx context.Context) error {
+	err := r.conn.Exec(createLog + ";" + createReplaced + "; DELETE FROM " + logTable + "; UPDATE " + headerTable + " SET recording = 0")
+	if err != nil {
+		return err
+	}
+	held, err := r.tables(func(s *sheet) tree.Tree { return s.held })
+	if err != nil {
+		return err
+	}
+	jobs, err := r.jobs(ctx, held)
+	if err != nil {
+		return err
+	}
+	if err := r.withViews(ctx, jobs); err != nil {
+		return err
+	}
+	if err := errors.Join(r.forgetOld(), r.next.seal(r.conn, Tables(r.target))); err != nil {
+		return err
+	}
+	return r.conn.Exec("COMMIT")
+}
+
+// A job is what a refresh does to one table.
+type job struct {
+	// from is nil if the table is new, and to has no layout if it is gone. at is its place among the file's tables.
+	from *sheet
+	to   table.Table
+	at   int
+	// changes lead from what the file holds to that, in its layout. They are nil if no row can be told by its old key.
+	changes tree.Changes
+}
+
+// rebuilds reports whether the table has to be made again.
+func (j job) rebuilds() bool {
+	return j.changes == nil || j.from.watcher == nil || j.from.refusal != nil || !sameInFile(j.from.Layout, j.to.Layout)
+}
+
+func (r *refresher) jobs(ctx context.Context, held table.Snapshot) (jobs []job, err error) {
+	left := slices.Clone(r.sheets)
+	sources := table.MatchTables(held.Catalog, r.target.Catalog)
+	for i, t := range Tables(r.target) {
+		j := job{to: t, at: i}
+		source := sources[r.target.Catalog.PositionOf(t.ID)]
+		if at := slices.IndexFunc(left, func(s *sheet) bool { return held.Catalog.PositionOf(s.ID) == source }); at >= 0 {
+			j.from = left[at]
+			left = slices.Delete(left, at, at+1)
+			rows, err := held.Env.Carry(ctx, held.At(source), t.Layout)
+			if err == nil {
+				j.changes = tree.Diff(rows, t.Rows)
+			} else if !errors.Is(err, table.ErrRekey) {
+				return nil, err
+			}
+		}
+		jobs = append(jobs, j)
+	}
+	for _, s := range left {
+		jobs = append(jobs, job{from: s})
+	}
+	return jobs, nil
+}
+
+// withViews does the jobs, and makes the views again if they don't follow by themselves.
+func (r *refresher) withViews(ctx context.Context, jobs []job) error {
+	stores, err := sqlitefile.StoresViews(r.conn)
+	if err != nil {
+		return err
+	}
+	isReshaped := slices.ContainsFunc(jobs, job.rebuilds) || !slices.Equal(r.views, r.target.Catalog.Views)
+	if !stores && !isReshaped {
+		return r.do(ctx, sqlitefile.Whole{}, jobs)
+	}
+	whole, err := r.describe(ctx, r.next, r.target)
+	if err == nil {
+		err = sqlitefile.DropViews(r.conn, seq.Map(r.views, func(v table.View) string { return v.Name }))
+	}
+	if err == nil {
+		err = r.do(ctx, whole, jobs)
+	}
+	if err != nil {
+		return err
+	}
+	return whole.AddViews(r.conn)
+}
+
+func (r *refresher) do(ctx context.Context, whole sqlitefile.Whole, jobs []job) error {
+	for _, j := range jobs {
+		if err := r.prepare(ctx, j); err != nil {
+			return err
+		}
+	}
+	for _, j := range jobs {
+		var err error
+		if j.rebuilds() {
+			err = r.rebuild(ctx, whole, j)
+		} else {
+			err = r.patch(ctx, j)
+		}
+		if err == nil && j.changes != nil {
+			err = r.noteReplaced(ctx, j)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// prepare comes before any table is written, since tables may pass their names to each other.
+func (r *refresher) prepare(ctx context.Context, j job) error {
+	if j.from == nil {
+		return nil
+	}
+	if !r.Discard {
+		if err := errors.Join(r.keepWaiting(j), j.from.forgetEdited(ctx)); err != nil {
+			return err
+		}
+	}
+	if j.rebuilds() {
+		return r.setAside(j.from)
+	}
+	return nil
+}
+
+func (r *refresher) noteReplaced(ctx context.Context, j job) error {
+	spots, err := spotsOf(ctx, j.to.Layout, j.changes)
+	if err == nil && j.from.ID != j.to.ID {
+		err = sqlitefile.Run(r.conn, "UPDATE "+replacedTable+" SET tbl = ? WHERE tbl = ?", value.Text(string(j.to.ID)), value.Text(string(j.from.ID)))
+	}
+	if err != nil {
+		return err
+	}
+	return remember(r.conn, j.to.ID, spots)
+}
+
+// keepWaiting begins the new log with the rows that can't be read. The job must leave them alone.
+func (r *refresher) keepWaiting(j job) error {
+	s := j.from
+	waiting := s.waiting()
+	if len(waiting) == 0 {
+		return nil
+	}
+	if j.rebuilds() {
+		return errWaiting
+	}
+	keys := map[string]bool{}
+	for _, row := range waiting {
+		keys[s.nameOf(row.key)] = true
+		key := row.key
+		if row.cells != nil {
+			keys[storedKey+string(row.storedKey)] = true
+			spelled, err := s.spell(row.storedKey, row.cells)
+			if err != nil {
+				return err
+			}
+			key = pick(spelled, s.key)
+		}
+		cells := slices.Concat(key, row.values)
+		if err := sqlitefile.Run(r.conn, intoLog(s.Layout, opWritten, len(cells))+"?"+strings.Repeat(", ?", len(cells)-1), cells...); err != nil {
+			return err
+		}
+	}
+	for c, err := range j.changes {
+		if err != nil || keys[storedKey+string(c.Key)] {
+			return cmp.Or(err, errWaiting)
+		}
+	}
+	return nil
+}
+
+// forgetOld drops the spots that no program can still have in mind.
+func (r *refresher) forgetOld() error {
+	switch {
+	case r.Reloaded:
+		return r.conn.Exec("DELETE FROM " + replacedTable)
+	case r.hasEditor:
+		return nil
+	}
+	return r.conn.Exec(fmt.Sprint("DELETE FROM ", replacedTable, " WHERE at < ", time.Now().Add(-memory).Unix()))
+}

@@ -1,0 +1,284 @@
+package linked
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/files/sqlitefile"
+	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/tree"
+)
+
+// A sheet is one table of a file, read against its base.
+type sheet struct {
+	// Table is the base.
+	table.Table
+	place
+	file  *File
+	env   *table.Env
+	layer *sqlitefile.Layer
+	// key has the positions of the key among the layer's columns. names are what the file calls those columns now, and
+	// present are all that it has.
+	key            []int
+	names, present []string
+
+	// rows has those that differ from the base, or may, by the name of their key in the file. One that was deleted stays,
+	// so that a row which is added under its key is that row.
+	rows map[string]*row
+	// unsettled have changed since held was last brought up to date.
+	unsettled []*row
+	// births are those of the new rows.
+	births []table.Birth
+	// adds says that the log has a row come to a key at which there was none.
+	adds bool
+
+	// held is the base with all the file's edits, and taken with those that have been taken in before.
+	held, taken tree.Tree
+	// unknown are the keys at which nothing says what was taken.
+	unknown [][]byte
+	// fresh and unlogged are for the record of the rest.
+	fresh    []int64
+	unlogged *tree.Editor
+	// refusal is set if none of the table can be read.
+	refusal error
+
+	speller
+}
+
+// A row is one that the file has changed, or may have.
+type row struct {
+	// from is its key in the base, or nil if it is new.
+	from []byte
+	// key is as the file last spelled it. values are nil if the row is gone.
+	key, values []value.Value
+	// rowid is set once the row has been found in the table itself.
+	rowid   int64
+	isFound bool
+	// storedKey and cells are the row as held has it, and id is zero until it first is.
+	storedKey, cells []byte
+	id               table.RowID
+	// problem says why held doesn't have its latest values.
+	problem     error
+	isUnsettled bool
+}
+
+// A refusal says why none of a table can be taken in.
+type refusal struct{ error }
+
+func refuse(format string, args ...any) error { return refusal{fmt.Errorf(format, args...)} }
+
+// read works out the sheet's edits. Unless it is to trust the log, it compares every row.
+func (s *sheet) read(ctx context.Context, records []record, trusts bool) error {
+	s.held, s.taken = s.Rows, s.Rows
+	s.unlogged = s.env.Trees.Open(chunk.Hash{}).Edit()
+	err := s.replay(ctx, records)
+	logged := s.held
+	if err == nil && s.name != "" {
+		err = s.compare(ctx, trusts && s.watcher != nil && s.print == s.file.Tables[s.ID].Print)
+	}
+	if err == nil {
+		err = s.account(ctx, logged, records)
+	}
+	if _, isRefused := errors.AsType[refusal](err); isRefused {
+		s.refusal = fmt.Errorf("%s: %w", s.Name, err)
+		s.held = s.taken
+		s.rows = nil
+		return nil
+	}
+	return err
+}
+
+// replay makes the logged edits, stage by stage, so that new rows get the IDs that they were given then.
+func (s *sheet) replay(ctx context.Context, records []record) error {
+	entries, err := s.readLog()
+	if err != nil {
+		return err
+	}
+	for _, stage := range stages(entries, records) {
+		s.taken = s.held
+		if s.fresh = lastIDs(stage); s.fresh == nil {
+			continue
+		}
+		for _, e := range stage {
+			if err := cmp.Or(s.play(e), ctx.Err()); err != nil {
+				return err
+			}
+		}
+		if err := s.settle(ctx, table.DerivedBirth(binary.AppendVarint(nil, stage[0].id))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *sheet) play(e entry) error {
+	name := s.nameOf(e.key)
+	r, err := s.rowAt(name, e.key)
+	switch {
+	case err != nil || e.op == opAtRisk:
+		return err
+	case e.op == opDeleted:
+		s.set(r, nil)
+		return nil
+	}
+	s.adds = s.adds || r.values == nil
+	key := pick(e.row, s.key)
+	to := s.nameOf(key)
+	if to == name && r.values == nil && slices.ContainsFunc(key, value.Value.IsNull) { // a trigger may be about to give it a key
+		return nil
+	}
+	if to != name {
+		other, err := s.rowAt(to, key)
+		if err != nil {
+			return err
+		}
+		s.set(other, nil)
+		s.rows[name], s.rows[to] = &row{key: e.key}, r
+	}
+	r.key = key
+	s.set(r, e.row)
+	return nil
+}
+
+// rowAt returns the row that the file has under a key, or last had there. If there never was one, it has no values.
+func (s *sheet) rowAt(name string, key []value.Value) (*row, error) {
+	if r := s.rows[name]; r != nil {
+		return r, nil
+	}
+	r := &row{key: key}
+	s.rows[name] = r
+	stored, cells, err := s.inBase(name)
+	if cells == nil {
+		return r, err
+	}
+	r.from, r.storedKey = stored, stored
+	r.cells = cells
+	r.id = table.IDOf(stored, cells)
+	spelled, err := s.spell(stored, cells)
+	r.values = kept(spelled)
+	return r, err
+}
+
+func (s *sheet) set(r *row, values []value.Value) {
+	r.values = values
+	if !r.isUnsettled {
+		r.isUnsettled = true
+		s.unsettled = append(s.unsettled, r)
+	}
+}
+
+// settle brings held up to date. A row that can't be read stays there as it was. New rows get this birth.
+func (s *sheet) settle(ctx context.Context, birth table.Birth) (err error) {
+	edits := map[string][]byte{}
+	var written []*row
+	for _, r := range s.unsettled {
+		r.isUnsettled = false
+		var key, cells []byte
+		if key, cells, r.problem = s.encode(ctx, r); r.problem != nil {
+			continue
+		}
+		if r.cells != nil {
+			edits[string(r.storedKey)] = nil
+		}
+		if cells != nil && r.id.First == "" {
+			r.id = table.RowID{Birth: birth, First: string(key)}
+			s.births = slices.Compact(append(s.births, birth))
+		}
+		r.storedKey, r.cells = key, table.WithID(key, cells, r.id)
+		if cells != nil {
+			written = append(written, r)
+		}
+	}
+	s.unsettled = nil
+	for _, r := range written {
+		if err := s.requireFree(r.storedKey, edits); err != nil {
+			return err
+		}
+		edits[string(r.storedKey)] = r.cells
+	}
+	s.held, err = apply(ctx, s.held, edits)
+	return err
+}
+
+func (s *sheet) requireFree(key []byte, edits map[string][]byte) (err error) {
+	other, isEdited := edits[string(key)]
+	if !isEdited {
+		other, _, err = s.held.Get(key)
+	}
+	if other != nil {
+		return refuse("the key %s belongs to two rows, or has passed from a row that can't be read to another", s.DescribeKey(key))
+	}
+	return err
+}
+
+// apply returns some rows with these cells, by key. Nil deletes.
+func apply(ctx context.Context, rows tree.Tree, edits map[string][]byte) (tree.Tree, error) {
+	if len(edits) == 0 {
+		return rows, nil
+	}
+	return rows.Apply(ctx, func(yield func(tree.Edit, error) bool) {
+		for _, key := range slices.Sorted(maps.Keys(edits)) {
+			if !yield(tree.Edit{Key: []byte(key), Value: edits[key], Delete: edits[key] == nil}, nil) {
+				return
+			}
+		}
+	})
+}
+
+// account deals with the rows that differ from what the log says, now or when the file was taken in before. One that is
+// as it was then has been taken. If it is not, nothing says whether this is a later save or another copy.
+func (s *sheet) account(ctx context.Context, logged tree.Tree, records []record) error {
+	digests, err := lastDigests(records)
+	if err != nil {
+		return err
+	}
+	lostLog := s.file.objects.table(logTable) == nil && slices.ContainsFunc(records, func(r record) bool { return r.ids != nil })
+	for c, err := range tree.Diff(logged, s.held) {
+		if err != nil {
+			return err
+		}
+		if digests[string(c.Key)] == nil {
+			digests[string(c.Key)] = []byte{}
+		}
+	}
+	again := map[string][]byte{}
+	for _, name := range slices.Sorted(maps.Keys(digests)) {
+		key, then := []byte(name), digests[name]
+		cells, _, err := s.held.Get(key)
+		now := s.file.digest(key, cells)
+		if err == nil && bytes.Equal(then, now) {
+			again[name] = cells
+			continue
+		}
+		if len(then) > 0 || lostLog {
+			s.unknown = append(s.unknown, key)
+		}
+		if err := cmp.Or(err, s.unlogged.Put(key, now)); err != nil {
+			return err
+		}
+	}
+	s.taken, err = apply(ctx, s.taken, again)
+	return err
+}
+
+// isPending reports whether the sheet has edits that are yet to be taken in.
+func (s *sheet) isPending() bool { return s.held.Root() != s.taken.Root() || len(s.unknown) > 0 }
+
+// waiting returns the rows that can't be read, in order.
+func (s *sheet) waiting() (rows []*row) {
+	for _, r := range s.rows {
+		if r.problem != nil {
+			rows = append(rows, r)
+		}
+	}
+	slices.SortFunc(rows, func(a, b *row) int { return cmp.Compare(a.rowid, b.rowid) })
+	return rows
+}

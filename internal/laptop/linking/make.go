@@ -1,0 +1,131 @@
+package linking
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"reflect"
+
+	"tabletrail/internal/files"
+	"tabletrail/internal/files/linked"
+	"tabletrail/internal/files/origin"
+	"tabletrail/internal/files/part"
+	"tabletrail/internal/files/setting"
+	"tabletrail/internal/files/sqlitefile"
+)
+
+// Options say what a new file holds, or how one that is there is refreshed.
+type Options struct {
+	files.LinkLayout
+	Part part.Spec
+	linked.RefreshOptions
+	Spell setting.Speller
+}
+
+// Link makes a linked file. If there is one already, it lists that, and refreshes it.
+func (ls Links) Link(ctx context.Context, name string, o Options) (report Report, err error) {
+	path := origin.FullPath(name)
+	if _, err = os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		report, err = ls.create(ctx, path, o)
+	} else if err = ls.adopt(ctx, path, o); err == nil {
+		report = ls.refresh(ctx, path, o.RefreshOptions)
+		if o.Discard || o.Reloaded || !errors.Is(report.Behind, linked.ErrEdited) {
+			err = report.Behind
+		}
+	}
+	if err != nil {
+		return Report{}, o.Spell.Reword(fmt.Errorf("%s: %w", name, err))
+	}
+	return report, nil
+}
+
+func (ls Links) create(ctx context.Context, path string, o Options) (report Report, err error) {
+	w, err := ls.Repo.View()
+	if err = cmp.Or(err, ls.Repo.Writable()); err != nil {
+		return report, err
+	}
+	report = Report{Path: path, IsCurrent: true, Header: linked.Header{Branch: w.Branch, Commit: w.Head.Hash, Part: o.Part}}
+	if report.Options, err = o.For(path); err != nil {
+		return report, err
+	}
+	data, err := ls.Repo.Graph.Snapshot(ctx, w.Head)
+	if err != nil {
+		return report, err
+	}
+	if len(linked.Tables(data)) == 0 {
+		return report, errors.New("a linked file shows the last commit, which has no tables: commit some first")
+	}
+	var notes []setting.Message
+	if w.Dirty() {
+		notes = append(notes, setting.Messagef("the file shows the last commit, and gets the other changes once they are committed"))
+	}
+	describe := files.DescribeLinks(ls.Repo, ls.RunAt, func(m setting.Message) { notes = append(notes, m) })
+	if err := writeNew(path, func(draft string) error { return linked.Create(ctx, draft, &report.Header, data, describe) }); err != nil {
+		return report, err
+	}
+	report.Notes = o.Spell.Texts(notes)
+	return report, ls.remember(path, report.Header)
+}
+
+// writeNew has a file written under another name, and gives it its own once it is whole.
+func writeNew(path string, fill func(draft string) error) error {
+	if err := sqlitefile.RefuseInUse(path); err != nil {
+		return err
+	}
+	draft, err := os.OpenFile(filepath.Join(filepath.Dir(path), ".tabletrail-"+origin.NewID()+".tmp"), os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o666)
+	if err != nil {
+		return fmt.Errorf("can't write the file in %s: %w", filepath.Dir(path), errors.Unwrap(err))
+	}
+	defer os.Remove(draft.Name())
+	if err := cmp.Or(fill(draft.Name()), draft.Sync(), draft.Close()); err != nil {
+		return err
+	}
+	if _, err := os.Lstat(path); err == nil {
+		return errors.New("there is a file of that name already")
+	}
+	return os.Rename(draft.Name(), path)
+}
+
+// adopt lists a file that is there, if it is a linked one of this survey.
+func (ls Links) adopt(ctx context.Context, path string, o Options) error {
+	f, err := linked.Open(ctx, path)
+	if errors.Is(err, linked.ErrLocked) {
+		return err
+	} else if err != nil {
+		return fmt.Errorf("%w: move that file away, or choose another name", err)
+	}
+	defer f.Close()
+	layout, _ := o.For(path) // if there is none, it differs
+	isOtherPart := len(o.Part.Only)+len(o.Part.With)+len(o.Part.Without) > 0 && !reflect.DeepEqual(o.Part, f.Part)
+	if isOtherPart || len(o.Points) > 0 && string(layout) != string(f.Options) {
+		return errors.New("it was made with other rows or points: move it away, or choose another name")
+	}
+	if known, _, err := ls.recall(path); known.Link == f.Link || err != nil {
+		return err
+	}
+	w, err := ls.Repo.View()
+	if err == nil {
+		_, err = f.Edits(ctx, w) // which also builds the base
+	}
+	if err != nil {
+		return err
+	}
+	f.Generation = "" // so that all its rows are compared
+	return ls.remember(path, f.Header)
+}
+
+// Copy writes a linked file under another name, with all the edits that are saved in it, even while a program has it open.
+func (ls Links) Copy(ctx context.Context, name, to string) error {
+	path, err := ls.find(name)
+	if err != nil {
+		return err
+	}
+	if err := ls.with(ctx, path, func(f *linked.File) error { return writeNew(to, f.CopyTo) }); err != nil {
+		return fmt.Errorf("can't copy %s to %s: %w", name, to, err)
+	}
+	return nil
+}

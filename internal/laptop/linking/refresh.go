@@ -1,0 +1,45 @@
+package linking
+
+import (
+	"context"
+	"errors"
+
+	"tabletrail/internal/files"
+	"tabletrail/internal/files/linked"
+	"tabletrail/internal/files/setting"
+)
+
+// Refresh brings each linked file up to the head of the current branch, as far as it can.
+func (ls Links) Refresh(ctx context.Context) {
+	if !ls.any() || ctx.Err() != nil {
+		return
+	}
+	w, err := ls.Repo.View()
+	if err != nil || !w.Merge.IsZero() { // the command that ends the merge comes here again
+		return
+	}
+	for _, path := range ls.paths(w.Metadata) {
+		if report := ls.refresh(ctx, path, linked.RefreshOptions{}); report.Behind != nil || report.Written > 0 || len(report.Sentences()) > 0 {
+			ls.Tell(report)
+		}
+	}
+}
+
+func (ls Links) refresh(ctx context.Context, path string, o linked.RefreshOptions) Report {
+	const mostTries = 3
+	report := Report{Path: path, Behind: linked.ErrOvertaken}
+	describe := files.DescribeLinks(ls.Repo, ls.RunAt, func(setting.Message) {})
+	for try := 0; try < mostTries && errors.Is(report.Behind, linked.ErrOvertaken); try++ {
+		report.Behind = ls.with(ctx, path, func(f *linked.File) error {
+			done, err := f.Refresh(ctx, ls.Repo, describe, o)
+			report.Header, report.Findings = f.Header, done.Findings
+			report.Written = done.Rows
+			if !done.Wrote {
+				return err
+			}
+			return ls.remember(path, f.Header)
+		})
+	}
+	report.IsCurrent = report.Behind == nil
+	return report
+}

@@ -1,0 +1,124 @@
+package linking_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"tabletrail"
+	"tabletrail/internal/base/must"
+	"tabletrail/internal/lab/apitest"
+)
+
+func TestCopiesBringOnlyTheirOwnEdits(t *testing.T) {
+	inBoth(t, func(o *office) {
+		first := o.copyOf(o.path)
+		edit(first, `INSERT INTO sites (id, name) VALUES (4, 'pool'), (5, 'slip'); INSERT INTO notes (note) VALUES ('new');
+			UPDATE sites SET basin = 'Verde' WHERE id < 3; UPDATE trail_log SET at = at - 1`)
+		later, fork := o.copyOf(first), o.copyOf(first)
+		edit(later, "UPDATE sites SET basin = 'Gila' WHERE id = 2; UPDATE notes SET n = 4 WHERE note = 'new'")
+		edit(fork, "UPDATE sites SET id = 6 WHERE id = 4; INSERT INTO notes (note) VALUES ('fork')")
+
+		o.importAll(o.ben, later)
+		o.ben.Commit("")
+		o.ben.Exec("DELETE FROM sites WHERE id = 5; UPDATE sites SET basin = 'Gila' WHERE id = 1; INSERT INTO visits (site, day) VALUES (4, '2026-06-01')")
+		o.share()
+		o.importAll(o.ana, fork)
+		o.want(o.ana, "kind, row_key, base, ours, theirs", "trail_conflicts", "")
+		for range 2 {
+			for _, path := range []string{first, later, fork} {
+				if done := o.importAll(o.ana, path); done.Rows+done.Conflicts > 0 {
+					o.Fatalf("%+v", done)
+				}
+			}
+			o.share()
+		}
+		edit(fork, "UPDATE sites SET name = 'deep pool' WHERE id = 6")
+		o.importAll(o.ben, fork)
+		o.share()
+		o.want(o.ana, "id, name, basin, day", "sites LEFT JOIN visits ON id = site",
+			"1 weir Gila 2026-03-01, 2 marsh Gila 2026-03-02, 3 ford Salt 2026-03-03, 6 deep pool 2026-06-01")
+		o.want(o.ana, "note, n", "notes WHERE note <> 'wet'", "dry 1, dry 1, fork, new 4")
+	})
+}
+
+func TestTwoLaptopsImportOneFile(t *testing.T) {
+	inBoth(t, func(o *office) {
+		away := o.copyOf(o.path)
+		edit(away, "INSERT INTO sites (name) VALUES ('pool'); INSERT INTO notes (note) VALUES ('new'); UPDATE visits SET depth = 4")
+		o.importAll(o.ana, away)
+		o.importAll(o.ben, away)
+		o.share()
+		o.want(o.ben, "(SELECT count(*) FROM sites), (SELECT count(*) FROM notes), sum(depth)", "visits", "4 4 12.0")
+	})
+}
+
+func TestUnloggedEditsOfACopyAreTakenOnce(t *testing.T) {
+	inBoth(t, func(o *office) {
+		away := o.copyOf(o.path)
+		editUnseen(away, "INSERT INTO sites (id, name) VALUES (4, 'slip'); UPDATE sites SET basin = 'Verde' WHERE id < 3")
+		o.importAll(o.ben, away)
+		o.ben.Commit("")
+		o.ben.Commit("DELETE FROM sites WHERE id = 4; UPDATE sites SET basin = 'Gila' WHERE id = 1")
+		o.share()
+		editUnseen(away, "UPDATE sites SET basin = 'Gila' WHERE id IN (2, 3)")
+		o.importAll(o.ana, away)
+		o.settle(o.ana, "cell sites [2] basin", "theirs")
+		o.want(o.ana, "id, basin", "sites", "1 Gila, 2 Gila, 3 Gila")
+	})
+}
+
+func TestACopyMayTakeTheFilesPlace(t *testing.T) {
+	inBoth(t, func(o *office) {
+		tablet := o.copyOf(o.path)
+		edit(tablet, "UPDATE sites SET basin = 'Verde' WHERE id = 1")
+		o.ana.Commit("UPDATE sites SET basin = 'Agua' WHERE id = 2")
+		must.Do(os.Rename(tablet, o.path))
+		o.share()
+		o.want(o.ben, "id, basin", "sites", "1 Verde, 2 Agua, 3 Salt")
+	})
+}
+
+func TestACopyNeedsItsBase(t *testing.T) {
+	inBoth(t, func(o *office) {
+		o.ana.Commit("DELETE FROM notes")
+		_, err := o.ben.DB.ImportAll(o.Context(), o.path, tabletrail.ImportOptions{})
+		apitest.WantError(o.T, err, "sync the laptop that it came from")
+	})
+}
+
+func TestASafeCopyHasWhatIsInTheLog(t *testing.T) {
+	inBoth(t, func(o *office) {
+		editor := must.Get(sqlite3.Open(o.path))
+		defer editor.Close()
+		must.Do(editor.Exec("PRAGMA journal_mode = WAL; UPDATE sites SET basin = 'Verde'"))
+		if done := o.importAll(o.ben, o.copyOf(o.path)); done.Rows > 0 || !strings.Contains(done.Notes[0], "stayed behind") {
+			o.Fatalf("%+v", done)
+		}
+		safe := filepath.Join(o.TempDir(), "safe.gpkg")
+		must.Do(o.ana.DB.CopyLink(o.Context(), o.path, safe))
+		apitest.WantError(o.T, o.ana.DB.CopyLink(o.Context(), o.path, safe), "already")
+		if done := o.importAll(o.ben, safe); done.Changed != 3 || len(done.Notes) > 0 {
+			o.Fatalf("%+v", done)
+		}
+	})
+}
+
+func TestAPartClashesWithWhatItLacks(t *testing.T) {
+	o := newOffice(t, "gila.gpkg", tabletrail.LinkOptions{Only: []string{"sites WHERE basin = 'Gila'"}, Without: []string{"visits"}})
+	o.edit("INSERT INTO sites (id, name, basin) VALUES (3, 'pool', 'Gila'), (4, 'dam', 'Gila'); UPDATE sites SET id = 7 WHERE id = 1")
+	o.wantClash("cell sites [3] basin, cell sites [3] name", "ours")
+	o.edit("DELETE FROM sites WHERE id = 2")
+	o.wantClash(`foreign_key visits [2,"2026-03-02"] site`, "ours")
+	o.ben.Exec("UPDATE sites SET basin = 'Salt' WHERE id = 2")
+	o.share()
+	o.want(o.ben, "id, name, day", "sites LEFT JOIN visits ON id = site", "2 marsh 2026-03-02, 3 ford 2026-03-03, 4 dam, 7 weir 2026-03-01")
+	o.wantInFile("SELECT name FROM sites ORDER BY 1", "dam, weir")
+	if bytes.Contains(must.Get(os.ReadFile(o.path)), []byte("marsh")) {
+		t.Fatal("the file has a trace of a row that has left it")
+	}
+}

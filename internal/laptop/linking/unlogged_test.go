@@ -1,0 +1,86 @@
+package linking_test
+
+import (
+	"testing"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"tabletrail/internal/base/must"
+)
+
+func editUnseen(path, script string) {
+	conn := must.Get(sqlite3.Open(path))
+	defer conn.Close()
+	must.Get(conn.Config(sqlite3.DBCONFIG_ENABLE_TRIGGER, false))
+	must.Do(conn.Exec(script))
+}
+
+func TestARewrittenTableIsCompared(t *testing.T) {
+	inBoth(t, func(o *office) {
+		o.edit("PRAGMA foreign_keys = OFF; UPDATE sites SET id = 7 WHERE id = 1;" +
+			rewrite("sites", "SELECT id, upper(name) AS name, longitude, latitude FROM sites UNION ALL SELECT NULL, 'POOL', 1, 2") +
+			rewrite("notes", "SELECT note, CAST(n AS REAL) AS n, trail_row FROM notes UNION ALL SELECT 'copy', 2, max(trail_row) FROM notes") +
+			"DELETE FROM notes WHERE rowid = 1")
+		o.ben.Exec("UPDATE sites SET basin = 'Verde' WHERE id = 2; INSERT INTO visits (site, day) VALUES (1, '2026-05-01')")
+		o.share()
+		o.want(o.ben, "name, basin, (SELECT count(*) FROM visits WHERE site = id)", "sites", "FORD Salt 1, MARSH Verde 1, POOL 0, WEIR Gila 2")
+		o.want(o.ben, "note, n", "notes", "copy 2, dry 1, wet 9007199254740993")
+		o.edit("UPDATE sites SET name = 'dam' WHERE id = 7")
+		o.wantInFile("SELECT count(*) FROM trail_log", "1")
+	})
+}
+
+func TestARewrittenTableMayBeRefused(t *testing.T) {
+	for why, query := range map[string]string{
+		"left empty":          "SELECT * FROM visits WHERE 0",
+		"without the column":  "SELECT site, depth FROM visits",
+		"belongs to two rows": "SELECT * FROM visits UNION ALL SELECT * FROM visits WHERE site = 1",
+	} {
+		t.Run(why, func(t *testing.T) {
+			inBoth(t, func(o *office) {
+				o.edit(rewrite("visits", query) + "UPDATE sites SET basin = 'Verde'")
+				rows := ask(o.path, "SELECT * FROM visits")
+				o.ana.Sync()
+				o.wantTold(why)
+				o.wantInFile("SELECT * FROM visits", rows)
+				o.edit("DROP TABLE visits")
+				o.share()
+				o.want(o.ben, "basin, seen", "sites JOIN visits ON id = site", "Verde 5, Verde 7, Verde 9")
+			})
+		})
+	}
+}
+
+func TestARefreshOverwritesNoUnloggedEdit(t *testing.T) {
+	for name, c := range map[string]struct{ unseen, ben, clashes string }{
+		"update": {"UPDATE visits SET depth = 7 WHERE site = 1", "UPDATE visits SET depth = 8 WHERE site = 1", `cell visits [1,"2026-03-01"] depth`},
+		"delete": {"UPDATE visits SET depth = 7 WHERE site = 1", "DELETE FROM visits WHERE site = 1", `delete visits [1,"2026-03-01"]`},
+		"insert": {
+			"INSERT INTO visits (site, day, depth) VALUES (1, '2026-06-01', 7)",
+			"INSERT INTO visits (site, day, depth) VALUES (1, '2026-06-01', 8)", `cell visits [1,"2026-06-01"] depth`,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBoth(t, func(o *office) {
+				editUnseen(o.path, c.unseen)
+				o.ben.Exec(c.ben)
+				o.ben.Sync()
+				o.ana.Sync()
+				o.wantTold("it has edits")
+				o.wantClash(c.clashes, "theirs")
+				o.share()
+				o.want(o.ben, "depth", "visits WHERE depth > 5", "7.0")
+			})
+		})
+	}
+}
+
+func TestTriggersThatWereDroppedAndPutBackAreNoticed(t *testing.T) {
+	inBoth(t, func(o *office) {
+		const triggers = " FROM (SELECT * FROM sqlite_schema WHERE type = 'trigger' AND name GLOB 'trail_log*' ORDER BY rowid)"
+		drops := ask(o.path, "SELECT group_concat('DROP TRIGGER ' || name, ';')"+triggers)
+		o.edit(drops + "; UPDATE visits SET depth = 7;" + ask(o.path, "SELECT group_concat(sql, ';')"+triggers))
+		o.share()
+		o.want(o.ben, "depth", "visits", "7.0, 7.0, 7.0")
+	})
+}
