@@ -19,11 +19,11 @@ import (
 // The table has the last word on its rows. The log only says which row is which, and where to look.
 
 // compare makes held what the table has. If the log is complete, it reads only the rows that this names.
-func (s *sheet) compare(ctx context.Context, isComplete bool) (err error) {
+func (s *sheet) compare(ctx context.Context) (err error) {
 	if at := slices.IndexFunc(s.key, func(i int) bool { return s.names[i] == "" }); at >= 0 {
 		return refuse("it was written again without the column %s, which says which row is which", s.layer.Columns[s.key[at]])
 	}
-	if isComplete {
+	if s.isComplete {
 		err = s.lookUp()
 	} else {
 		err = s.scan(ctx)

@@ -25,8 +25,6 @@ type File struct {
 	Header
 	conn    *sqlite3.Conn
 	objects objects
-	// path is empty if the connection is the caller's.
-	path string
 	// hasEditor says that another program had the file open with a write-ahead log, as QGIS has while it edits.
 	hasEditor bool
 }
@@ -45,7 +43,7 @@ func Open(ctx context.Context, path string) (*File, error) {
 		return nil, plain(err)
 	}
 	conn.SetInterrupt(ctx)
-	f := &File{conn: conn, path: path, hasEditor: noLog == nil}
+	f := &File{conn: conn, hasEditor: noLog == nil}
 	err = conn.Exec(fmt.Sprintf(`PRAGMA busy_timeout = %d; PRAGMA foreign_keys = OFF; PRAGMA secure_delete = ON; PRAGMA legacy_alter_table = ON;
 		PRAGMA cache_size = -65536; BEGIN; SELECT count(*) FROM sqlite_schema`, patience.Milliseconds()))
 	if err == nil {
@@ -61,7 +59,9 @@ func Open(ctx context.Context, path string) (*File, error) {
 // Travelled returns the file that a connection reads. Its log is not trusted to be complete.
 func Travelled(conn *sqlite3.Conn) (*File, error) {
 	f := &File{conn: conn}
-	return f, f.load()
+	err := f.load()
+	f.Distrust()
+	return f, err
 }
 
 func (f *File) load() (err error) {

@@ -50,7 +50,7 @@ func (f *File) read(ctx context.Context, w *repo.Work, facts history.Fields) (*r
 	for i, g := range grids {
 		s, err := f.newSheet(r.base, g.Name, layers[i])
 		if err == nil {
-			err = s.read(ctx, records[s.ID], f.path != "")
+			err = s.read(ctx, records[s.ID])
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", g.Name, plain(err))

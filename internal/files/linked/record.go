@@ -14,13 +14,14 @@ import (
 
 // A record says which edits of one table a commit took in.
 //
-//	generation | the table's ID in the base | IDs of entries
+//	generation | the table's ID in the base | whether a program had rewritten it | IDs of entries
 //
 // A copy of the file may go its own way after any transaction, so it has the last entry of each millisecond. Its one tree has
 // a digest of each row that differed from what the log says, by key.
 type record struct {
-	ids     []int64
-	digests tree.Tree
+	isRewritten bool
+	ids         []int64
+	digests     tree.Tree
 }
 
 // readRecords returns, by table and oldest first, the records of a generation in the head's history and in some facts.
@@ -40,7 +41,7 @@ func readRecords(w *repo.Work, base *history.Commit, generation string, facts hi
 			continue
 		}
 		id := table.ID(in.Text())
-		r := record{digests: w.Repo.Env.Trees.Open(append(slices.Clip(f.Trees), chunk.Hash{})[0])}
+		r := record{isRewritten: in.Bool(), digests: w.Repo.Env.Trees.Open(append(slices.Clip(f.Trees), chunk.Hash{})[0])}
 		for in.More() {
 			r.ids = append(r.ids, in.Int())
 		}
@@ -57,6 +58,7 @@ func (s *sheet) field(ctx context.Context, now table.ID) (history.Field, error) 
 	var out wire.Writer
 	out.Text(s.file.Generation)
 	out.Text(string(s.ID))
+	out.Bool(s.watcher == nil)
 	for _, id := range s.fresh {
 		out.Int(id)
 	}
@@ -110,13 +112,19 @@ func (h *Header) digest(key, cells []byte) []byte {
 	return sum[:8]
 }
 
-// lastDigests returns, by key, the digest that the latest of some records has.
-func lastDigests(records []record) (map[string][]byte, error) {
+// lastDigests returns, by key, the digest that the latest of some records has. It leaves out those that must have come from
+// another copy of the file.
+func (s *sheet) lastDigests(records []record) (map[string][]byte, error) {
 	digests := map[string][]byte{}
 	for _, r := range records {
+		if r.isRewritten && s.watcher != nil {
+			continue
+		}
 		cursor := r.digests.Cursor()
 		for ok := cursor.Seek(nil); ok; ok = cursor.Next() {
-			digests[string(cursor.Key())] = slices.Clone(cursor.Value())
+			if !s.isComplete || s.rows[storedKey+string(cursor.Key())] != nil {
+				digests[string(cursor.Key())] = slices.Clone(cursor.Value())
+			}
 		}
 		if err := cursor.Err(); err != nil {
 			return nil, err

@@ -29,13 +29,15 @@ type sheet struct {
 	// present are all that it has.
 	key            []int
 	names, present []string
+	// isComplete says that the log is believed to name every row that was edited.
+	isComplete bool
 
 	// rows has those that differ from the base, or may, by the name of their key in the file. One that was deleted stays,
 	// so that a row which is added under its key is that row.
 	rows map[string]*row
 	// unsettled have changed since held was last brought up to date.
 	unsettled []*row
-	// births are those of the new rows.
+	// births are those of the new rows, apart from any that an earlier stage has taken in.
 	births []table.Birth
 	// adds says that the log has a row come to a key at which there was none.
 	adds bool
@@ -75,14 +77,15 @@ type refusal struct{ error }
 
 func refuse(format string, args ...any) error { return refusal{fmt.Errorf(format, args...)} }
 
-// read works out the sheet's edits. Unless it is to trust the log, it compares every row.
-func (s *sheet) read(ctx context.Context, records []record, trusts bool) error {
+// read works out the sheet's edits.
+func (s *sheet) read(ctx context.Context, records []record) error {
+	s.isComplete = s.name == "" || s.watcher != nil && s.print == s.file.Tables[s.ID].Print
 	s.held, s.taken = s.Rows, s.Rows
 	s.unlogged = s.env.Trees.Open(chunk.Hash{}).Edit()
 	err := s.replay(ctx, records)
 	logged := s.held
 	if err == nil && s.name != "" {
-		err = s.compare(ctx, trusts && s.watcher != nil && s.print == s.file.Tables[s.ID].Print)
+		err = s.compare(ctx)
 	}
 	if err == nil {
 		err = s.account(ctx, logged, records)
@@ -104,6 +107,7 @@ func (s *sheet) replay(ctx context.Context, records []record) error {
 	}
 	for _, stage := range stages(entries, records) {
 		s.taken = s.held
+		s.births = nil
 		if s.fresh = lastIDs(stage); s.fresh == nil {
 			continue
 		}
@@ -236,7 +240,7 @@ func apply(ctx context.Context, rows tree.Tree, edits map[string][]byte) (tree.T
 // account deals with the rows that differ from what the log says, now or when the file was taken in before. One that is
 // as it was then has been taken. If it is not, nothing says whether this is a later save or another copy.
 func (s *sheet) account(ctx context.Context, logged tree.Tree, records []record) error {
-	digests, err := lastDigests(records)
+	digests, err := s.lastDigests(records)
 	if err != nil {
 		return err
 	}

@@ -45,6 +45,9 @@ func newOffice(t *testing.T, name string, o tabletrail.LinkOptions) *office {
 	t.Cleanup(func() {
 		if t.Failed() {
 			t.Logf("Ana was told %q", at.told)
+			for _, db := range team {
+				t.Log("conflict rows:", answer(db, "kind, table_name, row_key, base, ours, theirs", "trail_conflicts"))
+			}
 		}
 	})
 	must.Get(at.ana.DB.Link(t.Context(), at.path, o))

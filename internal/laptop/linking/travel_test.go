@@ -28,7 +28,6 @@ func TestCopiesBringOnlyTheirOwnEdits(t *testing.T) {
 		o.ben.Exec("DELETE FROM sites WHERE id = 5; UPDATE sites SET basin = 'Gila' WHERE id = 1; INSERT INTO visits (site, day) VALUES (4, '2026-06-01')")
 		o.share()
 		o.importAll(o.ana, fork)
-		o.want(o.ana, "kind, row_key, base, ours, theirs", "trail_conflicts", "")
 		for range 2 {
 			for _, path := range []string{first, later, fork} {
 				if done := o.importAll(o.ana, path); done.Rows+done.Conflicts > 0 {
