@@ -63,7 +63,7 @@ func (f *File) Refresh(ctx context.Context, db *repo.Repo, describe Describer, o
 	}
 	if errors.Is(err, errUnseen) {
 		f.Distrust()
-		err = errors.Join(f.conn.Exec("ROLLBACK"), f.Header.write(f.conn), ErrEdited)
+		err = errors.Join(f.conn.Exec("ROLLBACK"), f.write(f.conn), ErrEdited)
 	}
 	if err != nil {
 		return Refreshed{Findings: r.Findings}, plain(err)

@@ -156,14 +156,12 @@ func (w *writer) fill(ctx context.Context, l *layer) error {
 
 // createIndexes makes the unique ones, which foreign keys may need.
 func (w *writer) createIndexes() error {
-	n := 0
 	for _, l := range w.layers {
-		for _, index := range l.Schema.Indexes {
+		for n, index := range l.Schema.Indexes {
 			if !index.Unique {
 				continue
 			}
-			n++
-			if err := run(w.conn, fmt.Sprintf("CREATE UNIQUE INDEX %sunique_%d ON %s (%s)", ownPrefix, n, sqltext.Quote(l.Name), quoted(index.Columns))); err != nil {
+			if err := run(w.conn, fmt.Sprintf("CREATE UNIQUE INDEX %sunique_%x_%d ON %s (%s)", ownPrefix, string(l.ID), n+1, sqltext.Quote(l.Name), quoted(index.Columns))); err != nil {
 				return err
 			}
 		}
