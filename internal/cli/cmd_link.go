@@ -78,7 +78,7 @@ func (a *app) unlink(ctx context.Context, db *tabletrail.DB, path string) error 
 	if err != nil {
 		return err
 	}
-	if link.Edits != (tabletrail.RowCounts{}) || link.Waiting > 0 {
+	if isEdited(link) || link.Waiting > 0 {
 		a.tell("note: it has edits that were not taken in, which 'tabletrail import --all %s' still does", path)
 	}
 	return a.report(link, "%s is no longer linked", path)
@@ -106,7 +106,7 @@ func linkLines(links []tabletrail.Link) (lines []string) {
 		switch {
 		case link.Problem != "":
 			standing = "passed over"
-		case link.Edits != tabletrail.RowCounts{}:
+		case isEdited(link):
 			standing = "edited: " + link.Edits.String()
 		case !link.UpToDate:
 			standing = "behind, at " + link.Commit.Short()
@@ -120,3 +120,5 @@ func linkLines(links []tabletrail.Link) (lines []string) {
 }
 
 func (a *app) tellLink(link tabletrail.Link) { a.tellAll(link.Lines()) }
+
+func isEdited(link tabletrail.Link) bool { return link.Edits != tabletrail.RowCounts{} }

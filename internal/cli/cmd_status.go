@@ -4,12 +4,18 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"tabletrail"
 
 	"github.com/spf13/cobra"
 )
+
+type statusJSON struct {
+	*tabletrail.Status
+	Links []tabletrail.Link `json:"links,omitempty"`
+}
 
 func (a *app) statusCommand() *cobra.Command {
 	return &cobra.Command{
@@ -24,15 +30,19 @@ func (a *app) statusCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if a.json {
-				return a.report(s, "")
+			links, err := db.Links(ctx)
+			if err != nil {
+				return err
 			}
-			return a.page().status(s)
+			if a.json {
+				return a.report(statusJSON{s, links}, "")
+			}
+			return a.page().status(s, links)
 		}),
 	}
 }
 
-func (p page) status(s *tabletrail.Status) error {
+func (p page) status(s *tabletrail.Status, links []tabletrail.Link) error {
 	p.line("on branch %s, at %s", s.Branch, s.Head.Short())
 	switch {
 	case s.Upstream == "":
@@ -64,15 +74,22 @@ func (p page) status(s *tabletrail.Status) error {
 	} else if len(s.Merging) > 0 {
 		p.line("merging %s, and all is settled: 'tabletrail commit' finishes it", some(s.Merging))
 	}
+	p.uncommitted(s, links)
+	return p.Flush()
+}
+
+func (p page) uncommitted(s *tabletrail.Status, links []tabletrail.Link) {
+	for _, line := range linkLines(links) {
+		p.line("%s", line)
+	}
 	if len(s.Tables)+len(s.Views) > 0 {
 		p.line("uncommitted changes:")
 		p.summaries("  ", s.Tables, s.Views)
-	} else if s.Clean {
+	} else if s.Clean && !slices.ContainsFunc(links, isEdited) {
 		p.line("nothing to commit")
-	} else if len(s.Merging) == 0 {
+	} else if !s.Clean && len(s.Merging) == 0 {
 		p.line("uncommitted changes that a diff doesn't show, such as additions to a count that is back at its old number, a row in the place of an equal one, or a source's download")
 	}
-	return p.Flush()
 }
 
 func (p page) waiting(s *tabletrail.Status) {
