@@ -41,12 +41,28 @@ R105 was reported for a key that one sync adds and drops. It was wider: any key 
 | Let field 75 name both ends of the key | Taken. The answer follows the deleting side's records, and finds the children in the keeping side's own layout |
 
 The second commit of a split repeats its work's records, so an answer reads only commits that have the field.
-Older commits don't name the columns, so there every key counts that acts in their own or their parents' catalog. If a key came and went within one commit of 0.4.0, only its two tables are known, so keeping a deleted parent is refused. Before 0.4.0 such a commit is just one that deletes both rows by hand.
+Older commits don't name the columns, so there every key counts that acts in their own or their parents' catalog. If a key came and went within one commit of 0.4.0, only its two tables are known. At first keeping the parent was refused if no declared key joined those, which missed a second key beside a declared one. Now the declared keys must account for each row that the commit deleted or emptied there, or the tables clash whole. A deletion by hand in that commit looks the same, and clashes too. Before 0.4.0 such a commit is just one that deletes both rows by hand.
 
 A dropped table already clashed whole with the children's, and I first took that for enough. Two stories showed otherwise. It knew only the keeping side's foreign keys, so now it reads the same records.
 And with several children or with grandchildren, the family could fall apart by the order of the tables' random IDs, so that one answer kept `sites` and another dropped the samples. Joining two families now renames all their members.
 
 The model then found a jar that stayed deleted when a tangle brought its sample back. I blamed the answer, but the merge was at fault: the jar was in the tangle only if ours was the side that had replaced the site. Now it is there in both directions.
+
+## Children that were deleted by hand
+
+A kept parent got back every child that the other side had lost. So it undid Ben's deletion of a bad sample, even after the curator had accepted that by dropping its new jar.
+
+| option | result |
+| --- | --- |
+| Call it the rule | A deletion that nobody contested would be undone, and only if it hadn't landed first |
+| Read which commit deleted each child | Not built. `sync -m` makes one commit of a day's statements |
+| Restore the children of the last version that had the parent | Not built. It loses a child that was moved to another parent, and went with that |
+| Ask about each child in doubt | Not built. `resolve --ours` settles such a row unseen |
+| Let field 75 list the children that the cascade reached | Taken. It costs 4 bytes a child |
+
+The list has first keys, so a child that was moved or typed in again is still found. Where there is no list, all children come back: a row too many shows, and a lost one doesn't.
+
+A table that went through an export to a new name was there twice if an answer kept the dropped original. The file's labels name its table, so the import now records the copy as a query does. Clashing with every new table was not built, since keeping the old one would drop unrelated work.
 
 ## Rows that a query made
 

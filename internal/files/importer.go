@@ -32,6 +32,8 @@ type importer struct {
 	table   table.Table // as it was before
 	records origin.Records
 	base    base
+	// original is the table that the file was exported from, if that is another than it goes into.
+	original table.ID
 	// feed is set for a source's download.
 	feed *feed
 	// opened is set for a table of a file that is open already.
@@ -69,6 +71,7 @@ func (im *importer) finish(ctx context.Context) error {
 	if err := im.recordGuesses(); err != nil {
 		return err
 	}
+	im.recordCopy()
 	if im.feed != nil {
 		return im.recordDownload(ctx, im.laid)
 	}
@@ -110,6 +113,9 @@ func (im *importer) prepare(ctx context.Context, data *io.SectionReader) (err er
 		if err = im.retypeAsTold(ctx); err == nil {
 			err = im.findBase(ctx)
 		}
+	}
+	if err == nil && im.base.export == "" {
+		im.original, err = im.exportedTable(ctx)
 	}
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
 )
@@ -15,6 +16,48 @@ import (
 type sideCascades struct {
 	records [3]history.Fields
 	all     []history.Cascade
+	// taken is filled in as answers need it.
+	taken map[sideTable]*takenRows
+}
+
+type sideTable struct {
+	side  Side
+	table table.ID
+}
+
+// takenRows are the rows that cascades reached in a table, by the digests of their first keys.
+type takenRows struct {
+	digests  map[uint32]bool
+	unlisted bool
+}
+
+// takenFrom returns what a side's cascades reached in a table. A table that is gone may have been a step in its rebuild.
+func (s *sideCascades) takenFrom(catalog *table.Catalog, l *table.Layout, side Side) *takenRows {
+	if taken := s.taken[sideTable{side, l.ID}]; taken != nil {
+		return taken
+	}
+	taken := &takenRows{digests: map[uint32]bool{}}
+	for _, c := range s.records[side].Cascades() {
+		if child := c.Child().In(catalog); child != l && child != nil {
+			continue
+		}
+		digests := c.Taken()
+		taken.unlisted = taken.unlisted || len(digests) == 0
+		for _, digest := range digests {
+			taken.digests[digest] = true
+		}
+	}
+	s.taken[sideTable{side, l.ID}] = taken
+	return taken
+}
+
+// mayHaveTaken reports whether the deleter may have lost a child, or its reference, by a cascade and not by hand.
+func (r *rescue) mayHaveTaken(l *table.Layout, child rowops.Row) bool {
+	if len(r.Parents) == 0 { // a file or a revert doesn't say why a row has gone
+		return true
+	}
+	taken := r.cascades.takenFrom(r.editor.Catalog(), l, r.deleter)
+	return taken.unlisted || taken.digests[history.KeyDigest([]byte(child.ID().First))]
 }
 
 // startAt reports whether one of them is from a table of a catalog.
@@ -43,7 +86,7 @@ func (o *Open) cascadesAgainst(source int) (_ *sideCascades, err error) {
 		}
 	}
 	records[Ours] = records[Ours].With(o.additions...) // an import is merged into uncommitted work
-	return &sideCascades{records, records[Ours].With(records[Theirs]...).Cascades()}, nil
+	return &sideCascades{records, records[Ours].With(records[Theirs]...).Cascades(), map[sideTable]*takenRows{}}, nil
 }
 
 // takesChildrenAlong reports whether deleting a row of a table may change other rows.
@@ -79,12 +122,8 @@ func (r *rescue) links() []rescueLink {
 	if r.keeper == Base {
 		records = records.With(r.cascades.records[r.deleter.Other()]...)
 	}
-	for _, link := range r.editor.Catalog().Links() {
-		if link.ActsOnDelete() {
-			records = records.WithCascade(link)
-		}
-	}
-	for _, c := range records.Cascades() {
+	declared := history.CascadesOf(r.editor.Catalog())
+	for _, c := range history.ForeignKeysOf(append(records.Cascades(), declared...)) {
 		if then := c.In(keeper.editor.Catalog()); then != nil {
 			keeper.rescueLinks = append(keeper.rescueLinks, rescueLink{c, then})
 		}

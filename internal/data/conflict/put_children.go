@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"slices"
 
-	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
@@ -16,7 +14,7 @@ import (
 
 // A side that deletes a parent may take its children along, or empty their references. Nobody else need have changed
 // those, so that merges. But it is one deletion, and it gets one answer: a parent that stays or comes back keeps the
-// children that it has on the other side. That holds though the foreign key has gone since.
+// children that it has on the other side, if a cascade took them. That holds though the foreign key has gone since.
 
 // A rescue brings back what went with some parents.
 type rescue struct {
@@ -26,9 +24,6 @@ type rescue struct {
 	sides           [3]*versionReader
 	opened          *versionReader
 }
-
-var errUntraced = errors.New("that row can't be kept with its children, since a commit of 0.4.0 added a foreign key that cascaded and dropped it again: " +
-	"take the deletion and put the rows back by hand, or reject that work")
 
 // rescueChildren is for a row that an answer has put or left in the working set. It returns the rows that this has placed.
 func (o *Open) rescueChildren(ctx context.Context, l *table.Layout, parent rowops.Row, lacking [3]bool) (placed []*placement, err error) {
@@ -55,10 +50,6 @@ func (o *Open) rescueChildren(ctx context.Context, l *table.Layout, parent rowop
 	for _, side := range [...]Side{Ours, Theirs} {
 		if versions[Base].Data == nil || versions[side].Data != nil {
 			continue
-		}
-		isUntraced := func(c history.Cascade) bool { return c.IsUntracedFrom(l, o.editor.Catalog()) }
-		if slices.ContainsFunc(o.cascades.all, isUntraced) {
-			return nil, errUntraced
 		}
 		r.deleter = side
 		children, err := r.allChildrenOf(ctx, l, rowops.Change{Was: versions[r.keeper], Now: parent})
@@ -146,6 +137,9 @@ func (r *rescue) keepersChildren(ctx context.Context, link *table.Link, l *table
 // that has a conflict row of its own, or has had one, is left to that. So is one that is new, or has come or gone in
 // this merge. The reference has no link if one of its columns has gone.
 func (r *rescue) placementOf(ctx context.Context, l *table.Layout, parent reference, child rowops.Row) (*placement, error) {
+	if !r.mayHaveTaken(l, child) {
+		return nil, nil
+	}
 	now, errNow := r.rowNow(ctx, r.sides[r.keeper], l, child)
 	opened, errOpened := r.rowThen(ctx, r.opened, l, child)
 	lost, errLost := r.rowThen(ctx, r.sides[r.deleter], l, child)

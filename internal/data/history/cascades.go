@@ -2,8 +2,8 @@ package history
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
-	"strings"
 
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
@@ -15,6 +15,8 @@ import (
 type Cascade struct {
 	action        string
 	child, parent linkEnd
+	// taken has the digests of the first keys of the children that it reached. If it is empty, those may be any.
+	taken []byte
 }
 
 // A linkEnd finds a table and some of its columns in any version.
@@ -35,7 +37,7 @@ func endOf(l *table.Layout, columns []int) linkEnd {
 // in returns the table and the columns' positions, or nil if a catalog lacks any of them.
 func (end linkEnd) in(catalog *table.Catalog) (*table.Layout, []int) {
 	l := end.table.In(catalog)
-	if l == nil || len(end.columns) == 0 {
+	if l == nil {
 		return nil, nil
 	}
 	columns := table.Match(l.Columns, end.columns, func(c table.Column) (table.ID, string) { return c.ID, c.Name })
@@ -66,6 +68,12 @@ func readLinkEnd(r *wire.Reader) linkEnd {
 // Parent returns the table whose rows are deleted.
 func (c Cascade) Parent() TableRef { return c.parent.table }
 
+// Child returns the table whose rows it changes.
+func (c Cascade) Child() TableRef { return c.child.table }
+
+// Taken returns the digests of the first keys of the children that it reached. If there are none, it may have reached any.
+func (c Cascade) Taken() []uint32 { return readDigests(c.taken) }
+
 // In returns the foreign key as a catalog would have it, or nil if that lacks one of its tables or columns.
 func (c Cascade) In(catalog *table.Catalog) *table.Link {
 	link := &table.Link{ForeignKey: table.ForeignKey{OnDelete: c.action}}
@@ -78,7 +86,7 @@ func (c Cascade) In(catalog *table.Catalog) *table.Link {
 }
 
 func cascadeOf(link *table.Link) Cascade {
-	return Cascade{link.OnDelete, endOf(link.Child, link.ChildColumns), endOf(link.Target, link.TargetColumns)}
+	return Cascade{action: link.OnDelete, child: endOf(link.Child, link.ChildColumns), parent: endOf(link.Target, link.TargetColumns)}
 }
 
 // CascadesOf returns those that a catalog declares.
@@ -98,12 +106,44 @@ func (c Cascade) field() Field {
 	w := wire.Writer(c.action + afterAction)
 	c.child.write(&w)
 	c.parent.write(&w)
+	w.Raw(c.taken)
 	return Field{Tag: TagCascaded, Table: c.child.table.ID, Bytes: w}
 }
 
-// WithCascade returns the fields with a record that the deletion of a parent has written in a link's child.
-func (fields Fields) WithCascade(link *table.Link) Fields {
-	return fields.WithOnce(cascadeOf(link).field())
+// mostTaken is how many children one record lists. If a cascade reached more, it lists none.
+const mostTaken = 4096
+
+// WithCascade returns the fields with a record that the deletion of a parent has reached a child.
+func (fields Fields) WithCascade(link *table.Link, child table.RowID) Fields {
+	record := cascadeOf(link).field()
+	unlisted := record.Bytes
+	isEarlier := func(f Field) bool { return f.Tag == TagCascaded && bytes.HasPrefix(f.Bytes, unlisted) }
+	if at := slices.IndexFunc(fields, isEarlier); at >= 0 {
+		if record = fields[at]; len(record.Bytes) == len(unlisted) {
+			return fields
+		}
+		fields = slices.Concat(fields[:at], fields[at+1:])
+	}
+	isFull := len(record.Bytes)-len(unlisted) >= mostTaken*digestSize
+	if isFull || child.Birth.ByQuery() { // a query's copy may stand for any row
+		record.Bytes = unlisted
+	} else {
+		record.Bytes = binary.BigEndian.AppendUint32(slices.Clip(record.Bytes), KeyDigest([]byte(child.First)))
+	}
+	return fields.With(record)
+}
+
+// ForeignKeysOf returns one cascade for each foreign key among some, without its list of children.
+func ForeignKeysOf(cascades []Cascade) (distinct []Cascade) {
+	seen := map[string]bool{}
+	for _, c := range cascades {
+		c.taken = nil
+		if name := string(c.field().Bytes); !seen[name] {
+			seen[name] = true
+			distinct = append(distinct, c)
+		}
+	}
+	return distinct
 }
 
 // OnlyDeletes reports whether such a record is of CASCADE, and not of SET NULL or SET DEFAULT.
@@ -114,7 +154,10 @@ func (fields Fields) Cascades() (cascades []Cascade) {
 	for _, f := range fields.Tagged(TagCascaded) {
 		action, ends, _ := bytes.Cut(f.Bytes, []byte(afterAction))
 		r := wire.NewReader(ends)
-		c := Cascade{string(action), readLinkEnd(r), readLinkEnd(r)}
+		c := Cascade{action: string(action), child: readLinkEnd(r), parent: readLinkEnd(r)}
+		for r.More() {
+			c.taken = append(c.taken, r.Raw(digestSize)...)
+		}
 		r.Require(len(c.child.columns) == len(c.parent.columns))
 		if r.End("a cascade") == nil {
 			cascades = append(cascades, c)
@@ -128,12 +171,16 @@ func Cascading() Filter { return Tagged(TagCascaded).Or(Unmarked()) }
 
 // CascadeRecords returns a record of each cascade that may have acted in some commits.
 func (g *Graph) CascadeRecords(commits []*Commit) (records Fields, err error) {
-	cascades, err := g.oldCascades(slices.DeleteFunc(slices.Clone(commits), (*Commit).KeepsIDs))
+	old := slices.DeleteFunc(slices.Clone(commits), (*Commit).KeepsIDs)
+	cascades, err := g.oldCascades(old)
 	for _, c := range commits {
 		cascades = append(cascades, c.Fields.Cascades()...)
 	}
+	if len(old) > 0 { // a child may have had another first key before those
+		cascades = ForeignKeysOf(cascades)
+	}
 	for _, c := range cascades {
-		records = records.WithOnce(c.field())
+		records = append(records, c.field())
 	}
 	return records, err
 }
@@ -166,29 +213,5 @@ func (g *Graph) oldCascades(commits []*Commit) (cascades []Cascade, err error) {
 			cascades = append(cascades, CascadesOf(catalog)...)
 		}
 	}
-	return append(cascades, untracedIn(work, cascades)...), nil
-}
-
-// untracedIn returns the cascades of format 4 whose foreign keys are not among the declared ones. Those came and went
-// within a commit, which names only their tables.
-func untracedIn(commits []*Commit, declared []Cascade) (untraced []Cascade) {
-	for _, commit := range commits {
-		for _, f := range commit.Fields.Tagged(TagCascaded) {
-			action, parent, _ := strings.Cut(string(f.Bytes), ":")
-			c := Cascade{action, linkEnd{table: TableRef{ID: f.Table}}, linkEnd{table: TableRef{ID: table.ID(parent)}}}
-			if !commit.KeepsIDs() && !slices.ContainsFunc(declared, c.hasTablesOf) {
-				untraced = append(untraced, c)
-			}
-		}
-	}
-	return untraced
-}
-
-func (c Cascade) hasTablesOf(other Cascade) bool {
-	return c.child.table.ID == other.child.table.ID && c.parent.table.ID == other.parent.table.ID
-}
-
-// IsUntracedFrom reports whether it went from a table to one that a catalog still has, by columns that nothing records.
-func (c Cascade) IsUntracedFrom(l *table.Layout, catalog *table.Catalog) bool {
-	return len(c.child.columns) == 0 && c.parent.table.In(catalog) == l && c.child.table.In(catalog) != nil
+	return cascades, nil
 }

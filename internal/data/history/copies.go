@@ -6,12 +6,12 @@ import (
 	"tabletrail/internal/data/table"
 )
 
-// WithCopy returns the fields with a record that a query has read one table, and written rows in another.
+// WithCopy returns the fields with a record that a query or a file has brought rows of one table to another.
 func (fields Fields) WithCopy(from, to table.ID) Fields {
 	return fields.WithOnce(Field{Tag: TagReadFrom, Table: to, Bytes: []byte(from)})
 }
 
-// CopiesOf returns the other tables that queries have filled from one, directly or by way of further tables.
+// CopiesOf returns the other tables that queries and files have filled from one, directly or by way of further tables.
 func (fields Fields) CopiesOf(original table.ID) []table.ID {
 	copies := fields.Tagged(TagReadFrom)
 	reached := []table.ID{original}

@@ -55,7 +55,7 @@ const (
 	TagRetyped  Tag = 71 // a row of a table was deleted, and one was typed in under its key
 
 	TagCascaded Tag = 75 // a parent's deletion reached a row of a table
-	TagReadFrom Tag = 86 // a query that read another table wrote rows in a table
+	TagReadFrom Tag = 86 // a query or an export of another table wrote rows in a table
 
 	TagBirths   Tag = 80 // the stem of the births of the rows that it inserts; or, with a table, that it has its first load
 	TagShifted  Tag = 81 // digests of the keys of a table that rows left, and of the first keys of rows that moved

@@ -102,7 +102,7 @@ func (p *tablePlan) copies(ctx context.Context, side Side) ([][]byte, error) {
 // checkCascades gives up on a table from which a side has deleted a row that may come back, if its children can't.
 // The tables whose conflicts may call for that row go with it.
 func (s *step) checkCascades(ctx context.Context, side Side, asked map[table.ID]bool) error {
-	links, err := s.actingLinks(side)
+	links, err := s.actingLinks(ctx, side)
 	if err != nil {
 		return err
 	}
@@ -136,9 +136,9 @@ func (s *step) askedBelow(p *tablePlan, asked map[table.ID]bool) (below []table.
 }
 
 // actingLinks returns the foreign keys that act on a deletion in the merged tables, and those that have done so for a side.
-func (s *step) actingLinks(side Side) (links []*table.Link, err error) {
+func (s *step) actingLinks(ctx context.Context, side Side) (links []*table.Link, err error) {
 	catalog := s.merged.Catalog()
-	acted, err := s.cascadesOf(side)
+	acted, err := s.cascadesOf(ctx, side)
 	for _, cascade := range append(acted, history.CascadesOf(catalog)...) {
 		if link := cascade.In(catalog); link != nil {
 			links = append(links, link)
@@ -148,7 +148,7 @@ func (s *step) actingLinks(side Side) (links []*table.Link, err error) {
 }
 
 // mayStrandChildren reports whether a side has deleted from a table, from which some links lead to its copies, or to a
-// column that refers elsewhere by now.
+// column that is unknown or refers elsewhere by now.
 func (s *step) mayStrandChildren(ctx context.Context, p *tablePlan, side Side, links []*table.Link) (bool, error) {
 	reached := descendantsOf(links, p.Layout)
 	if len(reached) == 0 {
@@ -161,7 +161,7 @@ func (s *step) mayStrandChildren(ctx context.Context, p *tablePlan, side Side, l
 		if link.Target != p.Layout && !slices.Contains(reached, link.Target) {
 			continue
 		}
-		if s.merged.Catalog().IsRepointed(link) {
+		if history.IsUntraced(link) || s.merged.Catalog().IsRepointed(link) {
 			return true, nil
 		}
 		if link.Child == p.Layout {

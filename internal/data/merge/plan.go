@@ -2,6 +2,7 @@ package merge
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -101,13 +102,15 @@ func (s *step) copiesOf(original table.ID, side Side) ([]table.ID, error) {
 }
 
 // cascadesOf returns the foreign keys by which a side's deletions may have reached other rows.
-func (s *step) cascadesOf(side Side) ([]history.Cascade, error) {
+func (s *step) cascadesOf(ctx context.Context, side Side) ([]history.Cascade, error) {
 	commits, err := s.commitsOf(side, history.Cascading())
 	if err != nil {
 		return nil, err
 	}
-	records, err := s.graph.CascadeRecords(commits)
-	return records.With(s.version(side).Facts...).Cascades(), err
+	records, errRecords := s.graph.CascadeRecords(commits)
+	untraced, err := s.graph.UntracedCascades(ctx, commits)
+	recorded := records.With(s.version(side).Facts...).Cascades()
+	return history.ForeignKeysOf(append(recorded, untraced...)), errors.Join(errRecords, err)
 }
 
 // mayHaveCounted reports whether a side may have changed a table's counts otherwise than by merging and deciding.

@@ -101,8 +101,8 @@ func (t *Table) act(action string, orphan *table.Violation, row Row) error {
 		return cmp.Or(err, errGone)
 	}
 	work := t.writer.work
-	if row.Key == nil { // so that a split holds the cascade with its cause
-		work.Facts = work.Facts.WithCascade(link)
+	if row.Key == nil { // so that the cascade waits, and is undone, with its cause
+		work.Facts = work.Facts.WithCascade(link, table.IDOf(orphan.Key, cells))
 	}
 	return t.actOn(child, cells, action, orphan, row)
 }

@@ -46,7 +46,7 @@ func (p *Table) isInQuestion() bool { return p.Clashes&(record.OfWhole|record.Of
 // its rows. To keep the parents is to keep those too. It reports whether a family has grown.
 func (m *merger) clashCascades(ctx context.Context) (grown bool, err error) {
 	for _, keeper := range [...]Side{Ours, Theirs} {
-		acted, err := m.Cascades(keeper.Other())
+		acted, err := m.Cascades(ctx, keeper.Other())
 		if err != nil {
 			return false, err
 		}
@@ -84,7 +84,8 @@ func (m *merger) tookChildren(ctx context.Context, child, parent *Table, link *t
 	}
 	columns := rowops.Pick(table.MatchColumns(child.Sides[side], link.Child), link.ChildColumns)
 	return m.anyChange(ctx, child, side, func(was, now *table.Row) bool {
-		return was != nil && (now == nil || slices.ContainsFunc(columns, func(i int) bool { return i >= 0 && rowops.Wrote(was, now, i) }))
+		wrote := func(i int) bool { return i >= 0 && rowops.Wrote(was, now, i) }
+		return was != nil && (now == nil || history.IsUntraced(link) || slices.ContainsFunc(columns, wrote))
 	})
 }
 

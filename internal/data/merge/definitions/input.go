@@ -47,7 +47,7 @@ type Input struct {
 	// Copies returns the tables that a side's queries have filled from one since the base.
 	Copies func(table.ID, Side) ([]table.ID, error)
 	// Cascades returns the foreign keys by which a side's deletions may have reached other rows.
-	Cascades func(Side) ([]history.Cascade, error)
+	Cascades func(context.Context, Side) ([]history.Cascade, error)
 	// MayHaveCounted reports whether a side may have changed a table's counts by work of its own.
 	MayHaveCounted func(*Table, Side) (bool, error)
 }
