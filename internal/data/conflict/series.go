@@ -171,7 +171,7 @@ func (t *turn) check(ctx context.Context, drops *record.Ledger) error {
 func (t *turn) doubt(merged *table.Editor, found *record.Ledger) error {
 	if t.unasked != nil { // it has been
 		t.Base = t.unasked.base // an answer may take rows from there
-		return t.showUnasked(found)
+		return t.showUnasked(readerOf(merged), found)
 	}
 	t.dropOvertakenAnswers()
 	inClosures, errClosures := t.doubtsInClosures(merged)

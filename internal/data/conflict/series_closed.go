@@ -186,7 +186,7 @@ func (c closure) doubtsInDefinition(before, after *versionReader) []bases.Doubt 
 
 // showUnasked restates the conflicts over cells and rows that only the turn's doubts have made. There the source's
 // change would merge: so its base is ours, and theirs is what that merge gives. A count thus keeps what both have added.
-func (t *turn) showUnasked(found *record.Ledger) error {
+func (t *turn) showUnasked(merged *versionReader, found *record.Ledger) error {
 	for c, err := range found.All(nil) {
 		if err != nil {
 			return err
@@ -201,35 +201,41 @@ func (t *turn) showUnasked(found *record.Ledger) error {
 		if !hasUnknownBase(c) || c.Sides[Ours].Data == nil {
 			continue
 		}
-		c.Sides[Base] = c.Sides[Ours]
-		c.Revision = 1
-		if c.Kind == record.Cell {
-			row, err := t.unasked.tables.values(c.Table, c.Key)
-			if err != nil {
-				return err
-			}
-			restateCell(c, row)
-		}
-		if c.Sides[Theirs].Equal(c.Sides[Ours]) {
-			err = found.Remove(c)
-		} else {
-			err = found.UpdateHeading(c)
-		}
-		if err != nil {
+		if err := t.unasked.restate(merged, c, found); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// restateCell gives a conflict the theirs that a row has, unless that is nil.
-func restateCell(c *record.Conflict, row []value.Value) {
-	if row != nil {
+// restate is showUnasked for one conflict. That of a cell stays as it is if the merge has moved its row.
+func (u *unaskedMerge) restate(merged *versionReader, c *record.Conflict, found *record.Ledger) error {
+	if c.Kind == record.Cell {
+		row, err := u.sameRow(merged, c)
+		if row == nil {
+			return err
+		}
 		c.Sides[Theirs].Data = rowops.EncodeCell(row[c.Column])
+		if c.Adding != record.NoCount {
+			c.Adding = record.AddedUp
+		}
 	}
-	if c.Adding != record.NoCount {
-		c.Adding = record.AddedUp
+	c.Sides[Base] = c.Sides[Ours]
+	c.Revision = 1
+	if c.Sides[Theirs].Equal(c.Sides[Ours]) {
+		return found.Remove(c)
 	}
+	return found.UpdateHeading(c)
+}
+
+// sameRow returns the values that the unasked merge gave a conflict's row, or nil if that has left its key.
+func (u *unaskedMerge) sameRow(merged *versionReader, c *record.Conflict) ([]value.Value, error) {
+	own, errOwn := merged.row(c.Table, c.Key)
+	row, err := u.tables.row(c.Table, c.Key)
+	if err := errors.Join(errOwn, err); err != nil || !table.SameID(own.Data, row.Data) {
+		return nil, err
+	}
+	return rowops.Decode(c.Table, row.Key, row.Data)
 }
 
 // An unaskedMerge is what a turn's merge gave before it had doubts.

@@ -80,6 +80,9 @@ func (s *step) mergeTables(ctx context.Context) error {
 	if err := s.mergeRows(ctx); err != nil {
 		return err
 	}
+	if err := s.checkOusted(ctx); err != nil {
+		return err
+	}
 	if s.joining && s.conflicts.Count() > 0 { // those are unknown cells by now, on which no constraint can be checked
 		return nil
 	}

@@ -208,6 +208,32 @@ func TestACascadeWaitsWithItsCause(t *testing.T) {
 	}
 }
 
+// Ann deletes a site, and its sample goes by cascade. One answer takes the base and another the office's side, and the sample
+// stays deleted. That is right only if the base may lack it.
+func TestOnlyABaseWithoutTheChildExcusesItsLoss(t *testing.T) {
+	child, dry := sample("C1", "S1"), site("S1", "1", "x", "1")
+	for _, officeHadIt := range []bool{true, false} {
+		m := tale{model.New()}
+		root := m.edit(seeing(0), version(), version(weir, marsh))
+		sampled := root | m.edit(seeing(root), version(weir, marsh), version(weir, marsh, child))
+		office := root
+		if officeHadIt {
+			office = sampled
+		}
+		office |= m.edit(seeing(office), version(weir), version(dry))
+		ann := sampled | m.edit(seeing(sampled), version(weir, marsh, child), version(marsh))
+		m.Trace(model.Traces{Cascaded: []model.Child{{Fact: model.Fact{Row: "C1", Column: model.Parent, Value: "S1"}, Table: "S2"}}})
+		answers := []model.Answer{
+			{Rows: []string{"S1"}, Before: version(marsh)},
+			{Rows: []string{"S1"}, Before: version(weir, marsh), Took: []model.Version{version(dry, marsh, child)}, Chosen: []string{"x"}},
+		}
+		_, faults := m.Decide(seeing(office|ann), version(marsh), version(dry, marsh), answers)
+		if slices.ContainsFunc(faults, func(f model.Fault) bool { return f.Harm == model.Halved }) != officeHadIt {
+			t.Errorf("the office had the sample: %v; the faults are %v", officeHadIt, faults)
+		}
+	}
+}
+
 var emptied = version(model.Row{model.Name: "S1", model.Key: "1", model.Count: "1"}, marsh)
 
 // The office deletes a row, and brings it back with an empty cell. Bob writes in that cell, and keeps his value in a

@@ -86,7 +86,8 @@ func (m *Model) bereaved(at Viewpoint, got Version, answers []Answer, says map[F
 			latest := records[m.plain(child)].latest
 			_, isDecided := says[m.plain(child)]
 			isKept := m.hasRow(got, cascaded.Table) && says[m.plain(exists(child.Value))] && m.wasTakenWith(answers, child)
-			if isKept && !isDecided && latest == (words{no: e.bit}) && !m.hasParent(got, child.Row) && !m.isAskedAbout(answers, child) {
+			isLost := isKept && !isDecided && latest == (words{no: e.bit}) && !m.hasParent(got, child.Row)
+			if isLost && !m.isAskedAbout(answers, child) && !m.mayComeFromBase(at.Seen, answers, child) {
 				faults = append(faults, Fault{Harm: Halved, Fact: child, by: e.bit})
 			}
 		}
@@ -107,7 +108,7 @@ func (m *Model) hasParent(v Version, row string) bool {
 func (m *Model) wasTakenWith(answers []Answer, child Fact) (found bool) {
 	for _, a := range answers {
 		hasChild := slices.ContainsFunc(a.Took, func(side Version) bool { return m.Has(side, child) })
-		if !hasChild && m.tookRow(a, child.Value) || m.mayComeFromBase(a, child.Value) {
+		if !hasChild && m.tookRow(a, child.Value) {
 			return false
 		}
 		found = found || hasChild
@@ -115,10 +116,25 @@ func (m *Model) wasTakenWith(answers []Answer, child Fact) (found bool) {
 	return found
 }
 
-// mayComeFromBase reports whether an answer has taken the base, whose children are not known, while a row was absent.
-func (m *Model) mayComeFromBase(a Answer, row string) bool {
-	tookBase := len(a.Took) == 0 && a.Column == "" && !a.Both
-	return tookBase && !m.hasRow(a.Before, row)
+// mayComeFromBase reports whether a child's parent has come back by an answer that took the base, which may lack the child.
+func (m *Model) mayComeFromBase(seen Events, answers []Answer, child Fact) bool {
+	for _, a := range slices.Backward(answers) {
+		if a.Column == "" && !m.hasRow(a.Before, child.Value) {
+			return len(a.Took) == 0 && !a.Both && !m.isCommonPast(seen, child)
+		}
+	}
+	return false
+}
+
+// isCommonPast reports whether each event that made a fact true comes before or after every other, and so is in any base.
+func (m *Model) isCommonPast(seen Events, f Fact) bool {
+	for _, maker := range m.events {
+		isBeside := func(e event) bool { return e.bit&seen&^(maker.past|maker.bit) != 0 && e.past&maker.bit == 0 }
+		if m.records(maker.bit & seen)[m.plain(f)].latest.yes != 0 && slices.ContainsFunc(m.events, isBeside) {
+			return false
+		}
+	}
+	return true
 }
 
 func (m *Model) tookRow(a Answer, row string) bool {

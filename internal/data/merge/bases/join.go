@@ -59,14 +59,14 @@ func (f *Finder) join(ctx context.Context, commits []*history.Commit) (Version, 
 	if err != nil {
 		return Version{}, err
 	}
-	base := Version{Unknown: map[table.ID]record.Aspect{}}
+	base := Version{Unknown: map[table.ID]record.Aspect{}, Ousted: map[table.ID][]rowops.Row{}}
 	for _, c := range commits[1:] {
 		if _, err := m.Add(ctx, c, ""); err != nil {
 			return Version{}, err
 		}
 		// What has clashed so far must clash with the next commit too, which might otherwise remove or move the row.
 		editor, conflicts := m.State()
-		if err := markConflicts(editor, conflicts, base.Unknown); err != nil {
+		if err := base.markConflicts(editor, conflicts); err != nil {
 			return Version{}, err
 		}
 	}
@@ -77,12 +77,12 @@ func (f *Finder) join(ctx context.Context, commits []*history.Commit) (Version, 
 }
 
 // markConflicts makes whatever clashed in a merge unknown in its tables, and notes the definitions that clashed.
-func markConflicts(e *table.Editor, conflicts *record.Ledger, definitions map[table.ID]record.Aspect) error {
+func (v Version) markConflicts(e *table.Editor, conflicts *record.Ledger) error {
 	for c, err := range conflicts.All(nil) {
 		if err == nil && c.Key != nil {
-			err = markConflict(e, c)
+			err = v.markConflict(e, c)
 		} else if err == nil {
-			definitions[c.Object()] |= c.Aspects
+			v.Unknown[c.Object()] |= c.Aspects
 		}
 		if err != nil {
 			return err
@@ -92,7 +92,7 @@ func markConflicts(e *table.Editor, conflicts *record.Ledger, definitions map[ta
 }
 
 // markConflict makes the cells that a conflict is about unknown.
-func markConflict(e *table.Editor, c *record.Conflict) error {
+func (v Version) markConflict(e *table.Editor, c *record.Conflict) error {
 	l := c.Table
 	rows, err := e.Table(l.Name)
 	if err != nil {
@@ -100,7 +100,7 @@ func markConflict(e *table.Editor, c *record.Conflict) error {
 	}
 	cells := rowops.CellColumns(l)
 	if c.Kind == record.Tangle || c.Kind == record.Delete {
-		return markRows(e, c)
+		return v.markRows(e, c)
 	}
 	involved := slices.DeleteFunc(c.Columns(), l.InKey)
 	if len(involved) == 0 {
@@ -111,7 +111,7 @@ func markConflict(e *table.Editor, c *record.Conflict) error {
 
 // markRows makes the rows of a conflict unknown. Each keeps its ID, and so leads to whichever version a side kept. Where
 // the sides of a conflict are only guessed to be one row, each is marked.
-func markRows(e *table.Editor, c *record.Conflict) error {
+func (v Version) markRows(e *table.Editor, c *record.Conflict) error {
 	for _, m := range c.Rows() {
 		rows, err := e.Table(m.Table.Name)
 		if err != nil {
@@ -119,7 +119,7 @@ func markRows(e *table.Editor, c *record.Conflict) error {
 		}
 		versions := []rowops.Row{m.Sides[record.Ours], m.Sides[record.Base], m.Sides[record.Theirs]}
 		for _, row := range slices.DeleteFunc(versions, func(row rowops.Row) bool { return row.Key == nil }) {
-			if err := markRow(rows, row); err != nil {
+			if err := v.markRow(rows, row); err != nil {
 				return err
 			}
 			if c.Kind == record.Tangle || c.OverTrackedRow() {
@@ -131,13 +131,15 @@ func markRows(e *table.Editor, c *record.Conflict) error {
 }
 
 // markRow makes the row under a key unknown, and gives the key to this one if it is free.
-func markRow(rows *table.Rows, row rowops.Row) error {
+func (v Version) markRow(rows *table.Rows, row rowops.Row) error {
 	cells, err := rows.Get(row.Key)
 	if err != nil {
 		return err
 	}
 	if cells == nil {
 		cells = row.Data
+	} else if row.Data != nil && !table.SameID(cells, row.Data) {
+		v.Ousted[rows.ID] = append(v.Ousted[rows.ID], row)
 	}
 	return rows.Set(row.Key, table.WithID(row.Key, rowops.UnknownRow(rows.Layout), table.IDOf(row.Key, cells)))
 }

@@ -25,6 +25,8 @@ type Version struct {
 
 	// Unknown holds the tables, columns and views of a virtual base on whose definition the real bases disagree.
 	Unknown map[table.ID]record.Aspect
+	// Ousted has, by table, the rows that a virtual base may have had, and whose keys it has given to others.
+	Ousted map[table.ID][]rowops.Row
 }
 
 // IsPartlyUnknown reports whether the definition of a table, or of any of its columns, is unknown.
