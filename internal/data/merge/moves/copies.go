@@ -73,7 +73,11 @@ func (t *tracker) isCopy(ctx context.Context, side Side, id table.RowID, old boo
 
 // joinsCopy reports whether a row of the base has become one with a row that a query made under its key.
 func joinsCopy(c table.RowChange) bool {
-	return c.Old != nil && c.New != nil && !rowops.SameMark(c.Old, c.New) && c.ID().ByQuery() && !table.IDOf(c.OldKey, c.Old).ByQuery()
+	if c.Old == nil || c.New == nil || rowops.SameMark(c.Old, c.New) {
+		return false
+	}
+	had := table.IDOf(c.OldKey, c.Old).Births()
+	return slices.ContainsFunc(c.ID().Births(), func(b table.Birth) bool { return b.ByQuery() && !slices.Contains(had, b) })
 }
 
 // mayBeCopied reports whether a side has ended the base's row under a key, and has new rows that may stand for it.
