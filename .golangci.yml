@@ -124,6 +124,18 @@ linters:
             - tabletrail/internal/data/merge
             - tabletrail/internal/members$
             - tabletrail/internal/members/signature
+        sealed:
+          files: ["**/internal/data/sealed/**", "!$test"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - tabletrail/internal/base
+            - tabletrail/internal/storage/wire
+            - tabletrail/internal/data/value
+            - tabletrail/internal/data/table
+            - tabletrail/internal/data/rules
+            - tabletrail/internal/members$
+            - tabletrail/internal/members/signature
         conflict:
           files: ["**/internal/data/conflict/**", "!$test"]
           list-mode: lax

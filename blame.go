@@ -30,7 +30,7 @@ func (s *State) Blame(ctx context.Context, revision, table string, key ...string
 		return nil, err
 	}
 	return seq.Map(cells, func(c inspect.Cell) BlamedCell {
-		cell := BlamedCell{Column: c.Column, Value: Value(c.Value)}
+		cell := BlamedCell{Column: c.Column, Value: s.shown(table, c.Column, Value(c.Value))}
 		if c.Commit != nil {
 			cell.Commit = new(marker.commitOf(c.Commit))
 		}
@@ -68,7 +68,7 @@ func (s *State) RowLog(ctx context.Context, revision, table string, key ...strin
 			events = append(events, RowEvent{Commit: marker.commitOf(found[i].Commit)})
 		}
 		row := &RowDiff{Schema: schema}
-		row.set(&found[i].RowDiff)
+		row.set(s.db.repo.Env, &found[i].RowDiff)
 		last := &events[len(events)-1]
 		last.Rows = append(last.Rows, row)
 		last.Standing = cmp.Or(last.Standing, Standing(found[i].Standing))
@@ -104,7 +104,8 @@ func (s *State) CellLog(ctx context.Context, t *Table, row *Row, column int) ([]
 	key := seq.Map(t.Key, func(i int) value.Value { return value.Value(row.Values[i]) })
 	events, err := baseline.CellLog(ctx, row.ID, key, column)
 	return seq.Map(events, func(e inspect.CellEvent) CellEvent {
-		return CellEvent{Commit: marker.commitOf(e.Commit), Kind: ChangeKind(e.Kind), Value: Value(e.Value), Standing: Standing(e.Standing)}
+		return CellEvent{Commit: marker.commitOf(e.Commit), Kind: ChangeKind(e.Kind), Standing: Standing(e.Standing),
+			Value: s.shown(t.Name, t.Columns[column].Name, Value(e.Value))}
 	}), err
 }
 
@@ -123,7 +124,11 @@ func (s *State) RowStatuses(ctx context.Context, t *Table, rows ...*Row) ([]RowS
 	}
 	statuses := make([]RowStatus, len(rows))
 	for i, row := range rows {
-		changed, found, err := baseline.Compare(row.ID, storedValues(row.Values))
+		cells := row.stored
+		if cells == nil {
+			cells = storedValues(row.Values)
+		}
+		changed, found, err := baseline.Compare(row.ID, cells)
 		if err != nil {
 			return nil, err
 		}

@@ -140,7 +140,7 @@ func (s *State) Conflicts(ctx context.Context) iter.Seq2[*Conflict, error] {
 				yield(nil, err)
 				return
 			}
-			if !yield(conflictOf(row), nil) {
+			if !yield(s.showSides(conflictOf(row)), nil) {
 				return
 			}
 		}
@@ -154,13 +154,13 @@ type ConflictFilter struct {
 	Where string
 }
 
-// ConflictQuery returns a SELECT of the conflict rows that a filter picks.
+// ConflictQuery returns a SELECT of the conflict rows that a filter picks. It shows a reader their private values.
 func (s *State) ConflictQuery(filter ConflictFilter) (string, error) {
 	from, where, err := query.ConflictFilter(filter).SQL(s.work)
 	if err != nil {
 		return "", err
 	}
-	return "SELECT " + strings.Join(record.Columns(), ", ") + " FROM " + from + " WHERE " + where, nil
+	return "SELECT " + strings.Join(query.ConflictColumns(s.work.Data.Catalog), ", ") + " FROM " + from + " WHERE " + where, nil
 }
 
 // ResolveOptions say which conflict rows to settle, and how.
@@ -240,7 +240,11 @@ func (db *DB) Resolve(ctx context.Context, o ResolveOptions) (ResolveResult, err
 		resolution.Key = value.TextBytes(key)
 	}
 	if o.Pick != nil {
-		resolution.Pick = func(row conflict.Row) bool { return o.Pick(conflictOf(row)) }
+		state, err := db.State()
+		if err != nil {
+			return ResolveResult{}, err
+		}
+		resolution.Pick = func(row conflict.Row) bool { return o.Pick(state.showSides(conflictOf(row))) }
 	}
 	session := query.NewSession(db.repo, query.Options{})
 	defer session.Close()

@@ -13,6 +13,7 @@ import (
 	"tabletrail/internal/laptop/attached"
 	"tabletrail/internal/laptop/committing"
 	"tabletrail/internal/laptop/hosts"
+	"tabletrail/internal/laptop/readers"
 	"tabletrail/internal/members"
 	"tabletrail/internal/query"
 	"tabletrail/internal/query/check"
@@ -63,6 +64,7 @@ func opened(r *repo.Repo, err error) (*DB, error) {
 	db := &DB{repo: r, pools: map[string]*sql.DB{}}
 	db.laptop = &laptop.Laptop{Repo: r, Sign: db.sign}
 	r.Files.MayEvict = func() bool { return attached.MayEvict(db.laptop) }
+	r.Env.Keys = readers.NewKeyring(r)
 	if r.HasOlderMerge() {
 		if db.upgradeNote, err = committing.ReopenMerge(context.Background(), db.laptop); err != nil {
 			return nil, errors.Join(fmt.Errorf("can't reopen the merge that an earlier release left open, which that release can still finish or abort: %w", err), r.Close())

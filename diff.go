@@ -29,7 +29,8 @@ type Diff struct {
 	Tables []*TableDiff
 	Views  []ViewDiff
 
-	found *inspect.Diff
+	found  *inspect.Diff
+	differ differ
 }
 
 // A ViewDiff is a view that was added, changed or deleted.
@@ -45,6 +46,7 @@ type TableDiff struct {
 	Kind   ChangeKind
 
 	found inspect.TableDiff
+	env   *table.Env
 }
 
 // A RowDiff is one row before and after.
@@ -80,7 +82,7 @@ type Counts struct {
 
 // Diff compares two revisions, either of which may be Working.
 func (s *State) Diff(ctx context.Context, from, to string) (*Diff, error) {
-	return diffOf(inspect.Between(ctx, s.work, from, to))
+	return differ{s.db.repo.Env}.of(inspect.Between(ctx, s.work, from, to))
 }
 
 // Show returns a revision's commit, and what that changed from its first parent.
@@ -89,7 +91,7 @@ func (s *State) Show(ctx context.Context, revision string) (Commit, *Diff, error
 	if err != nil {
 		return Commit{}, nil, err
 	}
-	diff, err := diffOf(inspect.Commit(ctx, s.work.Repo.Graph, c))
+	diff, err := differ{s.db.repo.Env}.of(inspect.Commit(ctx, s.work.Repo.Graph, c))
 	if err != nil {
 		return Commit{}, nil, err
 	}
@@ -114,22 +116,25 @@ func (s *State) DiffFromBase(ctx context.Context, other, revision string) (*Diff
 	if err != nil {
 		return nil, err
 	}
-	return diffOf(inspect.Commits(ctx, s.work.Repo.Graph, base, head))
+	return differ{s.db.repo.Env}.of(inspect.Commits(ctx, s.work.Repo.Graph, base, head))
 }
 
 // Diff compares the snapshot with a later one of the same DB.
 func (s *Snapshot) Diff(ctx context.Context, later *Snapshot) (*Diff, error) {
-	return diffOf(inspect.Snapshots(ctx, s.data, later.data))
+	return differ{s.data.Env}.of(inspect.Snapshots(ctx, s.data, later.data))
 }
 
-func diffOf(found *inspect.Diff, err error) (*Diff, error) {
+// A differ makes Diffs that show the private values which one laptop can read.
+type differ struct{ env *table.Env }
+
+func (d differ) of(found *inspect.Diff, err error) (*Diff, error) {
 	if err != nil {
 		return nil, err
 	}
 	tables := seq.Map(found.Tables, func(t inspect.TableDiff) *TableDiff {
-		return &TableDiff{Schema: schemaOf(t.Layout()), Kind: ChangeKind(t.Kind()), found: t}
+		return &TableDiff{Schema: schemaOf(t.Layout()), Kind: ChangeKind(t.Kind()), found: t, env: d.env}
 	})
-	return &Diff{Tables: tables, Views: seq.Map(found.Views, viewDiffOf), found: found}, nil
+	return &Diff{Tables: tables, Views: seq.Map(found.Views, viewDiffOf), found: found, differ: d}, nil
 }
 
 func viewDiffOf(v inspect.ViewDiff) ViewDiff { return ViewDiff{Name: v.Name, Kind: ChangeKind(v.Kind)} }
@@ -138,7 +143,7 @@ func viewDiffOf(v inspect.ViewDiff) ViewDiff { return ViewDiff{Name: v.Name, Kin
 func (d *Diff) Only(table string) (*Diff, error) {
 	narrow := *d.found
 	narrow.Tables = slices.Clone(narrow.Tables)
-	return diffOf(&narrow, narrow.Only(table))
+	return d.differ.of(&narrow, narrow.Only(table))
 }
 
 // Summarize counts the changes of every table. It reads no row of a table that was added or deleted whole.
@@ -181,7 +186,7 @@ func (t *TableDiff) Rows(ctx context.Context) iter.Seq2[*RowDiff, error] {
 				yield(nil, err)
 				return
 			}
-			row.set(found)
+			row.set(t.env, found)
 			if !yield(row, nil) {
 				return
 			}
@@ -189,12 +194,12 @@ func (t *TableDiff) Rows(ctx context.Context) iter.Seq2[*RowDiff, error] {
 	}
 }
 
-func (r *RowDiff) set(found *inspect.RowDiff) {
+func (r *RowDiff) set(env *table.Env, found *inspect.RowDiff) {
 	r.found = found
 	r.Kind = ChangeKind(found.Kind())
 	r.Key = publicValues(r.Key, found.Key)
-	r.Old = publicValues(r.Old, found.Old)
-	r.New = publicValues(r.New, found.New)
+	r.Old = shownValues(env, found.Layout, r.Old, found.Old)
+	r.New = shownValues(env, found.Layout, r.New, found.New)
 	r.Columns = found.Columns
 }
 
@@ -204,7 +209,14 @@ func (r *RowDiff) AppendJSON(dst []byte) []byte {
 	dst = append(dst, `{"change":"`...)
 	dst = append(dst, r.Kind...)
 	dst = value.AppendJSONArray(append(dst, `","key":`...), r.found.Key)
-	dst = r.found.AppendJSON(append(dst, `,"old":`...), r.found.Old)
-	dst = r.found.AppendJSON(append(dst, `,"new":`...), r.found.New)
+	was, now := r.found.Old, r.found.New
+	if slices.ContainsFunc(was, value.LooksSealed) {
+		was = storedValues(r.Old)
+	}
+	if slices.ContainsFunc(now, value.LooksSealed) {
+		now = storedValues(r.New)
+	}
+	dst = r.found.AppendJSON(append(dst, `,"old":`...), was)
+	dst = r.found.AppendJSON(append(dst, `,"new":`...), now)
 	return append(dst, '}')
 }

@@ -29,6 +29,8 @@ type ExportOptions struct {
 	// Plain leaves out the last column trail_row, by which an import knows each row and what was edited in it. A stream
 	// without a Name is always plain, unless it has all the tables.
 	Plain bool
+	// Reveal writes the values of private columns, and not their sealed cells. It fails if this laptop can't read one.
+	Reveal bool
 	// Passing is Plain, and also says that the output won't become a file, so the export need not be remembered.
 	Passing bool
 	// Points name the columns of which a GeoPackage's points are made. Other tables get points if their columns have the
@@ -107,7 +109,7 @@ func (db *DB) exportOptions(o ExportOptions) files.ExportOptions {
 	return files.ExportOptions{
 		At: o.At, Format: files.Format(o.Format), Name: o.Name, Verbatim: o.Verbatim, Plain: o.Plain, Passing: o.Passing, Spell: spellerOf(o.Spell),
 		Points: seq.Map(o.Points, func(p Point) files.Point { return files.Point(p) }), Run: db.runner(o.At),
-		Files: o.Files, Open: db.laptop.Fetcher().Open,
+		Reveal: o.Reveal, Files: o.Files, Open: db.laptop.Fetcher().Open,
 	}
 }
 

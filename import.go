@@ -45,6 +45,8 @@ type ImportOptions struct {
 	Removed string
 	// Respelled is "keep" or "take". It says whether a text such as 7 for 007 is an edit.
 	Respelled string
+	// Private is "keep" or "replace", for a private cell that the file has a value for, and that this laptop can't read.
+	Private string
 	// ExactKeys says that keys which only look alike are different, and that no row has taken another's key.
 	ExactKeys bool
 	// DryRun does everything but save.
@@ -157,6 +159,7 @@ func (o *ImportOptions) Answer(a Answer) {
 	o.SameAs = answered.SameAs
 	o.Removed = answered.Removed
 	o.Respelled = answered.Respelled
+	o.Private = answered.Private
 	o.Verbatim = answered.Verbatim
 	o.ExactKeys = answered.ExactKeys
 }
@@ -164,7 +167,8 @@ func (o *ImportOptions) Answer(a Answer) {
 func (o *ImportOptions) forFiles() files.ImportOptions {
 	converted := files.ImportOptions{
 		Mode: files.Mode(o.Mode), Key: o.Key, Types: o.Types, Base: o.Base, SameAs: o.SameAs, Removed: o.Removed, ExactKeys: o.ExactKeys,
-		Source: o.Source, Respelled: o.Respelled, DryRun: o.DryRun, Name: o.Name, Format: files.Format(o.Format), Null: o.Null, Ignore: o.Ignore, Skip: o.Skip,
+		Source: o.Source, Respelled: o.Respelled, Private: o.Private,
+		DryRun: o.DryRun, Name: o.Name, Format: files.Format(o.Format), Null: o.Null, Ignore: o.Ignore, Skip: o.Skip,
 		Files: o.Files, Decimal: o.Decimal, Dates: o.Dates, Thousands: o.Thousands, Columns: o.Columns, MissingFiles: o.MissingFiles,
 		Hints: grid.Hints{
 			Encoding: o.Encoding, Separator: o.Separator, Quotes: grid.Quotes(o.Quotes),
@@ -207,6 +211,7 @@ const (
 	AskRepeat    = QuestionKind(files.AskRepeat)    // was this file imported before, or is it another with edits of its own?
 	AskRemoved   = QuestionKind(files.AskRemoved)   // what becomes of the rows that were taken out of the file?
 	AskRespelled = QuestionKind(files.AskRespelled) // is 7 for 007 an edit, or only how a spreadsheet saved it?
+	AskPrivate   = QuestionKind(files.AskPrivate)   // do its values replace private cells that this laptop can't read?
 	AskKeys      = QuestionKind(files.AskKeys)      // are keys that look alike different, and has every row kept its key?
 )
 
@@ -244,6 +249,7 @@ type Answer struct {
 	SameAs    string `json:"same_as,omitempty"`
 	Removed   string `json:"removed,omitempty"`
 	Respelled string `json:"respelled,omitempty"`
+	Private   string `json:"private,omitempty"`
 	Verbatim  bool   `json:"verbatim,omitempty"`
 	ExactKeys bool   `json:"exact_keys,omitempty"`
 }

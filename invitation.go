@@ -28,6 +28,8 @@ type Invitation struct {
 	Pass Pass `json:"pass,omitempty"`
 	// First is the survey's first commit, by which any of its carriers is known. Earlier releases left it empty.
 	First string `json:"first,omitempty"`
+	// Spare says that [DB.AddReader] wrote it, so that its Pass also reads private columns.
+	Spare bool `json:"spare,omitempty"`
 }
 
 // A Pass is the secret of an invitation. It is never printed.
@@ -139,13 +141,23 @@ func Join(ctx context.Context, inv Invitation, dir string, o JoinOptions) (*DB, 
 		}
 		return db, nil
 	}
-	return opened(invite.Join(ctx, invite.Invitation(inv), dir, invite.JoinOptions(o), repoOptions()))
+	db, err := opened(invite.Join(ctx, invite.Invitation(inv), dir, invite.JoinOptions(o), repoOptions()))
+	if err != nil {
+		return nil, err
+	}
+	if err := db.recoverIfSpare(ctx, inv); err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	return db, nil
 }
 
 // Accept gives a copy the name, the address and the key in an invitation, once the host has taken the key. The error wraps
 // ErrOtherDatabase if it is an invitation to another survey.
 func (db *DB) Accept(ctx context.Context, inv Invitation) error {
-	return invite.Accept(ctx, db.laptop, invite.Invitation(inv))
+	if err := invite.Accept(ctx, db.laptop, invite.Invitation(inv)); err != nil {
+		return err
+	}
+	return db.recoverIfSpare(ctx, inv)
 }
 
 // Try asks the host whether it takes the invitation's key, and holds its survey. It changes nothing.

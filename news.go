@@ -153,7 +153,7 @@ func (s *State) yieldDecisions(c *history.Commit, yield func(*Decision, error) b
 			yield(nil, err)
 			return false
 		}
-		if !yield(decisionOf(r, c), nil) {
+		if !yield(s.showDecision(decisionOf(r, c)), nil) {
 			return false
 		}
 	}
@@ -188,7 +188,7 @@ func (s *State) OwnDecisions(skip, limit int) ([]*Decision, error) {
 		}
 		d := ownDecisionOf(v)
 		copy(d.Sides[:], publicValues(nil, whole))
-		decisions = append(decisions, d)
+		decisions = append(decisions, s.showDecision(d))
 	}
 	return decisions, nil
 }

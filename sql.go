@@ -4,6 +4,7 @@ import (
 	"context"
 	"database/sql"
 	"io"
+	"strings"
 
 	"tabletrail/internal/base/seq"
 	"tabletrail/internal/data/sqltext"
@@ -84,6 +85,17 @@ type ScriptResult struct {
 	UndoneEdits []RowName `json:"undone_edits,omitempty"`
 	// NotAdded says why take = 'add' left conflict rows open.
 	NotAdded []NotAdded `json:"not_added,omitempty"`
+	// MadePrivate names, as TABLE.COLUMN, the columns that were open to all and are now private. Their past stays readable.
+	MadePrivate []string `json:"made_private,omitempty"`
+}
+
+// PrivateNote says what the user must know of MadePrivate. It is empty if that is.
+func (r ScriptResult) PrivateNote() string {
+	if len(r.MadePrivate) == 0 {
+		return ""
+	}
+	return "The past of " + strings.Join(r.MadePrivate, ", ") + " stays readable: every value that was committed before is still in the history, for everybody. " +
+		"So is whatever a laptop writes there until it has synced. Only later values are private."
 }
 
 // Session returns a new session, which costs nothing until it is used. The caller closes it.
@@ -103,7 +115,7 @@ func (s *Session) Run(ctx context.Context, script string, read func(*Rows) error
 	done, err := s.session.Run(ctx, script, func(found *query.Rows) error { return read(&Rows{found: found}) }, args...)
 	return ScriptResult{
 		Changed: done.Changed, DroppedConstraints: done.DroppedConstraints, UndoneEdits: rowNamesOf(done.UndoneEdits),
-		Deleted: rowNamesOf(done.Deleted), Revived: rowNamesOf(done.Revived), NotAdded: notAddedOf(done.NotAdded),
+		Deleted: rowNamesOf(done.Deleted), Revived: rowNamesOf(done.Revived), NotAdded: notAddedOf(done.NotAdded), MadePrivate: done.MadePrivate,
 	}, err
 }
 

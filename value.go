@@ -4,6 +4,7 @@ import (
 	"regexp"
 
 	"tabletrail/internal/base/seq"
+	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/spelling"
 	"tabletrail/internal/query"
@@ -35,6 +36,13 @@ func (v Value) Class() Class { return Class(value.Value(v).Class()) }
 
 // IsNull reports whether the value is NULL.
 func (v Value) IsNull() bool { return value.Value(v).IsNull() }
+
+// IsSealed reports whether the value is the cell of a private column as it is stored. Rows, diffs, blame and conflicts have
+// that only where this laptop can't read it. SQL always has, unless it calls reveal.
+func (v Value) IsSealed() bool {
+	_, ok := value.SealedOf(value.Value(v))
+	return ok
+}
 
 // Equal reports whether two values have the same class and content. NULL equals NULL.
 func (v Value) Equal(other Value) bool { return value.Value(v).Equal(value.Value(other)) }
@@ -68,6 +76,17 @@ func publicValues(dst []Value, row []value.Value) []Value {
 	}
 	for _, v := range row {
 		dst = append(dst, Value(v))
+	}
+	return dst
+}
+
+// shownValues is publicValues for a whole row, with the values of the private cells that this laptop can read.
+func shownValues(env *table.Env, l *table.Layout, dst []Value, row []value.Value) []Value {
+	dst = publicValues(dst, row)
+	for i := range row {
+		if l.Columns[i].Type.Kind == value.KindPrivate { // elsewhere, a reader's edit would publish a cell that somebody has copied
+			dst[i] = Value(env.Shown(row[i]))
+		}
 	}
 	return dst
 }

@@ -31,7 +31,7 @@ func (a *app) blameCommand() *cobra.Command {
 				if cell.Commit != nil {
 					writer = headline(*cell.Commit)
 				}
-				lines[i] = append([]string{cell.Column, cell.Value.String()}, writer...)
+				lines[i] = append([]string{cell.Column, string(appendLiteral(nil, cell.Value))}, writer...)
 			}
 			p := a.page()
 			p.columns(lines)

@@ -55,6 +55,7 @@ not in the database, is kept as NAME-edited-ID.`,
 	flags.StringVar(&f.At, "at", "", "export this `revision` or date, not the working set")
 	flags.StringVar((*string)(&f.Format), "format", "", "write this `format`, whatever the file's name")
 	flags.BoolVar(&f.Files, "files", false, "write the files of FILE cells in the folder NAME_files beside it, and their paths in the cells")
+	flags.BoolVar(&f.Reveal, "reveal", false, "as a reader, write the values of private columns and not their sealed cells")
 	flags.BoolVar(&f.Plain, "plain", false, "leave out the column trail_row, for a file that won't be imported again")
 	flags.BoolVar(&f.Verbatim, "verbatim", false, "in CSV and TSV, put no apostrophe before text that a spreadsheet would run as a formula")
 	return cmd

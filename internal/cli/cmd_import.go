@@ -63,6 +63,7 @@ that it began as, the error lists the flags that settle it.`,
 	flags.StringVar(&f.SameAs, "same-as", "", "the earlier `import` that the file is a later save of, \"none\", or a source's answer")
 	flags.StringVar(&f.Removed, "removed", "", "the `fate`, under --update, of rows that were taken out of the file: keep or delete")
 	flags.StringVar(&f.Respelled, "respelled", "", "the `fate` of a text that a spreadsheet may have respelled, as 7 for 007: keep the old one, or take the new")
+	flags.StringVar(&f.Private, "private", "", "the `fate` of a private cell that you can't read, and that the file has a value for: keep or replace")
 	flags.BoolVar(&f.ExactKeys, "exact-keys", false, "take keys at their word: those that look alike are different, and no row has taken another's")
 	flags.BoolVar(&f.DryRun, "dry-run", false, "show what would change, and change nothing")
 	flags.StringArrayVar(&f.Null, "null", nil, "read this `text` as no value")
@@ -219,6 +220,8 @@ func flagFor(a tabletrail.Answer) string {
 		return "--same-as " + a.SameAs
 	case a.Respelled != "":
 		return "--respelled " + a.Respelled
+	case a.Private != "":
+		return "--private " + a.Private
 	case a.Removed != "":
 		return "--removed " + a.Removed
 	}

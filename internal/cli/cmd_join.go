@@ -35,6 +35,9 @@ An invitation admits one laptop: the first whose work lands with it.`,
 				return err
 			}
 			result := map[string]string{"folder": dir, "name": inv.Name, "email": inv.Email}
+			if inv.Spare {
+				return a.report(result, "joined as %s, in %s. Put the spare back in its safe place, since it still holds the keys of private columns", inv.Name, dir)
+			}
 			return a.report(result, "joined as %s, in %s. You can delete the invitation now", inv.Name, dir)
 		},
 	}

@@ -120,6 +120,9 @@ func (a *app) printScript(ctx context.Context, session *tabletrail.Session, scri
 	err = printer.End()
 	a.tellAll(fateLines(result.Deleted, result.Revived, result.UndoneEdits, result.DroppedConstraints))
 	a.tellAll(notAddedLines(result.NotAdded))
+	if note := result.PrivateNote(); note != "" {
+		a.tell("%s", note)
+	}
 	a.tellNotes(printer.Notes(asFlag))
 	return result, err
 }

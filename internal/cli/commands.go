@@ -24,7 +24,8 @@ func (a *app) groups() []group {
 	type list = []*cobra.Command
 	return []group{
 		{"Start", list{
-			a.demoCommand(), a.initCommand(), a.cloneCommand(), a.inviteCommand(), a.joinCommand(), a.membersCommand(), a.configCommand(),
+			a.demoCommand(), a.initCommand(), a.cloneCommand(), a.inviteCommand(), a.joinCommand(), a.membersCommand(), a.readersCommand(),
+			a.configCommand(),
 		}},
 		{"Every day", list{
 			a.uiCommand(), a.importCommand(), a.exportCommand(), a.sqlCommand(), a.statusCommand(), a.commitCommand(), a.syncCommand(),

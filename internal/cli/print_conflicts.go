@@ -70,8 +70,8 @@ func (l *conflictList) conflict(row map[string]tabletrail.Value) {
 		text := v.Text()
 		if row["kind"].Text() == "delete" && v.IsNull() {
 			text = "no row"
-		} else if isCell || v.IsNull() {
-			text = string(v.AppendLiteral(nil))
+		} else if isCell || v.IsNull() || v.IsSealed() {
+			text = string(appendLiteral(nil, v))
 		}
 		l.wrapped(fmt.Sprintf("  %-8s", side[0]), text, row[side[1]].Text())
 	}

@@ -75,10 +75,18 @@ func (p page) row(row *tabletrail.RowDiff) {
 	case tabletrail.Changed:
 		p.endLine(appendAssignments(start("  ~ "), schema, row.Old, len(schema.Key) == 0))
 		for _, i := range row.Columns {
-			text := row.Old[i].AppendLiteral(append(append(start("      "), schema.Columns[i].Name...), ": "...))
-			p.endLine(row.New[i].AppendLiteral(append(text, " -> "...)))
+			text := appendLiteral(append(append(start("      "), schema.Columns[i].Name...), ": "...), row.Old[i])
+			p.endLine(appendLiteral(append(text, " -> "...), row.New[i]))
 		}
 	}
+}
+
+// appendLiteral appends a value as SQL spells it, or one word for a private cell that this laptop can't read.
+func appendLiteral(dst []byte, v tabletrail.Value) []byte {
+	if v.IsSealed() {
+		return append(dst, "(private)"...)
+	}
+	return v.AppendLiteral(dst)
 }
 
 // appendAssignments writes a row's key as in a=1 b='x', and then, if whole, its other cells that are not NULL.
@@ -88,7 +96,7 @@ func appendAssignments(dst []byte, schema *tabletrail.Schema, row []tabletrail.V
 		if len(dst) > empty {
 			dst = append(dst, ' ')
 		}
-		dst = row[i].AppendLiteral(append(append(dst, schema.Columns[i].Name...), '='))
+		dst = appendLiteral(append(append(dst, schema.Columns[i].Name...), '='), row[i])
 	}
 	for _, i := range schema.Key {
 		assign(i)

@@ -40,7 +40,12 @@ func (a *app) shell(ctx context.Context, db *tabletrail.DB, session *tabletrail.
 	defer keepPastesWhole(int(os.Stdin.Fd()))()
 	s.terminal = term.NewTerminal(s.keys, "")
 	s.terminal.AutoCompleteCallback = keepKey
-	s.terminal.History = loadShellHistory(filepath.Join(db.Dir(), tabletrail.Folder, "sql-history"))
+	history := loadShellHistory(filepath.Join(db.Dir(), tabletrail.Folder, "sql-history"))
+	history.isSecret = func() bool {
+		state, err := db.State()
+		return err != nil || state.HasReaders()
+	}
+	s.terminal.History = history
 	a.tell("Type .help for help. Changes go to the working set; commit them afterwards.")
 	for {
 		input, err := s.read()
@@ -135,6 +140,8 @@ func (s *shell) list(ctx context.Context, sql string, args ...any) error {
 type shellHistory struct {
 	path  string
 	lines []string
+	// isSecret reports whether a line may have a private value. The file is then left as it is.
+	isSecret func() bool
 }
 
 const shellHistoryLines = 1000
@@ -143,7 +150,7 @@ func loadShellHistory(path string) *shellHistory {
 	data, _ := os.ReadFile(path)
 	lines := strings.FieldsFunc(string(data), func(r rune) bool { return r == '\n' })
 	unsafe := func(line string) bool { return printable(line) != line } // spelt out, it would be another statement
-	return &shellHistory{path, slices.DeleteFunc(lines, unsafe)}
+	return &shellHistory{path: path, lines: slices.DeleteFunc(lines, unsafe)}
 }
 
 func (h *shellHistory) Add(line string) {
@@ -151,7 +158,9 @@ func (h *shellHistory) Add(line string) {
 		return
 	}
 	h.lines = append(h.lines[max(len(h.lines)+1-shellHistoryLines, 0):], line)
-	_ = os.WriteFile(h.path, []byte(strings.Join(h.lines, "\n")+"\n"), 0o600)
+	if !h.isSecret() {
+		_ = os.WriteFile(h.path, []byte(strings.Join(h.lines, "\n")+"\n"), 0o600)
+	}
 }
 
 func (h *shellHistory) Len() int { return len(h.lines) }

@@ -71,6 +71,9 @@ func withoutZeros(number []byte) []byte {
 
 // read returns a cell as a value of type t, which may share memory with the cell.
 func (s *sheet) read(cell *grid.Cell, t value.Type) (value.Value, error) {
+	if t.Kind == value.KindPrivate {
+		return s.readPrivate(cell, t)
+	}
 	v, err := s.readValue(cell, t)
 	if isPadded(cell) && isNumeric(t.Kind) {
 		s.hasPadded.Store(true)

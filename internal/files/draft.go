@@ -99,6 +99,7 @@ func (im *importer) draftOnce(ctx context.Context, earlier *earlierSaves) (d *dr
 	if d.newcomers, err = im.newcomers(ctx); err != nil {
 		return nil, err
 	}
+	s.sealing = im.newSealing()
 	d.odd = newOddKeys(im.table.Layout)
 	isKnown := im.base.record != nil || s.labels != nil || im.feed != nil
 	d.overlay = newOverlay(s, im.Mode != Replace || isKnown) // an export may be older than a column

@@ -28,6 +28,8 @@ type ExportOptions struct {
 	Verbatim bool
 	// Plain leaves out the column trail_row, and whatever else says where one table's rows came from.
 	Plain bool
+	// Reveal writes the values of private columns, and not their sealed cells.
+	Reveal bool
 	// Passing says that the output won't come back as a file, so the export need not be remembered.
 	Passing bool
 	// Points name the columns of which a GeoPackage's points are made. Without any, the usual names are looked for.
@@ -250,6 +252,7 @@ func (e *exporter) withView(ctx context.Context, name string, use func(grid.Tabl
 }
 
 func (e *exporter) write(ctx context.Context, write func(*exporter) error) error {
+	e.revealTables()
 	if err := e.attachFiles(ctx); err != nil {
 		return err
 	}
@@ -258,7 +261,9 @@ func (e *exporter) write(ctx context.Context, write func(*exporter) error) error
 	}
 	if e.All {
 		e.whole.Views = e.data.Catalog.Views
-		e.whole.RowsOf = func(view string, use func(grid.Table) error) error { return e.withView(ctx, view, use) }
+		e.whole.RowsOf = func(view string, use func(grid.Table) error) error {
+			return e.withView(ctx, view, func(t grid.Table) error { return use(e.revealed(t)) })
+		}
 	}
 	if e.format == GeoPackage {
 		if err := e.placePoints(); err != nil {

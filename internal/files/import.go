@@ -46,6 +46,8 @@ type ImportOptions struct {
 	Removed string
 	// Respelled is KeepRespelled or TakeRespelled. It says whether a text such as 7 for 007 is an edit.
 	Respelled string
+	// Private is KeepPrivate or ReplacePrivate.
+	Private string
 	// ExactKeys says that keys which only look alike are different, and that no row has taken another's key.
 	ExactKeys bool
 	// DryRun does everything but save.
@@ -108,6 +110,8 @@ func (o *ImportOptions) checkReading() error {
 		return setting.Errorf("%v is %s, not %q", setting.MissingFiles, skipMissingFiles, o.MissingFiles)
 	case slices.Contains(slices.Collect(maps.Values(o.Columns)), ""):
 		return setting.Errorf("%v needs a column's name; %v leaves a heading out", setting.Column, setting.Ignore)
+	case !slices.Contains([]string{"", KeepPrivate, ReplacePrivate}, o.Private):
+		return setting.Errorf("%v is keep or replace, not %q", setting.Private, o.Private)
 	case o.HeaderLine < 0:
 		return setting.Errorf("%v counts from 1", setting.HeaderLine)
 	}
@@ -210,6 +214,9 @@ func inWork(ctx context.Context, r *repo.Repo, o *ImportOptions, run func(*repo.
 		return nil, err
 	}
 	result, err := run(w, who)
+	if err == nil {
+		err = r.Env.CheckNewPrivate(before.Catalog, w.Data.Catalog)
+	}
 	if err == nil {
 		w.Data, _, err = w.AdoptNamesakes(ctx, before.Catalog, w.Data)
 	}

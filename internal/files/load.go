@@ -46,6 +46,8 @@ type sheet struct {
 	came map[string][]byte
 	reading
 	attachments *attachments
+	// sealing is nil unless the file has a private column.
+	sealing *sealing
 	// tallies are those of the last scan, for refuseTotals.
 	tallies []*tally
 	bad     badRows

@@ -126,7 +126,7 @@ func (r *pointReader) readExported() (map[uint64]bool, error) {
 			return nil, err
 		}
 		row = stored.AppendValues(row[:0])
-		p := r.placeOf(row[r.x], row[r.y])
+		p := r.placeOf(r.sealing.shown(r.x, row[r.x]), r.sealing.shown(r.y, row[r.y]))
 		places[r.hash(cursor.Key(), p)] = true
 		places[maphash.Comparable(r.seed, p)] = true
 	}

@@ -36,6 +36,8 @@ const (
 	AskRespelled QuestionKind = "respelled"
 	// AskKeys asks whether keys mean what they say, where some look alike or seem to have passed between rows.
 	AskKeys QuestionKind = "keys"
+	// AskPrivate asks whether the file's values replace private cells that this laptop can't compare them with.
+	AskPrivate QuestionKind = "private"
 )
 
 // A Choice is one way to answer a Question.
@@ -59,6 +61,7 @@ type Answer struct {
 	SameAs    string `json:"same_as,omitempty"`
 	Removed   string `json:"removed,omitempty"`
 	Respelled string `json:"respelled,omitempty"`
+	Private   string `json:"private,omitempty"`
 	Verbatim  bool   `json:"verbatim,omitempty"`
 	ExactKeys bool   `json:"exact_keys,omitempty"`
 }
@@ -75,6 +78,9 @@ const (
 	// KeepRespelled and TakeRespelled say what becomes of a text that a program may have respelled.
 	KeepRespelled = "keep"
 	TakeRespelled = "take"
+	// KeepPrivate and ReplacePrivate say what becomes of a private cell that the file has a value for, and this laptop can't read.
+	KeepPrivate    = "keep"
+	ReplacePrivate = "replace"
 )
 
 // Answer adds an answer to the options. Earlier answers to other questions stay.
@@ -83,6 +89,7 @@ func (o *ImportOptions) Answer(a Answer) {
 	o.SameAs = cmp.Or(a.SameAs, o.SameAs)
 	o.Removed = cmp.Or(a.Removed, o.Removed)
 	o.Respelled = cmp.Or(a.Respelled, o.Respelled)
+	o.Private = cmp.Or(a.Private, o.Private)
 	o.Verbatim = o.Verbatim || a.Verbatim
 	o.ExactKeys = o.ExactKeys || a.ExactKeys
 }

@@ -84,11 +84,16 @@ func (r *rowReader) readRow(line int64, cells []grid.Cell) (err error) {
 	if r.exportedKey, err = r.readLabel(line, cells); err != nil {
 		return err
 	}
-	if err := r.readCells(line, cells); err != nil || len(r.came) == 0 {
+	if err := r.readCells(line, cells); err != nil {
 		return err
 	}
-	r.exportedKey = r.came[string(r.keyWhenExported())]
-	return nil
+	if len(r.came) > 0 {
+		r.exportedKey = r.came[string(r.keyWhenExported())]
+	}
+	if r.sealing == nil {
+		return nil
+	}
+	return r.sealRow(line)
 }
 
 func (r *rowReader) readCells(line int64, cells []grid.Cell) (err error) {
@@ -118,8 +123,8 @@ func (r *rowReader) readCells(line int64, cells []grid.Cell) (err error) {
 			unread = append(unread, at)
 		}
 		if cell.Form > grid.String {
-			r.markForm(i, cell.Form, t)
-		} else if r.shortYears && isDated(t.Kind) && spelling.Classify(cell.Bytes())&spelling.ShortYear != 0 {
+			r.markForm(i, cell.Form, t.Typed())
+		} else if r.shortYears && isDated(t.ReadAs()) && spelling.Classify(cell.Bytes())&spelling.ShortYear != 0 {
 			r.mark(i, shortYear)
 		}
 	}
@@ -217,7 +222,7 @@ func (r *rowReader) exportedValue(column int) (value.Value, error) {
 	if row == nil {
 		return value.Value{}, err
 	}
-	return row[column], nil
+	return r.sealing.shown(column, row[column]), nil
 }
 
 // keyWhenExported goes by the row's label, or in a file without labels by its key. It is nil if there is neither.
@@ -235,7 +240,7 @@ func (r *rowReader) keyWhenExported() []byte {
 // isText reports whether a cell that has been respelled held something that a person may have retyped.
 func (s *sheet) isText(was value.Value, column int) bool {
 	isFromR := isTextNA(was) && s.missing.isTextNull
-	return was.Class() >= value.ClassText && !isEmpty(was) && !isDated(s.layout.Columns[column].Type.Kind) && !isFromR
+	return was.Class() >= value.ClassText && !isEmpty(was) && !isDated(s.layout.Columns[column].Type.ReadAs()) && !isFromR
 }
 
 func (s *sheet) medium() respell.Medium {
@@ -254,7 +259,7 @@ func (s *sheet) shows(was, is value.Value, column int, m marks) bool {
 		return true
 	}
 	// Scripts edit these two, and mean what they write. But pandas cuts a long number short, and GDAL a timestamp.
-	mayBeCut := was.Class() == value.ClassInt || s.layout.Columns[column].Type.Kind == value.KindTimestamp
+	mayBeCut := was.Class() == value.ClassInt || s.layout.Columns[column].Type.ReadAs() == value.KindTimestamp
 	if !s.respells || s.format == Parquet || s.format == SQLite && !mayBeCut {
 		return false
 	}
@@ -272,7 +277,7 @@ func (s *sheet) isRespelled(was, is value.Value, column int, retyped bool) bool 
 	if s.missing.isCode && isTextNA(is) || s.takesTexts && s.isText(was, column) || respell.IsRoundedByHand(was, is, s.keptDecimals) {
 		return false
 	}
-	kind := s.layout.Columns[column].Type.Kind
+	kind := s.layout.Columns[column].Type.ReadAs()
 	if s.medium().Is(was, is, kind, retyped) || s.Separator != 0 && !s.isGuarded && respell.IsUnguarded(was, is) {
 		return true
 	}

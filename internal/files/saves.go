@@ -70,6 +70,10 @@ func (im *importer) draftOfNewEdits(ctx context.Context) (*draft, error) {
 	if err != nil || d.bad.any() {
 		return d, err
 	}
+	if err := im.askPrivate(); err != nil {
+		d.close()
+		return nil, err
+	}
 	earlier, err := im.findEarlierSaves(ctx, d)
 	if err == nil && earlier == nil {
 		return d, nil

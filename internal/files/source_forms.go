@@ -134,9 +134,9 @@ func openZip(ctx context.Context, in grid.Input, folder string) (parts []*part, 
 		} else if name != names[0] {
 			return nil, done, fmt.Errorf("the zip has both %s.csv and %s.csv, which are not a form and its repeat: import them one by one", names[0], name)
 		}
-		data, err := os.ReadFile(filepath.Join(folder, name+".csv"))
+		data, err := fs.ReadFile(archive, name+".csv")
 		if err != nil {
-			return nil, done, err
+			return nil, done, fmt.Errorf("%s.csv in the zip: %w", name, err)
 		}
 		in.Data = io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data)))
 		file, closer, err := CSV.open(ctx, in)
@@ -150,7 +150,8 @@ func openZip(ctx context.Context, in grid.Input, folder string) (parts []*part, 
 	return parts, done, nil
 }
 
-// extract writes a zip's tables and media. No name leads out of the folder, and no entry is longer than it says.
+// extract writes a zip's media, and only measures its tables, which may have private values.
+// No name leads out of the folder, and no entry is longer than it says.
 func extract(ctx context.Context, in grid.Input, archive *zip.Reader, folder string) error {
 	root, err := os.OpenRoot(folder)
 	if err != nil {
@@ -168,6 +169,9 @@ func extract(ctx context.Context, in grid.Input, archive *zip.Reader, folder str
 		size += min(f.UncompressedSize64, math.MaxInt64/2)
 		if err := cmp.Or(in.CheckCells(int64(size)), ctx.Err()); err != nil {
 			return err
+		}
+		if path.Dir(f.Name) != "media" {
+			continue
 		}
 		if err := extractFile(root, f); err != nil {
 			return fmt.Errorf("%s in the zip: %w", grid.Show([]byte(f.Name)), err)

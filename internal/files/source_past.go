@@ -68,11 +68,14 @@ type sourceOptions struct {
 	HeaderLine int64             `json:"header_line,omitempty"`
 	Sheet      string            `json:"sheet,omitempty"`
 	Verbatim   bool              `json:"verbatim,omitempty"`
+	// KeepsPrivate is the answer KeepPrivate. The other would rewrite every cell at each download.
+	KeepsPrivate bool `json:"keeps_private,omitempty"`
 }
 
 func optionsOf(o *ImportOptions) sourceOptions {
 	return sourceOptions{Mode: o.Mode, Types: o.Types, Columns: o.Columns, Ignore: o.Ignore, Null: o.Null, Decimal: o.Decimal, Dates: o.Dates,
-		Thousands: o.Thousands, Encoding: o.Encoding, Separator: o.Separator, Quotes: o.Quotes, HeaderLine: o.HeaderLine, Sheet: o.Sheet, Verbatim: o.Verbatim}
+		Thousands: o.Thousands, Encoding: o.Encoding, Separator: o.Separator, Quotes: o.Quotes, HeaderLine: o.HeaderLine, Sheet: o.Sheet, Verbatim: o.Verbatim,
+		KeepsPrivate: o.Private == KeepPrivate}
 }
 
 // byHeading names by its heading each column that the options name by its number, since the next download may have more.
@@ -117,6 +120,9 @@ func (s sourceOptions) addTo(o *ImportOptions) {
 	o.HeaderLine = cmp.Or(o.HeaderLine, s.HeaderLine)
 	o.Sheet = cmp.Or(o.Sheet, s.Sheet)
 	o.Verbatim = o.Verbatim || s.Verbatim
+	if s.KeepsPrivate {
+		o.Private = cmp.Or(o.Private, KeepPrivate)
+	}
 }
 
 func joinLists[T comparable](old, more []T) []T {

@@ -23,7 +23,7 @@ func (s *sheet) survey(ctx context.Context, types []value.Type) ([]profile, erro
 		return func(line int64, cells []grid.Cell) error {
 			for at := range cells {
 				if s.places[at] >= 0 {
-					s.observe(&profiles[at], line, &cells[at], types[at].Kind)
+					s.observe(&profiles[at], line, &cells[at], types[at].ReadAs())
 				}
 			}
 			return nil
@@ -48,9 +48,9 @@ func (s *sheet) settle(types []value.Type, parts [][]profile) ([]profile, error)
 		for i := range p.evidence {
 			p.evidence[i].column = s.Names[at]
 		}
-		if kind := types[at].Kind; isNumeric(kind) || kind == 0 && p.numeric() {
+		if kind := types[at].ReadAs(); isNumeric(kind) || kind == 0 && p.numeric() {
 			numbers.join(p)
-			unsure.add(p, types[at])
+			unsure.add(p, types[at].Plain())
 		} else if isDated(kind) || kind == 0 && p.dated() {
 			dates.join(p)
 		}

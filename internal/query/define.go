@@ -37,6 +37,7 @@ func (s *Session) complete(ctx context.Context, outcome ddl.Outcome) error {
 	if err := next.rekeyAdditions(ctx, outcome.Data); err != nil {
 		return err
 	}
+	s.noteMadePrivate(outcome.Data.Catalog)
 	next.Editor = outcome.Data.Edit()
 	if outcome.Then != "" {
 		s.txn.state = next

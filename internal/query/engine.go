@@ -77,6 +77,7 @@ func (s *Session) engine(ctx context.Context) (*engine, error) {
 			prepared: map[string]*sqlite3.Stmt{},
 		}
 		e.guards = guard.New(schema{e})
+		e.guards.HasPrivate = e.catalog.Uses(value.KindPrivate)
 		e.tables.OnIndex = func(l *table.Layout, p *table.Path) { s.indexes[p] = l }
 		if err := errors.Join(lite.ReplaceDecimals(conn), e.addFunctions()); err != nil {
 			e.close()
@@ -115,7 +116,7 @@ func (e *engine) addFunctions() (err error) {
 		}
 		return value.Blob(cells)
 	})
-	return errors.Join(err, e.addFileFunctions(), preagg.Register(e.conn), e.conn.CreateFunction(preagg.CountFunction, 1, sqlite3.INNOCUOUS, e.countRows))
+	return errors.Join(err, e.addFileFunctions(), e.addReveal(), preagg.Register(e.conn), e.conn.CreateFunction(preagg.CountFunction, 1, sqlite3.INNOCUOUS, e.countRows))
 }
 
 // release ends the statement, and keeps the engine for another.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"tabletrail/internal/base/seq"
 	"tabletrail/internal/data/conflict"
 	"tabletrail/internal/data/sqltext"
 	"tabletrail/internal/data/table"
@@ -46,6 +47,8 @@ type Session struct {
 	room                          syntax.Room // for the write that is running
 	// fates are those of the call that is running.
 	fates conflict.Fates
+	// madePrivate is that call's too.
+	madePrivate []string
 	// chance is nil unless Seed was called.
 	chance *lite.Chance
 }
@@ -86,6 +89,8 @@ type Result struct {
 	LastInsertID int64
 	// Fates are the rows that it deleted and brought back by settling conflict rows.
 	conflict.Fates
+	// MadePrivate names the columns that it gave the type PRIVATE in place of another.
+	MadePrivate []string
 }
 
 // Exec runs one statement or several, all or nothing, and drops any rows that they return. The arguments, which
@@ -105,9 +110,9 @@ func (s *Session) Run(ctx context.Context, sql string, read func(*Rows) error, a
 		return nil, cmp.Or(err, rows.drain())
 	})
 	if err != nil {
-		return Result{}, err
+		return Result{MadePrivate: seq.Distinct(s.madePrivate)}, err // for a trial, which Approve ends
 	}
-	return Result{s.totalChanges - before, s.lastID, s.fates}, nil
+	return Result{s.totalChanges - before, s.lastID, s.fates, seq.Distinct(s.madePrivate)}, nil
 }
 
 // Query is Exec, but returns the rows of the last statement. Those of a query are worked out as they are read,
@@ -141,6 +146,7 @@ func (s *Session) run(ctx context.Context, sc script, args []any, use rowsUser) 
 	s.resume()
 	defer s.pause()
 	s.fates = conflict.Fates{}
+	s.madePrivate = nil
 	outer := s.txn
 	if outer != nil {
 		s.txn = outer.copy()

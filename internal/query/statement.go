@@ -113,6 +113,9 @@ func withHint(message string) string {
 			return message + " (tables have no rowid: use the primary key)"
 		}
 	}
+	if strings.Contains(message, "unsafe use of reveal") {
+		return message + ": exports and linked files run views unasked, so call it on the view's column instead"
+	}
 	if strings.Contains(message, "unsafe use of ") {
 		return message + ": a view may come from someone else, so it can't reach this machine's files"
 	}

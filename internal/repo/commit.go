@@ -15,6 +15,7 @@ import (
 	"tabletrail/internal/data/conflict"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/rules"
+	"tabletrail/internal/data/sealed"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
 )
@@ -165,7 +166,10 @@ func (w *Work) prepareRules(ctx context.Context, merges bool) error {
 	if w.Data, err = rules.Prepare(ctx, committed, w.Data); merges || err != nil {
 		return err
 	}
-	return rules.CheckWayIn(committed, w.Data)
+	if len(w.Facts.Tagged(history.TagMembers)) == 0 { // settling a warning takes a forged key out
+		err = cmp.Or(sealed.CheckKept(committed, w.Data), sealed.CheckGuarded(committed, w.Data))
+	}
+	return cmp.Or(err, rules.CheckWayIn(committed, w.Data))
 }
 
 // RequireClean returns an error that wraps ErrDirty if there are uncommitted changes or an open merge.

@@ -1,6 +1,7 @@
 package repo
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"iter"
@@ -9,6 +10,7 @@ import (
 
 	"tabletrail/internal/base/remedy"
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/sealed"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -67,12 +69,28 @@ func (w *Work) planUndo(n int) (steps []undoStep, err error) {
 			return steps, undoStep{commit: c}.refuse("comes before %s, which settled a clash. Take that back first, and abort its merge", later)
 		}
 		step, err := p.plan(c)
+		if err == nil {
+			err = w.requireNoNewKey(step)
+		}
 		if err != nil {
 			return steps, err
 		}
 		steps = append(steps, step)
 	}
 	return steps, nil
+}
+
+// requireNoNewKey refuses to take back a commit that gave a group of readers a key, which could then be dropped.
+func (w *Work) requireNoNewKey(step undoStep) error {
+	if len(step.commit.Fields.Tagged(history.TagMembers)) == 0 && step.commit.Message != mergeBesideMessage {
+		return nil
+	}
+	after, errAfter := w.Repo.Graph.Snapshot(context.Background(), step.commit)
+	before, errBefore := w.Repo.Graph.Snapshot(context.Background(), step.parent)
+	if err := errors.Join(errAfter, errBefore); err != nil || sealed.CheckKept(after, before) == nil {
+		return err
+	}
+	return step.refuse("has a key of a group of readers, and cells may be sealed to that: add or remove readers instead")
 }
 
 // An undoPlanner decides which commits may be taken back.

@@ -64,7 +64,7 @@ interface Status extends DiffSummary {
 }
 interface PageStatus {
   folder: string; name: string; version: string; status: Status; safety: Safety; elsewhere: string[]; only_carries: boolean; sync: SyncStage;
-  drafts: string; step: number; held_rows: number; unmerged: boolean; host_version: string;
+  drafts: string; has_readers: boolean; step: number; held_rows: number; unmerged: boolean; host_version: string;
   tables: { name: string; rows: number; files: boolean }[]; views: string[]; rules: Rules; news: News[];
   named: boolean; author: string; user_name: string; user_email: string; places: Place[]; main_place: string; sync_place: string; watching: boolean;
   by_itself: boolean; watch_problem: string; emptied: boolean; reasons: string;
@@ -121,9 +121,9 @@ interface Imported {
   table: string; rows: number; added: number; changed: number; deleted: number; conflicts: number;
   created_columns?: string[]; notes?: string[]; kept?: number; kept_rows?: string[]; like: string; preview: TableChanges[] | null; seen: string;
 }
-interface ImportChoice { text: string; answer: { base?: string; same_as?: string; removed?: string; respelled?: string; verbatim?: boolean }; overwrites?: number; losses?: string[] }
+interface ImportChoice { text: string; answer: { base?: string; same_as?: string; removed?: string; respelled?: string; private?: string; verbatim?: boolean }; overwrites?: number; losses?: string[] }
 interface Question { kind: string; why: string; rows?: string[]; choices: ImportChoice[] }
-interface SQLResult { columns: Column[] | null; rows: Cell[][]; more: boolean; results: number; effects: Effects | null }
+interface SQLResult { columns: Column[] | null; rows: Cell[][]; more: boolean; results: number; effects: Effects | null; note?: string }
 
 /** Each call's input and result. */
 interface Calls {
@@ -178,7 +178,7 @@ interface Calls {
   unsettle: [{ seen: string }, {}];
   history: [{ from: string; find?: string }, { commits: SpineEntry[]; names: Record<string, string>; newer: boolean }];
   commits: [{ from: string; skip: number }, { commits: Entry[]; more: boolean }];
-  export: [{ table?: string; query?: string; all?: boolean; files: boolean; plain: boolean; name: string }, { rows: number; tables?: number; files?: number; name: string; notes?: string[]; address: string }];
+  export: [{ table?: string; query?: string; all?: boolean; files: boolean; plain: boolean; reveal: boolean; name: string }, { rows: number; tables?: number; files?: number; name: string; notes?: string[]; address: string }];
   merged: [{ commit: string }, Entry[]];
   diff: [DiffRef, DiffSummary];
   "diff-rows": [DiffRef & { table: string; deleted: boolean; skip: number }, TableChanges];

@@ -28,8 +28,13 @@ type draftChanges struct {
 	Forget []string
 }
 
-func (c draftChanges) apply(drafts tabletrail.Drafts) error {
+func (c draftChanges) apply(ctx context.Context, db *tabletrail.DB) error {
+	drafts := db.Drafts()
 	for name, content := range c.Keep {
+		content, err := sealDraft(ctx, db, content)
+		if err != nil {
+			return err
+		}
 		if err := drafts.Keep(name, content); err != nil {
 			return err
 		}
@@ -43,7 +48,7 @@ func (c draftChanges) apply(drafts tabletrail.Drafts) error {
 }
 
 // takeInDrafts takes over from a tab of an earlier run. It leaves out any that was taken in before, which may have been saved since.
-func takeInDrafts(_ context.Context, db *tabletrail.DB, in draftChanges) (nothing, error) {
+func takeInDrafts(ctx context.Context, db *tabletrail.DB, in draftChanges) (nothing, error) {
 	drafts := db.Drafts()
 	names, err := drafts.Names()
 	if err != nil {
@@ -61,7 +66,7 @@ func takeInDrafts(_ context.Context, db *tabletrail.DB, in draftChanges) (nothin
 			delete(in.Keep, taken)
 		}
 	}
-	if err := in.apply(drafts); err != nil || len(in.Keep) == 0 {
+	if err := in.apply(ctx, db); err != nil || len(in.Keep) == 0 {
 		return nothing{}, err
 	}
 	fresh := slices.Sorted(maps.Keys(in.Keep))
@@ -69,12 +74,12 @@ func takeInDrafts(_ context.Context, db *tabletrail.DB, in draftChanges) (nothin
 }
 
 // exchangeDrafts keeps and forgets some, and says which there are then. Known names those that the caller has.
-func exchangeDrafts(_ context.Context, db *tabletrail.DB, in struct {
+func exchangeDrafts(ctx context.Context, db *tabletrail.DB, in struct {
 	draftChanges
 	Known []string
 }) (kept keptDrafts, err error) {
 	drafts := db.Drafts()
-	if err := in.apply(drafts); err != nil {
+	if err := in.apply(ctx, db); err != nil {
 		return kept, err
 	}
 	names, err := drafts.Names()

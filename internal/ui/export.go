@@ -25,10 +25,10 @@ import (
 const downloadWait = time.Minute
 
 // An exportRequest asks for All tables, the rows of a Query, or one Table, in a file with a Name. With Files, that goes in
-// a zip archive, beside a folder of the FILE cells' files. Plain leaves out the column trail_row.
+// a zip archive, beside a folder of the FILE cells' files. Plain leaves out the column trail_row, and Reveal writes private values.
 type exportRequest struct {
-	Table, Query, Name string
-	All, Files, Plain  bool
+	Table, Query, Name        string
+	All, Files, Plain, Reveal bool
 }
 
 func (in exportRequest) savedAs() string {
@@ -40,7 +40,7 @@ func (in exportRequest) savedAs() string {
 }
 
 func (in exportRequest) write(ctx context.Context, db *tabletrail.DB, to io.Writer) (*tabletrail.Exported, error) {
-	o := tabletrail.ExportOptions{Name: filepath.Base(in.Name), Plain: in.Plain, Spell: asFlag}
+	o := tabletrail.ExportOptions{Name: filepath.Base(in.Name), Plain: in.Plain, Reveal: in.Reveal, Spell: asFlag}
 	switch {
 	case in.Files:
 		return in.writeArchive(ctx, db, to)
@@ -60,7 +60,7 @@ func (in exportRequest) writeArchive(ctx context.Context, db *tabletrail.DB, to 
 	}
 	defer os.RemoveAll(dir)
 	path := filepath.Join(dir, tabletrail.File{Name: in.Name}.SafeName())
-	o := tabletrail.ExportOptions{Files: true, Plain: in.Plain, Spell: asFlag}
+	o := tabletrail.ExportOptions{Files: true, Plain: in.Plain, Reveal: in.Reveal, Spell: asFlag}
 	switch {
 	case in.All:
 		done, err = db.ExportAll(ctx, path, o)

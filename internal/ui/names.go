@@ -38,7 +38,7 @@ func nameOf(schema *tabletrail.Schema, values []tabletrail.Value, titles map[int
 		}
 	}
 	for i := 0; own == "" && len(parts) < 3 && i < len(values); i++ {
-		if titles[i] == "" && !values[i].IsNull() {
+		if titles[i] == "" && mayName(schema.Columns[i], values[i]) {
 			parts = append(parts, spellCell(schema, values, i))
 		}
 	}
@@ -47,6 +47,9 @@ func nameOf(schema *tabletrail.Schema, values []tabletrail.Value, titles map[int
 	}
 	return strings.Join(parts, " · ")
 }
+
+// mayName is false for a private value, since the name of a row may end up in the message of a commit.
+func mayName(c tabletrail.Column, v tabletrail.Value) bool { return !v.IsNull() && c.Group() == "" }
 
 func isMadeUp(key string) bool {
 	return len(key) >= madeUpLength && strings.Trim(key, "0123456789abcdefABCDEF-") == ""

@@ -29,6 +29,8 @@ type sqlResult struct {
 	Results int `json:"results"`
 	// Effects is nil if the script only reads.
 	Effects *effects `json:"effects"`
+	// Note is what the person must know of a column that the script makes private.
+	Note string `json:"note,omitempty"`
 }
 
 // runSQL runs a script, all or nothing. One that writes is only tried, unless Seen is that of its trial.
@@ -49,7 +51,8 @@ func runSQL(ctx context.Context, db *tabletrail.DB, in struct{ SQL, Seen string 
 	}})
 	defer session.Close()
 	session.Seed(seed)
-	_, err = session.Run(ctx, in.SQL, result.read)
+	done, err := session.Run(ctx, in.SQL, result.read)
+	result.Note = done.PrivateNote()
 	return result, unlessTried(err)
 }
 

@@ -38,6 +38,8 @@ type pageStatus struct {
 	News []tabletrail.News `json:"news"`
 	// Drafts changes with the refused values that are kept.
 	Drafts string `json:"drafts"`
+	// HasReaders says that the survey may have private columns, so that typed SQL is not to be stored.
+	HasReaders bool `json:"has_readers"`
 	// Author signs commits, and Named means that someone chose it. UserName and UserEmail are the settings.
 	Named     bool   `json:"named"`
 	Author    string `json:"author"`
@@ -128,6 +130,7 @@ func (s *Server) readStatus(ctx context.Context, db *tabletrail.DB) (pageStatus,
 		return pageStatus{}, err
 	}
 	status.Drafts = digest(drafts)
+	status.HasReaders = state.HasReaders()
 	if status.Reasons, err = reasonsGiven(ctx, db, state, status.Status); err != nil {
 		return pageStatus{}, err
 	}

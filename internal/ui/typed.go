@@ -34,6 +34,10 @@ func parseCell(c tabletrail.Column, typed cell) (tabletrail.Value, error) {
 		return tabletrail.Value{}, nil
 	}
 	text := *typed
+	if c.Group() != "" && strings.HasPrefix(text, "sealed:") {
+		return c.Parse(text)
+	}
+	c = c.Plain()
 	if !isText(c) && c.Type != "JSON" {
 		text = strings.TrimSpace(text)
 	}

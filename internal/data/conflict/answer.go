@@ -92,6 +92,11 @@ func (o *Open) Settle(ctx context.Context, e *table.Editor, id []byte, answer An
 	if err := o.refusalOf(c, answer); err != nil { // now, and not when its turn is played
 		return e, err
 	}
+	if answer.Take == "" {
+		if answer.Value, err = o.sealAnswer(ctx, c, answer.Value); err != nil {
+			return e, fmt.Errorf("%s: %w", c, err)
+		}
+	}
 	if answer.Adds() {
 		if adding, err := o.addingAsListed(ctx, c); adding != record.CanAdd || err != nil {
 			return e, err // LeftByAdd says why
@@ -114,6 +119,22 @@ func (o *Open) Settle(ctx context.Context, e *table.Editor, id []byte, answer An
 		err = o.requireKept(ctx, p)
 	}
 	return o.editor, err
+}
+
+// sealAnswer seals a value that is given for a PRIVATE cell, before the answer is stored or logged.
+func (o *Open) sealAnswer(ctx context.Context, c *record.Conflict, v value.Value) (value.Value, error) {
+	now, ok := c.In(o.toCurrent)
+	if !ok || now.Key == nil {
+		return v, nil
+	}
+	if now.Kind == record.Delete && len(now.Table.ColumnsOf(value.KindPrivate)) > 0 {
+		_, err := parseRow(now.Table, v) // a whole row must have its cells sealed
+		return v, err
+	}
+	if now.Column < 0 || now.Table.Columns[now.Column].Type.Kind != value.KindPrivate {
+		return v, nil
+	}
+	return o.graph.Env.Fit(ctx, now.Table.Columns[now.Column].Type, v)
 }
 
 // standsAnyway reports whether an answer means the same although ours has changed since it was given. A value never

@@ -18,7 +18,7 @@ import (
 func (o *Open) write(ctx context.Context, l *table.Layout, at rowops.Row, row []value.Value, from *versionReader) error {
 	for i, v := range row {
 		fitted, err := o.graph.Env.Fit(ctx, l.Columns[i].Type, v)
-		needsOwnType := (err != nil || rowops.LosesMeaning(v, l.Columns[i].Type)) && !table.BecomesFile(v, l.Columns[i].Type)
+		needsOwnType := (err != nil || rowops.LosesMeaning(v, l.Columns[i].Type)) && !table.NeedsFit(v, l.Columns[i].Type)
 		if needsOwnType && from != nil && from.column(l, i) != nil {
 			if l, err = o.retype(ctx, l, i, from.column(l, i).Type, from, false); err == nil {
 				fitted, err = l.Columns[i].Type.Coerce(v)
@@ -154,7 +154,7 @@ func (o *Open) putSideCell(ctx context.Context, c *record.Conflict, key []byte, 
 func (o *Open) layoutForCell(ctx context.Context, c *record.Conflict, side Side, v value.Value) (*table.Layout, error) {
 	l := c.Table
 	current := l.Columns[c.Column].Type
-	if _, mismatch := current.Coerce(v); mismatch == nil && c.Kind != record.Schema || table.BecomesFile(v, current) {
+	if _, mismatch := current.Coerce(v); mismatch == nil && c.Kind != record.Schema || table.NeedsFit(v, current) {
 		return l, nil
 	}
 	from, err := o.side(ctx, side)

@@ -141,7 +141,7 @@ func (o *Open) asChecked() *Open {
 // isAsShown reports whether a cell of some type holds a value that was shown, perhaps while it had another type.
 func isAsShown(t value.Type, cell, shown value.Value) bool {
 	fitted, mismatch := t.Coerce(shown)
-	return cell.Equal(shown) || mismatch == nil && cell.Equal(fitted) || table.BecomesFile(shown, t)
+	return cell.Equal(shown) || mismatch == nil && cell.Equal(fitted) || table.NeedsFit(shown, t)
 }
 
 // asItStands returns a conflict with the ours that the tables hold by now, and reports whether that is another.

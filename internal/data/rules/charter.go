@@ -35,10 +35,15 @@ func (charter Charter) At(ctx context.Context, c *history.Commit) (rows CharterR
 	return rows, nil
 }
 
+// Tables returns a snapshot that has just those rows.
+func (charter Charter) Tables(rows CharterRows) (table.Snapshot, error) {
+	tables := []table.Table{{Layout: charter[0].Layout, Rows: rows[0]}, {Layout: charter[1].Layout, Rows: rows[1]}}
+	return charter[0].Graph.Env.Assemble(tables, nil)
+}
+
 // Rules returns those that the rows give. They know a locked table by its name alone.
 func (charter Charter) Rules(rows CharterRows) (Rules, error) {
-	tables := []table.Table{{Layout: charter[0].Layout, Rows: rows[0]}, {Layout: charter[1].Layout, Rows: rows[1]}}
-	data, err := charter[0].Graph.Env.Assemble(tables, nil)
+	data, err := charter.Tables(rows)
 	if err != nil {
 		return Rules{}, err
 	}

@@ -15,6 +15,9 @@ import (
 	"tabletrail/internal/storage/tree"
 )
 
+// ReadersPrefix starts the names of the rows that are no rules, and that package sealed keeps.
+const ReadersPrefix = "readers/"
+
 // schema has fixed IDs, so that two laptops that each set a first rule make the same table.
 func schema() table.Schema {
 	text := value.Type{Kind: value.KindText}
@@ -124,7 +127,7 @@ func Set(ctx context.Context, data table.Snapshot, name, text string) (table.Sna
 		}
 		r.Locked[i] = t.Name
 	}
-	return put(ctx, data, name, r.Text(name))
+	return PutRow(ctx, data, name, r.Text(name))
 }
 
 // Unset returns the snapshot with a rule back at its default. If none is then set, and the last commit's catalog has
@@ -133,7 +136,7 @@ func Unset(ctx context.Context, data table.Snapshot, name string, committed *tab
 	if err := CheckName(name); err != nil {
 		return data, err
 	}
-	data, err := put(ctx, data, name, "")
+	data, err := PutRow(ctx, data, name, "")
 	if err != nil || committed.Table(table.RulesTable) != nil {
 		return data, err
 	}
@@ -144,8 +147,8 @@ func Unset(ctx context.Context, data table.Snapshot, name string, committed *tab
 	return data.Env.Assemble(others, data.Catalog.Views)
 }
 
-// put writes a rule's row, or deletes it if the text is empty.
-func put(ctx context.Context, data table.Snapshot, name, text string) (table.Snapshot, error) {
+// PutRow writes a row as it is, or deletes it if the text is empty.
+func PutRow(ctx context.Context, data table.Snapshot, name, text string) (table.Snapshot, error) {
 	if data.Catalog.Table(table.RulesTable) == nil {
 		l, err := Layout()
 		if err != nil || text == "" {
@@ -188,12 +191,12 @@ func Prepare(ctx context.Context, head, data table.Snapshot) (table.Snapshot, er
 	}
 	var r Rules
 	for _, name := range slices.Sorted(maps.Keys(set)) {
-		if err := r.parse(name, set[name]); err != nil && set[name] != was[name] {
+		if err := r.parse(name, set[name]); err != nil && set[name] != was[name] && !strings.HasPrefix(name, ReadersPrefix) {
 			return data, fmt.Errorf("%s: %w", table.RulesTable, err)
 		}
 	}
 	if locked := renamed(r.Locked, items(was[Locked]), head.Catalog, data.Catalog); !slices.Equal(locked, r.Locked) {
-		return put(ctx, data, Locked, strings.Join(locked, ","))
+		return PutRow(ctx, data, Locked, strings.Join(locked, ","))
 	}
 	return data, nil
 }

@@ -55,6 +55,8 @@ type Env struct {
 	KeepBlob BlobKeeper
 	// NeedsCell, unless it is nil, reports whether only a FILE cell would keep a file from being lost.
 	NeedsCell func(value.File) (bool, error)
+	// Keys must be set before first use, or else no value fits a PRIVATE column.
+	Keys Keyring
 
 	compileChecks CheckCompiler
 	catalogs      sync.Map // chunk.Hash to *Catalog
@@ -68,7 +70,7 @@ type Env struct {
 
 // NewEnv returns an Env with no indexes built yet. Without checks, a table that has a CHECK can't be written to.
 func NewEnv(chunks chunk.Store, tempDir func() string, checks CheckCompiler) *Env {
-	env := &Env{Trees: tree.NewStore(chunks), TempDir: tempDir, compileChecks: checks, series: sync.OnceValue(NewSeries)}
+	env := &Env{Trees: tree.NewStore(chunks), TempDir: tempDir, Keys: noKeys{}, compileChecks: checks, series: sync.OnceValue(NewSeries)}
 	env.Indexes = &Indexes{env: env, built: map[string]*builtIndex{}}
 	return env
 }

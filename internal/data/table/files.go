@@ -14,9 +14,12 @@ import (
 type BlobKeeper func(ctx context.Context, blob []byte) (value.Value, error)
 
 // Fit is Type.Coerce for a value that a person writes: a blob also fits a FILE, since this laptop then sends its bytes.
-// A merge uses Coerce alone, as nobody would send them.
+// A merge uses Coerce alone, as nobody would send them. For a PRIVATE column, Fit seals the value.
 func (env *Env) Fit(ctx context.Context, t value.Type, v value.Value) (value.Value, error) {
-	if BecomesFile(v, t) && env.KeepBlob != nil {
+	if t.Kind == value.KindPrivate {
+		return env.seal(t, v)
+	}
+	if NeedsFit(v, t) && env.KeepBlob != nil {
 		return env.KeepBlob(ctx, v.Bytes())
 	}
 	return t.Coerce(v)
@@ -41,7 +44,7 @@ func (env *Env) FitNew(ctx context.Context, t value.Type, v value.Value) (value.
 			return v, &value.MisfitError{Value: f.String(), Type: t, Why: "an attached file is kept and sent only if its column is a FILE"}
 		}
 	}
-	fitted, err := t.Coerce(v)
+	fitted, err := env.Fit(ctx, t, v)
 	if !isText || err != nil {
 		return fitted, err
 	}
@@ -72,9 +75,9 @@ func (env *Env) CheckFilesKept(ctx context.Context, c *Converter, rows tree.Tree
 	return nil
 }
 
-// BecomesFile reports whether Fit would store a value's bytes as a file.
-func BecomesFile(v value.Value, t value.Type) bool {
-	return t.Kind == value.KindFile && v.Class() == value.ClassBlob
+// NeedsFit reports whether Fit would store a value's bytes as a file, or seal it. Coerce does neither.
+func NeedsFit(v value.Value, t value.Type) bool {
+	return t.Kind == value.KindFile && v.Class() == value.ClassBlob || t.Kind == value.KindPrivate && !v.IsNull() && !value.LooksSealed(v)
 }
 
 // ColumnsOf returns the positions of the columns of a kind.

@@ -66,6 +66,8 @@ func (t Type) Coerce(v Value) (Value, error) {
 		out, why = toUUID(v)
 	case KindFile:
 		out, why = toFile(v)
+	case KindPrivate:
+		return t.toSealed(v)
 	}
 	if why != "" {
 		return Value{}, t.misfit(v, why)

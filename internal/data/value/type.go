@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"unique"
 )
 
 // Kind is a column type without its size.
@@ -22,13 +23,14 @@ const (
 	KindTimestamp
 	KindJSON
 	KindUUID
-	KindFile // the name, size and hash of bytes that lie outside the tables
+	KindFile    // the name, size and hash of bytes that lie outside the tables
+	KindPrivate // a value that is sealed for a group of readers
 )
 
 // MaxPrecision is the most digits of a DECIMAL: all that survive SQL's floating point.
 const MaxPrecision = 15
 
-var kindNames = [...]string{"", "INTEGER", "COUNTER", "REAL", "DECIMAL", "TEXT", "BLOB", "BOOLEAN", "DATE", "TIMESTAMP", "JSON", "UUID", "FILE"}
+var kindNames = [...]string{"", "INTEGER", "COUNTER", "REAL", "DECIMAL", "TEXT", "BLOB", "BOOLEAN", "DATE", "TIMESTAMP", "JSON", "UUID", "FILE", "PRIVATE"}
 
 // A Type says which values a column takes. Types are comparable.
 type Type struct {
@@ -37,6 +39,9 @@ type Type struct {
 	Size int
 	// Scale is the number of a DECIMAL's digits that follow the point.
 	Scale int
+
+	// privacy is set for a PRIVATE. It is a handle so that a Type stays small.
+	privacy unique.Handle[privacy]
 }
 
 // ParseType reads a type as CREATE TABLE spells it.
@@ -45,6 +50,9 @@ func ParseType(decl string) (Type, error) {
 	t := Type{Kind: kindNamed(strings.ToUpper(strings.Join(strings.Fields(name), " ")))}
 	if t.Kind == 0 {
 		return t, fmt.Errorf("unknown type %q: use one of %s", decl, strings.Join(kindNames[1:], ", "))
+	}
+	if t.Kind == KindPrivate {
+		return parsePrivate(decl, rest)
 	}
 	if t.Kind != KindDecimal && (t.Kind != KindText || !sized) {
 		return t, nil
@@ -94,6 +102,10 @@ func kindNamed(name string) Kind {
 // String returns the type's one spelling.
 func (t Type) String() string {
 	switch {
+	case t.Kind == KindPrivate && t.Plain().Kind == 0:
+		return fmt.Sprintf("PRIVATE(%s)", t.Group())
+	case t.Kind == KindPrivate:
+		return fmt.Sprintf("PRIVATE(%s, %s)", t.Group(), t.Plain())
 	case t.Kind == KindDecimal:
 		return fmt.Sprintf("DECIMAL(%d,%d)", t.Size, t.Scale)
 	case t.Size > 0:

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"io"
-	"os"
 	"unicode/utf8"
 
 	"tabletrail/internal/files/setting"
@@ -14,24 +13,6 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
-
-// Spool copies r to a file in dir, so that it can be read more than once. The file goes when done is called.
-func Spool(dir string, r io.Reader) (data *io.SectionReader, done func(), err error) {
-	file, err := os.CreateTemp(dir, "import-*.tmp")
-	if err != nil {
-		return nil, nil, err
-	}
-	done = func() {
-		_ = file.Close()
-		_ = os.Remove(file.Name())
-	}
-	size, err := io.Copy(file, r)
-	if err != nil {
-		done()
-		return nil, nil, err
-	}
-	return io.NewSectionReader(file, 0, size), done, nil
-}
 
 // Text returns a text file in UTF-8 without a byte-order mark. A mark says which encoding the file is in, and
 // otherwise Hints.Encoding does. None is ever guessed.

@@ -30,10 +30,12 @@ var (
 	MissingFiles = Setting{Name: "missing-files"}
 	Null         = Setting{Name: "null"}
 	Point        = Setting{Name: "point"}
+	Private      = Setting{Name: "private"}
 	Quotes       = Setting{Name: "quotes"}
 	Removed      = Setting{Name: "removed"}
 	Replace      = Setting{Name: "replace"}
 	Respelled    = Setting{Name: "respelled"}
+	Reveal       = Setting{Name: "reveal"}
 	Separator    = Setting{Name: "separator"}
 	Sheet        = Setting{Name: "sheet"}
 	Skip         = Setting{Name: "skip"}

@@ -139,6 +139,7 @@ func PointAs(geometry value.Value, system int, x, y value.Type) (longitude, lati
 }
 
 func degreesAs(t value.Type, degrees float64) (value.Value, error) {
+	t = t.Typed()
 	if t.Kind == value.KindDecimal && t.Size > 0 || t.Class() == value.ClassInt {
 		return t.Parse(strconv.AppendFloat(nil, degrees, 'f', t.Scale, 64))
 	}

@@ -30,6 +30,8 @@ func Write(path string, t grid.Table) error {
 		part := sqltext.Quote(name) + " " + t.Types[i].String()
 		if kind := t.Types[i].Kind; kind == value.KindJSON || kind == value.KindUUID || kind == value.KindFile {
 			part += textAffinity
+		} else if kind == value.KindPrivate { // SQLite takes no name between a type's brackets
+			part = sqltext.Quote(name) + " TEXT"
 		}
 		parts = append(parts, part)
 	}

@@ -35,6 +35,7 @@ type Invitation struct {
 	Key      dial.Key       `json:"key,omitzero"`
 	Pass     members.Secret `json:"pass,omitempty"`
 	First    string         `json:"first,omitempty"`
+	Spare    bool           `json:"spare,omitempty"`
 }
 
 // invitationFile is an Invitation as it is written. Check shows whether it has been changed by accident.
@@ -99,8 +100,12 @@ func checkInvitationPath(path string) error {
 	if full, _ := filepath.Abs(path); slices.Contains(strings.Split(filepath.ToSlash(full), "/"), repo.Folder) {
 		return fmt.Errorf("%s is inside a database, whose copies would carry the key: choose another folder", path)
 	}
-	if _, err := ReadInvitation(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	there, err := ReadInvitation(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%s is there already, and is no invitation: choose another name", path)
+	}
+	if there.Spare {
+		return fmt.Errorf("%s is the spare of a group of readers, which can't be replaced: choose another name", path)
 	}
 	return nil
 }
@@ -112,13 +117,16 @@ func (inv Invitation) Text() []byte {
 	out.SetEscapeHTML(false)
 	out.SetIndent("", "  ")
 	note := "Start tabletrail, and drop this file on its page. It is for you alone: delete it afterwards."
+	if inv.Spare {
+		note = spareNote
+	}
 	_ = out.Encode(invitationFile{invitationFormat, note, inv, inv.check()}) // it has only plain values
 	return text.Bytes()
 }
 
 // FileName returns a name for the invitation's file, which differs for each address and is the same on every system.
 func (inv Invitation) FileName() string {
-	address := members.Address(inv.author())
+	address := inv.Address()
 	plain := strings.Map(func(r rune) rune {
 		if r >= 'a' && r <= 'z' || r >= '0' && r <= '9' || strings.ContainsRune("@.-_", r) {
 			return r

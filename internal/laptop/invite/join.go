@@ -188,6 +188,9 @@ func (inv Invitation) Try(ctx context.Context) error {
 
 // try is Try for a copy in dir. It returns the remote that this would have in place of its present one.
 func (inv Invitation) try(ctx context.Context, dir string, present repo.Remote) (repo.Remote, error) {
+	if inv.Spare && inv.URL == "" {
+		return repo.Remote{}, errors.New("this spare was made before the survey was shared, so it lacks the address: say where to join from, or clone the survey and recover the keys there")
+	}
 	if err := errors.Join(laptop.CheckSettings(personSettings(inv.Name, inv.Email)), dial.RequireFull(inv.URL)); err != nil {
 		return repo.Remote{}, err
 	}

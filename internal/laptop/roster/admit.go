@@ -9,6 +9,7 @@ import (
 
 	"tabletrail/internal/base/seq"
 	"tabletrail/internal/data/rules"
+	"tabletrail/internal/data/sealed"
 	"tabletrail/internal/laptop"
 	"tabletrail/internal/members"
 	"tabletrail/internal/members/census"
@@ -101,7 +102,7 @@ func FirstKeys(ctx context.Context, l *laptop.Laptop, w *repo.Work, author strin
 }
 
 // JoinBeforeSending commits the row that lists this laptop's key, if that is due and there is a need: the author has
-// work that main lacks, is a curator, or has taken a further invitation.
+// work that main lacks, is a curator or a reader, or has taken a further invitation.
 func JoinBeforeSending(ctx context.Context, l *laptop.Laptop) error {
 	w, err := l.Repo.View()
 	if err != nil {
@@ -124,8 +125,15 @@ func JoinBeforeSending(ctx context.Context, l *laptop.Laptop) error {
 		return err
 	}
 	landed, err := w.Repo.Graph.IsAncestor(w.Head, shared)
-	if landed && row.Kind == members.Joined && !slices.Contains(inForce.Curators, members.Address(who.Author)) || err != nil {
+	if landed && row.Kind == members.Joined && !needsListing(w, inForce, members.Address(who.Author)) || err != nil {
 		return err
 	}
 	return l.Edit(ctx, func(w *repo.Work, who repo.Authorship) error { return w.Join(ctx, who) })
+}
+
+// needsListing reports whether a person is a curator or a reader, whose laptop must be known even if it sends no work.
+func needsListing(w *repo.Work, inForce rules.Rules, address string) bool {
+	groups, err := sealed.Read(w.Data)
+	reads := func(g *sealed.Group) bool { return slices.Contains(g.Readers, address) }
+	return slices.Contains(inForce.Curators, address) || err == nil && slices.ContainsFunc(groups.List(), reads)
 }

@@ -20,10 +20,26 @@ func IsAboutMembers(c *history.Commit) bool {
 	return members.IsJoining(c) || len(c.Fields.Tagged(history.TagMembers)) > 0
 }
 
-// commitMembers commits a change to the members. Other work that main lacks may have to wait for review, and a
-// revocation must not wait with it. So the commit is made beside such work, and merged into it.
-func commitMembers(ctx context.Context, l *laptop.Laptop, w *repo.Work, who repo.Authorship, message string, rows []members.Row) error {
-	put := func(data table.Snapshot) (table.Snapshot, error) { return members.Put(ctx, data, rows...) }
+// CommitMembers commits a change to the members, with new keys for the groups of readers in which it revokes anybody.
+func CommitMembers(ctx context.Context, l *laptop.Laptop, w *repo.Work, who repo.Authorship, message string, rows []members.Row) error {
+	renewed, err := renewedKeys(ctx, w, rows)
+	if err != nil {
+		return err
+	}
+	put := func(data table.Snapshot) (table.Snapshot, error) {
+		data, err := members.Put(ctx, data, rows...)
+		if err != nil {
+			return data, err
+		}
+		return renewed.Apply(ctx, data)
+	}
+	return CommitFirst(ctx, l, w, who, message, put, rows...)
+}
+
+// CommitFirst commits a change to the members or the readers, which puts these rows if any. Other work that main lacks may have to
+// wait for review, and a revocation must not wait with it. So the commit is made beside such work, and merged into it.
+func CommitFirst(ctx context.Context, l *laptop.Laptop, w *repo.Work, who repo.Authorship, message string,
+	put func(table.Snapshot) (table.Snapshot, error), rows ...members.Row) error {
 	field := history.Field{Tag: history.TagMembers}
 	base, err := baseForMembers(ctx, l, w, who.Author)
 	if err != nil {

@@ -37,7 +37,7 @@ func changeMembersIn(ctx context.Context, l *laptop.Laptop, w *repo.Work, who re
 	if err != nil {
 		return err
 	}
-	return commitMembers(ctx, l, w, who, message, rows)
+	return CommitMembers(ctx, l, w, who, message, rows)
 }
 
 // FewOf names one person, or counts several.

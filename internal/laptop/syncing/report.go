@@ -83,6 +83,7 @@ func addLooseEnds(ctx context.Context, l *laptop.Laptop, report *Report, before 
 	} else if note != "" {
 		report.Notes = append(report.Notes, note)
 	}
+	report.Notes = append(report.Notes, keepUpReaders(ctx, l)...)
 }
 
 // A syncWatch times the steps of one sync.

@@ -73,6 +73,7 @@ func compile(l *table.Layout, filters []Filter) (tests []test, err error) {
 			return nil, err
 		}
 		c := l.Columns[t.column]
+		c.Type = c.Type.Typed()
 		t.collation = lite.CollationOf(c)
 		switch f.Op {
 		case Is, IsNot, AtLeast, AtMost:
@@ -96,8 +97,11 @@ func compile(l *table.Layout, filters []Filter) (tests []test, err error) {
 
 // A sieve tests rows. Each goroutine needs its own copy, made before first use.
 type sieve struct {
-	tests []test
-	words [][]byte
+	env *table.Env
+	// private are the positions of the PRIVATE columns.
+	private []int
+	tests   []test
+	words   [][]byte
 	// searched are the columns in which one of the words could be.
 	searched      []int
 	text, scratch []byte
@@ -108,8 +112,8 @@ type sieve struct {
 
 type recentCaption struct{ key, text []byte }
 
-func newSieve(l *table.Layout, tests []test, q Query) sieve {
-	s := sieve{tests: tests, words: bytes.Fields(AppendFolded(nil, []byte(q.Text))), captions: q.Captions}
+func newSieve(env *table.Env, l *table.Layout, tests []test, q Query) sieve {
+	s := sieve{env: env, private: l.ColumnsOf(value.KindPrivate), tests: tests, words: bytes.Fields(AppendFolded(nil, []byte(q.Text))), captions: q.Captions}
 	numeric := false
 	for _, word := range s.words {
 		numeric = numeric || strings.Trim(string(word), "0123456789.+-e") == ""
@@ -122,17 +126,30 @@ func newSieve(l *table.Layout, tests []test, q Query) sieve {
 	return s
 }
 
+// plain returns a cell as it is searched and sorted. A private one that this laptop can't read counts as NULL.
+func (s *sieve) plain(column int, v value.Value) value.Value {
+	if s.private != nil && slices.Contains(s.private, column) {
+		v, _ = s.env.Keys.Reveal(v)
+	}
+	return v
+}
+
 func (s *sieve) passesAll() bool { return len(s.tests) == 0 && len(s.words) == 0 }
 
 func (s *sieve) passes(row *table.Row) (bool, error) {
 	for i := range s.tests {
-		if !s.holds(&s.tests[i], row.Column(s.tests[i].column)) {
+		t := &s.tests[i]
+		v := row.Column(t.column)
+		if t.op != Empty && t.op != NotEmpty {
+			v = s.plain(t.column, v)
+		}
+		if !s.holds(t, v) {
 			return false, nil
 		}
 	}
 	s.text = s.text[:0]
 	for _, i := range s.searched {
-		s.text = append(s.appendText(s.text, row.Column(i)), ' ')
+		s.text = append(s.appendText(s.text, s.plain(i, row.Column(i))), ' ')
 	}
 	if found := s.hasWords(); found || len(s.captions) == 0 {
 		return found, nil

@@ -61,7 +61,7 @@ func (s *span) sorted(ctx context.Context, q Query) (*Page, error) {
 
 // appendPlace appends bytes that sort as the row does: by its value, with NULL first, and then by its key.
 func (s *span) appendPlace(dst []byte, row *table.Row) []byte {
-	v := row.Column(s.sortBy)
+	v := s.sieve.plain(s.sortBy, row.Column(s.sortBy))
 	dst = append(dst, byte(v.Class()))
 	if class := v.Class(); class == value.ClassText || class == value.ClassBlob {
 		text := v.Bytes()

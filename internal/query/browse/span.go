@@ -64,7 +64,7 @@ func plan(ctx context.Context, data table.Snapshot, name string, q Query) (*span
 			best = b
 		}
 	}
-	s := &span{table: t, path: best.path, sieve: newSieve(t.Layout, best.left, q), sortBy: best.sortBy}
+	s := &span{table: t, path: best.path, sieve: newSieve(data.Env, t.Layout, best.left, q), sortBy: best.sortBy}
 	if s.entries, err = data.Env.Indexes.Entries(ctx, s.path, t.Rows); err != nil {
 		return nil, err
 	}

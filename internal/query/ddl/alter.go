@@ -88,10 +88,8 @@ func (c *change) alterColumn(d definition) {
 	default:
 		c.Accept("SET", "DATA")
 		c.Expect("TYPE")
-		wasFile := column.Type.Kind == value.KindFile
-		column.Type = d.columnType(column.Name)
-		if wasFile && column.Type.Kind == value.KindBlob {
-			c.Fail(fmt.Errorf("column %s has only the names and hashes of its files, so it can't become a BLOB", column.Name))
+		if err := retype(column, d.columnType(column.Name)); err != nil {
+			c.Fail(err)
 		}
 		if c.Accept("COLLATE") {
 			column.Collate = d.collation()
@@ -100,6 +98,22 @@ func (c *change) alterColumn(d definition) {
 			c.Fail(err)
 		}
 	}
+}
+
+// retype gives a column another type. One that becomes private keeps the type of its values, unless another is named.
+func retype(column *table.Column, to value.Type) (err error) {
+	switch from := column.Type; {
+	case from.Kind == value.KindFile && to.Kind == value.KindBlob:
+		return fmt.Errorf("column %s has only the names and hashes of its files, so it can't become a BLOB", column.Name)
+	case from.Kind == value.KindPrivate && to != from:
+		return fmt.Errorf("column %s is private, so it keeps its type: add another column, and have a reader fill that with reveal(%[1]s)", column.Name)
+	case to.Kind == value.KindPrivate && to.Plain().Kind == 0 && from != value.Type{Kind: value.KindText}:
+		if to, err = value.Private(to.Group(), from.Plain()); err != nil {
+			return fmt.Errorf("column %s: %w", column.Name, err)
+		}
+	}
+	column.Type = to
+	return nil
 }
 
 // constraintNames returns the names that a table's constraints have, in lower case.

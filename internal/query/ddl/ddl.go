@@ -76,7 +76,7 @@ func Apply(ctx context.Context, engine Engine, data table.Snapshot, sql string) 
 	if !table.SameSchema(data.Catalog.Table(table.KeysTable), after.Catalog.Table(table.KeysTable)) {
 		return Outcome{}, fmt.Errorf("%s holds the keys of the survey's members, and can't be altered or dropped", table.KeysTable)
 	}
-	if err := guardNewChecks(data.Catalog, after.Catalog); err != nil {
+	if err := cmp.Or(data.Env.CheckNewPrivate(data.Catalog, after.Catalog), guardNewChecks(data.Catalog, after.Catalog)); err != nil {
 		return Outcome{}, err
 	}
 	return Outcome{after, changedLinks(data.Catalog, after.Catalog), c.then}, validate(ctx, data.Catalog, after, c.backfill)

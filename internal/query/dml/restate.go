@@ -78,7 +78,7 @@ func (s *Statement) AggregateProbe() string {
 	if !slices.ContainsFunc(s.Set, func(a syntax.Assignment) bool { return a.Expr.Contains(syntax.Function) }) {
 		return ""
 	}
-	return s.With.In(s.sql) + " SELECT 1" + s.tables() + " WHERE 0 IN (" + strings.Join(results(s.Set, s.text), ", ") + ")"
+	return s.With.In(s.sql) + " SELECT 1" + s.tables() + " WHERE 0 IN (" + strings.Join(results(s.Set, s.text), " ISNULL, ") + " ISNULL)"
 }
 
 // oneRow returns a FROM clause for the row that OldFunction reads.

@@ -15,6 +15,7 @@ import (
 func Check(l *table.Layout, condition string) error {
 	g := New(oneTable{l})
 	g.isCheck = true
+	g.HasPrivate = len(l.ColumnsOf(value.KindPrivate)) > 0
 	_, err := g.Query("SELECT 1 FROM " + sqltext.Quote(l.Name) + " WHERE (" + condition + "\n)")
 	return err
 }

@@ -10,6 +10,9 @@ import (
 
 // A Guard is for one schema, and for one goroutine at a time.
 type Guard struct {
+	// HasPrivate must be set if the schema has a PRIVATE column.
+	HasPrivate bool
+
 	resolver
 	room    syntax.Room
 	isCheck bool
@@ -75,6 +78,9 @@ func (g *Guard) apply(sql string, q *syntax.Query) (string, error) {
 	defer clear(g.brackets)
 	p := &guarding{resolver: &g.resolver, isCheck: g.isCheck}
 	syntax.Visitor{Core: p.core, Source: p.join, Expr: p.expr}.WalkQuery(q, nil)
+	if g.HasPrivate {
+		syntax.Visitor{Core: p.sealedClauses, Expr: p.sealedOperands}.WalkQuery(q, nil)
+	}
 	p.rewrite.KeepNames(q)
 	return p.rewrite.Apply(sql), p.err
 }

@@ -39,6 +39,12 @@ export const isNumber = (type) => /^(INTEGER|COUNTER|REAL|DECIMAL)/.test(type);
 export const isText = (type) => /^(TEXT|VARCHAR)/.test(type);
 
 /**
+ * Reports whether a cell is a private one that this laptop can't read.
+ * @param {Cell | undefined} cell
+ */
+export const isSealed = (cell) => /^sealed:\w+:[\da-f]{16}:/.test(cell ?? "");
+
+/**
  * Spells out the characters that can't be seen, or that would reorder their neighbours. Line ends and tabs stay.
  * @param {string} text
  */
@@ -55,6 +61,7 @@ export function visible(text) {
 export function showCell(cell, type) {
   if (cell === null) return h("span", { className: "null", title: "No value (NULL)", "aria-label": "no value" });
   if (cell === "") return h("span", { className: "blank", title: "Empty text", "aria-label": "empty text" });
+  if (isSealed(cell)) return h("span", { className: "sealed", title: `Only the readers of ${cell.split(":")[1]} can see this`, "aria-label": "private" });
   if (type === "BOOLEAN" && /^[01]$/.test(cell)) return cell === "1" ? "yes" : "no";
   const file = type === "FILE" && fileOf(cell);
   if (file) return showFile(file);

@@ -93,7 +93,7 @@ export function sqlBox(script, signal) {
       await allSent();
       const result = await call("sql", { sql }, running);
       offering = result.effects !== null;
-      fill(output, warning, result.effects && offer(sql, result.effects), showRows(result, sql, running));
+      fill(output, warning, result.note && h("p", "callout", result.note), result.effects && offer(sql, result.effects), showRows(result, sql, running));
     } catch (error) {
       if (wasAborted(error)) return;
       offering = false;
@@ -141,7 +141,7 @@ export function sqlBox(script, signal) {
 export function sqlView(params, signal) {
   const view = params.get("view");
   const box = sqlBox(view ? selectAll(view) : sessionStorage.getItem("sql") ?? "", signal);
-  box.input.oninput = () => sessionStorage.setItem("sql", box.input.value);
+  box.input.oninput = () => now.has_readers || sessionStorage.setItem("sql", box.input.value);
   if (view) box.run();
   return { element: h("section", "page", h("div", "toolbar", h("h1", {}, "SQL")), box.element) };
 }

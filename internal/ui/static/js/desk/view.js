@@ -67,7 +67,7 @@ export function deskView(_, signal) {
   const filters = h("div", "row filters", text, selects);
   const rule = sqlBox(sessionStorage.getItem("settling") ?? example, signal);
   const box = h("details", { className: "rule", open: kept.ruleShown }, h("summary", {}, "Settle with SQL"), rule.element);
-  rule.input.oninput = () => sessionStorage.setItem("settling", rule.input.value);
+  rule.input.oninput = () => now.has_readers || sessionStorage.setItem("settling", rule.input.value);
   box.ontoggle = () => (kept.ruleShown = box.open);
   list.addEventListener("click", ({ target }) => {
     const card = target instanceof Element && target.closest("button")?.closest(".stack > .clash:not(.clash *)");

@@ -11,6 +11,9 @@ import { reword } from "./reading.js";
 const ofRows = [["xlsx", "Excel (.xlsx)"], ["csv", "CSV"], ["tsv", "TSV"], ["parquet", "Parquet"], ["jsonl", "JSON Lines"], ["sqlite", "SQLite"]];
 
 const withFiles = "With the photos and other files, in a zip";
+const withPrivate = "With the private values, which anybody who gets the file can then read";
+/** @param {string} note */
+const byLabels = (note) => note.replace("--files", `“${withFiles}”`).replace("--reveal", "“With the private values”");
 const comesBack = "You can edit the file and import it later: only what you edited is taken, so colleagues' newer work is kept.";
 
 /**
@@ -26,6 +29,7 @@ async function askFormat({ title, stem, what, formats, hint, search }) {
   const format = select(formats);
   const extent = select([["found", "Only the rows that were found"], ["all", "The whole table"]], search ? "found" : "all");
   const [files, plain] = [h("input", { type: "checkbox" }), h("input", { type: "checkbox" })];
+  const reveal = h("input", { type: "checkbox" });
   const hasFiles = now.tables.some((t) => t.files && (what.table ?? t.name) === t.name);
   let exporting = new AbortController();
   const stop = () => exporting.abort();
@@ -34,13 +38,15 @@ async function askFormat({ title, stem, what, formats, hint, search }) {
     exporting = new AbortController();
     await allSent();
     const query = search && extent.value === "found" && await call("found-query", { table: stem, ...search }, exporting.signal);
-    const done = await call("export", { ...(query ? { query } : what), name: `${stem}.${format.value}`, files: files.checked, plain: plain.checked }, exporting.signal);
+    const options = { files: files.checked, plain: plain.checked, reveal: reveal.checked };
+    const done = await call("export", { ...(query ? { query } : what), name: `${stem}.${format.value}`, ...options }, exporting.signal);
     const { rows, tables, notes, address, name } = done;
     h("a", { href: address, download: name }).click();
     const beside = `${tables ? ` of ${count(tables, "table")}` : ""}${done.files ? ` and ${count(done.files, "file")}` : ""}`;
-    toast(notes ? "note" : "good", `Exported ${count(rows, "row")}${beside} to ${name}.`, notes?.map((note) => h("p", {}, reword(note.replace("--files", `“${withFiles}”`)))));
+    toast(notes ? "note" : "good", `Exported ${count(rows, "row")}${beside} to ${name}.`, notes?.map((note) => h("p", {}, reword(byLabels(note)))));
   }
   const body = h("div", "stack", search && labelled("Which rows", extent), labelled("Format", format, hint), hasFiles && h("label", "inline", files, withFiles),
+    now.has_readers && h("label", "inline", reveal, withPrivate),
     h("label", "inline", plain, "It won't come back, so leave out the column trail_row"));
   await ask({ title, body, confirm: "Export", action, stop });
 }

@@ -2,11 +2,16 @@
 // a browser's date and number controls make another value of the keys, differently in each language.
 import { fileField } from "../attached/attach.js";
 import { h, select } from "../dom.js";
-import { isText } from "../format.js";
+import { isSealed, isText } from "../format.js";
 import { undoWay } from "./keys.js";
 
-/** @param {string} type */
+/**
+ * @param {string} type
+ * @returns {string}
+ */
 export function hintFor(type) {
+  const [, group, plain] = /^PRIVATE\((\w+)(?:, (.+))?\)$/.exec(type) ?? [];
+  if (group) return `${hintFor(plain ?? "TEXT")}. Only the readers of ${group} can see it`;
   const [, name, size, scale] = /^(\w+)(?:\((\d+)(?:,(\d+))?\))?/.exec(type) ?? [];
   return {
     INTEGER: "A whole number", COUNTER: "A tally: a whole number", REAL: "A number, such as 3.5", DECIMAL: `A number with up to ${scale ?? 0} decimals`,
@@ -32,8 +37,10 @@ export const isComposing = (event) => event.isComposing || event.keyCode === 229
  * @property {(event: KeyboardEvent) => boolean} [undoes]
  */
 
+const keptPrivate = "private";
+
 /**
- * Makes a box of text, which can be used for one cell after another. Left blank, it gives NULL.
+ * Makes a box of text, which can be used for one cell after another. Left blank, it gives NULL, or keeps a sealed cell.
  * @param {string} type the column's
  */
 export function textBox(type) {
@@ -60,6 +67,7 @@ export function textBox(type) {
   function standFor(columnType, cell) {
     type = columnType;
     initial = cell;
+    if (isSealed(cell) || input.placeholder === keptPrivate) input.placeholder = isSealed(cell) ? keptPrivate : "";
     empty.checked = false;
     adjust();
   }
@@ -67,7 +75,7 @@ export function textBox(type) {
   /** @param {Cell} cell */
   function set(cell) {
     const isYesOrNo = type === "BOOLEAN" && (cell === "1" || cell === "0");
-    input.value = isYesOrNo ? ["no", "yes"][Number(cell)] : cell ?? "";
+    input.value = isYesOrNo ? ["no", "yes"][Number(cell)] : isSealed(cell) ? "" : cell ?? "";
     standFor(type, cell);
     empty.checked = cell === "";
     texts = [input.value];
@@ -76,6 +84,7 @@ export function textBox(type) {
 
   /** @returns {Cell} */
   function value() {
+    if (input.value === "" && isSealed(initial)) return initial;
     if (input.value === "") return empty.checked ? "" : null;
     // A browser turns every line end into \n.
     if (input.value === initial?.replace(/\r\n?/g, "\n")) return initial;

@@ -1,0 +1,153 @@
+package sealed
+
+import (
+	"crypto/ed25519"
+	"slices"
+
+	"tabletrail/internal/members"
+	"tabletrail/internal/members/signature"
+)
+
+// A Group is those who read some private columns, with their keys.
+type Group struct {
+	Name string
+	// Readers are addresses.
+	Readers []string
+	Spares  []Holder
+	// Generations are in order of age, the newest last.
+	Generations []Generation
+	Copies      []Copy
+	Promises    []Promise
+
+	// people has the members' rows for each address that is named above.
+	people map[string]members.Person
+}
+
+// Newest returns the generation that cells are sealed to. It is zero if there is none yet.
+func (g *Group) Newest() Generation {
+	if len(g.Generations) == 0 {
+		return Generation{}
+	}
+	return g.Generations[len(g.Generations)-1]
+}
+
+// HasLeft reports whether a holder has been removed from the group, or revoked.
+func (g *Group) HasLeft(h Holder) bool {
+	person := g.people[h.Address]
+	row, isListed := person.Row(h.Key)
+	if h.IsSpare {
+		return row.Revoked || !slices.Contains(g.Spares, h)
+	}
+	return isListed && !person.MaySign(h.Key) || !slices.Contains(g.Readers, h.Address)
+}
+
+// IsExposed reports whether somebody who has left holds a generation, so that nothing more may be sealed to it.
+func (g *Group) IsExposed(generation Generation) bool {
+	id := generation.ID()
+	return slices.ContainsFunc(g.Copies, func(c Copy) bool { return c.Generation == id && g.HasLeft(c.Holder) })
+}
+
+// Holders returns those who were given any key, and have not left.
+func (g *Group) Holders() (holders []Holder) {
+	for _, c := range g.Copies {
+		if !slices.Contains(holders, c.Holder) && !g.HasLeft(c.Holder) {
+			holders = append(holders, c.Holder)
+		}
+	}
+	return holders
+}
+
+// HasSpare reports whether any of those is a spare.
+func (g *Group) HasSpare() bool {
+	return slices.ContainsFunc(g.Holders(), func(h Holder) bool { return h.IsSpare })
+}
+
+// Lacks returns the IDs of the generations of which a holder has no copy.
+func (g *Group) Lacks(h Holder) (ids []string) {
+	for _, generation := range g.Generations {
+		id := generation.ID()
+		if !slices.ContainsFunc(g.Copies, func(c Copy) bool { return c.Generation == id && c.Holder == h }) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// Laptops returns the admitted ones of a reader.
+func (g *Group) Laptops(address string) (laptops []Holder) {
+	person := g.people[address]
+	for _, row := range person.Laptops() {
+		if person.MaySign(row.Key) {
+			laptops = append(laptops, Holder{Address: address, Key: row.Key})
+		}
+	}
+	return laptops
+}
+
+// AddReader lists a person. It gives them no key, but promises one to each of their unused invitations if they have no laptop.
+func (g *Group) AddReader(address string, person members.Person, own ed25519.PrivateKey) {
+	g.people[address] = person
+	if !slices.Contains(g.Readers, address) {
+		g.Readers = append(g.Readers, address)
+	}
+	for _, row := range person {
+		if row.Kind == members.Invitation && !row.Revoked && !person.HasLaptop() {
+			p := Promise{Address: address, Invitation: row.Key, Maker: signature.KeyOf(own)}
+			p.Proof = ed25519.Sign(own, p.signed(g.Name))
+			g.Promises = append(g.Promises, p)
+		}
+	}
+}
+
+// RemoveReader strikes a person off. Call Renew next.
+func (g *Group) RemoveReader(address string) {
+	g.Readers = slices.DeleteFunc(g.Readers, func(reader string) bool { return reader == address })
+	g.Promises = slices.DeleteFunc(g.Promises, func(p Promise) bool { return p.Address == address })
+}
+
+// TakeDuePromises removes the promises of one laptop whose invitations have been used, and returns the laptops that used them.
+func (g *Group) TakeDuePromises(maker signature.Key) (joined []Holder) {
+	g.Promises = slices.DeleteFunc(g.Promises, func(p Promise) bool {
+		person := g.people[p.Address]
+		at := slices.IndexFunc(person, func(row members.Row) bool {
+			return row.Invitation == p.Invitation && person.MaySign(row.Laptop()) && person.CheckJoin(row) == nil
+		})
+		isDue := at >= 0 && slices.Contains(g.Readers, p.Address) && maker.Signed(p.signed(g.Name), p.Proof)
+		if isDue {
+			joined = append(joined, Holder{Address: p.Address, Key: person[at].Laptop()})
+		}
+		return isDue
+	})
+	return joined
+}
+
+// Give makes the copies that some holders lack, as far as the secrets go.
+func (g *Group) Give(secrets Secrets, holders ...Holder) error {
+	for _, h := range holders {
+		for _, id := range g.Lacks(h) {
+			if secrets[id] == nil {
+				continue
+			}
+			c, err := NewCopy(secrets[id], h)
+			if err != nil {
+				return err
+			}
+			g.Copies = append(g.Copies, c)
+		}
+	}
+	return nil
+}
+
+// Renew starts a generation for the holders and some newcomers, if the newest is exposed or there is none. It needs no secret.
+func (g *Group) Renew(maker ed25519.PrivateKey, newcomers ...Holder) error {
+	holders := append(g.Holders(), newcomers...)
+	if len(holders) == 0 || len(g.Generations) > 0 && !g.IsExposed(g.Newest()) {
+		return nil
+	}
+	next, key, err := newGeneration(g.Name, g.Newest(), maker)
+	if err != nil {
+		return err
+	}
+	g.Generations = append(g.Generations, next)
+	return g.Give(Secrets{next.ID(): key}, holders...)
+}

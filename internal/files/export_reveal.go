@@ -1,0 +1,89 @@
+package files
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"tabletrail/internal/base/async"
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/files/grid"
+	"tabletrail/internal/files/setting"
+)
+
+func isPrivate(t value.Type) bool { return t.Kind == value.KindPrivate }
+
+// revealTables gives the tables their private values if the user has asked for that, and says which the file has.
+func (e *exporter) revealTables() {
+	if !slices.ContainsFunc(e.tables, func(t grid.Table) bool { return slices.ContainsFunc(t.Types, isPrivate) }) {
+		return
+	}
+	if !e.Reveal {
+		e.note("private cells are sealed; a reader gets their values with %v", setting.Reveal)
+		return
+	}
+	e.note("the file has the private values, which anybody who gets it can read")
+	for i, t := range e.tables {
+		e.tables[i] = e.revealed(t)
+	}
+}
+
+// revealed returns a table with the values and the plain types of its private columns, if the user has asked for those.
+func (e *exporter) revealed(t grid.Table) grid.Table {
+	if !e.Reveal || !slices.ContainsFunc(t.Types, isPrivate) {
+		return t
+	}
+	plain := withPlainTypes(t)
+	plain.Rows = func(visit func([]value.Value) error) error {
+		return t.Rows(func(row []value.Value) error {
+			row, err := e.revealRow(t, row)
+			if err != nil {
+				return err
+			}
+			return visit(row)
+		})
+	}
+	plain.Print = func(w io.Writer, appendRow func([]byte, []value.Value) []byte) error {
+		var failure async.FirstError
+		failure.Set(t.Print(w, func(dst []byte, row []value.Value) []byte {
+			row, err := e.revealRow(t, row)
+			if err != nil {
+				failure.Set(err)
+				return dst
+			}
+			return appendRow(dst, row)
+		}))
+		return failure.Get()
+	}
+	return plain
+}
+
+func withPlainTypes(t grid.Table) grid.Table {
+	t.Types = slices.Clone(t.Types)
+	if t.Schema != nil {
+		t.Schema = new(t.Schema.Clone())
+	}
+	for i, declared := range t.Types {
+		t.Types[i] = declared.Typed()
+		if t.Schema != nil && isPrivate(declared) {
+			t.Schema.Columns[i].Type = t.Types[i]
+		}
+	}
+	return t
+}
+
+// revealRow fails at a cell that this laptop can't read. An empty one in its place would come back as an edit.
+func (e *exporter) revealRow(t grid.Table, row []value.Value) ([]value.Value, error) {
+	row = slices.Clone(row)
+	for i, declared := range t.Types {
+		if !isPrivate(declared) || row[i].IsNull() {
+			continue
+		}
+		v, isRead := e.repo.Env.Keys.Reveal(row[i])
+		var err error
+		if row[i], err = declared.Typed().Coerce(v); !isRead || err != nil {
+			return nil, setting.Errorf("%v: this laptop can't read all of %s, which is for the group %s", setting.Reveal, fmt.Sprint(t.Name, ".", t.Names[i]), declared.Group())
+		}
+	}
+	return row, nil
+}

@@ -1,0 +1,147 @@
+package readers
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"tabletrail/internal/data/rules"
+	"tabletrail/internal/data/sealed"
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/laptop"
+	"tabletrail/internal/laptop/invite"
+	"tabletrail/internal/members"
+	"tabletrail/internal/members/signature"
+)
+
+var (
+	// ErrNoSpare means that a group would be without a spare.
+	ErrNoSpare = errors.New("a group needs a spare, since nothing else brings its values back once its readers' laptops are lost")
+	// ErrNotReader means that this laptop has no keys to hand on.
+	ErrNotReader = errors.New("only a curator who reads a group, or who has its spare, can add a reader")
+)
+
+// Added says what Add did.
+type Added struct {
+	Laptops                  []string
+	WroteSpare, NamedCurator bool
+}
+
+// An addition is one call of Add.
+type addition struct {
+	*change
+	Added
+	group   *sealed.Group
+	secrets sealed.Secrets
+	// newcomers are those who get the keys.
+	newcomers []sealed.Holder
+	// unsaved is a new spare.
+	unsaved *invite.Invitation
+}
+
+// Add gives the keys of a group to a person's laptops, and makes the group if need be. spare, unless it is empty, is the path of a spare.
+// One that is there lends its keys, and otherwise one is written. Either way it then holds the group's keys too.
+func Add(ctx context.Context, l *laptop.Laptop, group, person, spare string) (Added, error) {
+	group, err := value.GroupName(group)
+	if err != nil {
+		return Added{}, err
+	}
+	var a addition
+	err = asCurator(ctx, l, "add a reader", func(c *change) error {
+		a = addition{change: c}
+		return a.run(ctx, group, members.Address(person), spare)
+	})
+	return a.Added, err
+}
+
+func (a *addition) run(ctx context.Context, group, address, spare string) (err error) {
+	a.group = a.groups.Make(group)
+	if a.secrets, err = secretsOf(a.work, a.group); err != nil {
+		return err
+	}
+	if err := a.takeSpare(ctx, spare); err != nil {
+		return err
+	}
+	isKnown := func(g sealed.Generation) bool { return a.secrets[g.ID()] != nil }
+	if len(a.group.Holders()) > 0 && !slices.ContainsFunc(a.group.Generations, isKnown) {
+		return ErrNotReader
+	}
+	if err := a.takePerson(ctx, address); err != nil {
+		return err
+	}
+	if err := errors.Join(a.group.Renew(a.own, a.newcomers...), a.group.Give(a.secrets, a.newcomers...)); err != nil {
+		return err
+	}
+	if err := a.commit(ctx, fmt.Sprintf("Let %s read the private columns of %s", address, group)); err != nil || a.unsaved == nil {
+		return err
+	}
+	a.WroteSpare = true
+	return a.unsaved.Save(spare) // before the commit is saved, so that no group is ever without it
+}
+
+func (a *addition) takePerson(ctx context.Context, address string) error {
+	inForce, err := rules.At(ctx, a.work.Repo.Graph, a.work.Head, a.work.Head)
+	if err != nil {
+		return err
+	}
+	if !inForce.NamesProved {
+		return errors.New("anybody may use any name in this survey, and so could make themselves a reader: set the rule names to proved first, and commit")
+	}
+	a.NamedCurator = !inForce.Guarded()
+	a.namesCurator = a.NamedCurator
+	person, err := inForce.Members.Person(address)
+	if err != nil {
+		return err
+	}
+	if !person.HasLaptop() && !person.HasUnusedInvitation() {
+		return fmt.Errorf("%s has no laptop in this survey: invite or admit them first", address)
+	}
+	a.group.AddReader(address, person, a.own)
+	for _, h := range a.group.Laptops(address) {
+		a.newcomers = append(a.newcomers, h)
+		a.Laptops = append(a.Laptops, h.Key.Short())
+	}
+	return nil
+}
+
+func (a *addition) takeSpare(ctx context.Context, path string) error {
+	if path == "" {
+		if a.group.HasSpare() {
+			return nil
+		}
+		return ErrNoSpare
+	}
+	inv, err := invite.ReadInvitation(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		inv, err = invite.Spare(ctx, a.laptop, a.work, a.who)
+		a.unsaved = &inv
+	}
+	if err != nil {
+		return err
+	}
+	key, err := inv.Pass.Key()
+	if err != nil || !inv.Spare {
+		return fmt.Errorf("%s is somebody's invitation, and no spare: choose another name", path)
+	}
+	a.secrets.Unwrap(a.group.Copies, key)
+	return a.listSpare(path, inv.Address(), key)
+}
+
+func (a *addition) listSpare(path, address string, key ed25519.PrivateKey) error {
+	spare := sealed.Holder{Address: address, Key: signature.KeyOf(key), IsSpare: true}
+	person, err := members.RosterOf(a.work.Data).Person(address)
+	switch row, isListed := person.Row(spare.Key); {
+	case err != nil:
+		return err
+	case !isListed:
+		return fmt.Errorf("%s is a spare that this survey doesn't list: choose another name", path)
+	case row.Revoked:
+		return fmt.Errorf("the spare %s is revoked: recover the keys with it, and then give the name of a new file", path)
+	}
+	a.group.Spares = append(a.group.Spares, spare)
+	a.newcomers = append(a.newcomers, spare)
+	return nil
+}

@@ -1,0 +1,102 @@
+package readers
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"tabletrail/internal/data/rules"
+	"tabletrail/internal/data/sealed"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/laptop"
+	"tabletrail/internal/laptop/gate"
+	"tabletrail/internal/laptop/roster"
+	"tabletrail/internal/members"
+	"tabletrail/internal/repo"
+)
+
+// A change is a curator's, to the groups.
+type change struct {
+	laptop *laptop.Laptop
+	work   *repo.Work
+	who    repo.Authorship
+	own    ed25519.PrivateKey
+	groups *sealed.Groups
+	// namesCurator says that the survey has none yet, so that any member could change the groups.
+	namesCurator bool
+}
+
+// asCurator calls do, and saves what that has committed.
+func asCurator(ctx context.Context, l *laptop.Laptop, deed string, do func(*change) error) error {
+	return l.Edit(ctx, func(w *repo.Work, who repo.Authorship) error {
+		if err := gate.RequireKeeper(ctx, l, deed, w, who); err != nil {
+			return err
+		}
+		own, errOwn := l.Repo.SigningKey()
+		head, errHead := versionAt(ctx, w, w.Head.Hash, nil)
+		if err := errors.Join(errOwn, errHead, roster.RequireNoWarnings(w)); err != nil {
+			return err
+		}
+		return do(&change{laptop: l, work: w, who: who, own: own, groups: head.groups})
+	})
+}
+
+// commit commits what has been done to the groups, if anything has.
+func (c *change) commit(ctx context.Context, message string) error {
+	changes := c.groups.Changes()
+	if len(changes) == 0 && !c.namesCurator {
+		return nil
+	}
+	return roster.CommitFirst(ctx, c.laptop, c.work, c.who, message, func(data table.Snapshot) (table.Snapshot, error) {
+		inForce, err := rules.Of(data)
+		if err == nil && c.namesCurator && !inForce.Guarded() {
+			data, err = rules.Set(ctx, data, rules.Curators, members.Address(c.who.Author))
+		}
+		if err != nil {
+			return data, err
+		}
+		return changes.Apply(ctx, data)
+	})
+}
+
+// Remove takes a person out of a group, or the spare whose key is given, and starts a generation that they can't read.
+func Remove(ctx context.Context, l *laptop.Laptop, group, person string) error {
+	return asCurator(ctx, l, "remove a reader", func(c *change) error {
+		g := c.groups.Named(strings.ToLower(group))
+		if g == nil {
+			return fmt.Errorf("there is no group of readers called %s", group)
+		}
+		address := members.Address(person)
+		if at := slices.IndexFunc(g.Spares, func(h sealed.Holder) bool { return h.Key.Short() == address && !g.HasLeft(h) }); at >= 0 {
+			return c.revokeSpare(ctx, g.Spares[at])
+		}
+		if !slices.Contains(g.Readers, address) {
+			return fmt.Errorf("%s is no reader of %s", address, g.Name)
+		}
+		g.RemoveReader(address)
+		if err := g.Renew(c.own); err != nil {
+			return err
+		}
+		return c.commit(ctx, fmt.Sprintf("Remove %s from the readers of %s", address, g.Name))
+	})
+}
+
+// revokeSpare ends a spare for every group, since it could also admit a laptop as a curator's.
+func (c *change) revokeSpare(ctx context.Context, spare sealed.Holder) error {
+	for _, g := range c.groups.List() {
+		others := slices.DeleteFunc(g.Holders(), func(h sealed.Holder) bool { return !h.IsSpare || h == spare })
+		if len(others) == 0 && slices.Contains(g.Spares, spare) {
+			return fmt.Errorf("that is the last spare of %s, and %w", g.Name, ErrNoSpare)
+		}
+	}
+	person, err := members.RosterOf(c.work.Data).Person(spare.Address)
+	row, isListed := person.Row(spare.Key)
+	if !isListed {
+		return errors.Join(err, members.ErrUnknownInvitation)
+	}
+	row.Revoked = true
+	return roster.CommitMembers(ctx, c.laptop, c.work, c.who, "Revoke the spare "+spare.Key.Short(), []members.Row{row})
+}

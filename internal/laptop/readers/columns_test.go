@@ -1,0 +1,124 @@
+package readers_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"tabletrail"
+	"tabletrail/internal/base/must"
+	"tabletrail/internal/lab/apitest"
+)
+
+func TestSQLRefusesWhatNeedsTheValue(t *testing.T) {
+	o := newOffice(t)
+	for why, scripts := range map[string][]string{
+		"no key, index, default": {
+			"CREATE INDEX i ON nests (phone)", "CREATE TABLE t (p PRIVATE(office) PRIMARY KEY)", "CREATE TABLE t (p PRIVATE(office) UNIQUE)",
+			"CREATE TABLE t (p PRIVATE(office) CHECK (p <> ''))", "CREATE TABLE t (p PRIVATE(office) REFERENCES sites)",
+		},
+		"reveal(": {
+			"UPDATE nests SET lat = lat + 1", "DELETE FROM nests WHERE phone <> 'x'", "SELECT max(lat) FROM nests", "SELECT * FROM nests ORDER BY lat",
+			"UPDATE nests SET phone = trim(coalesce(phone, ''))", "SELECT 1 FROM (SELECT phone AS p FROM nests) WHERE p IS 'x'",
+			"INSERT INTO nests (id) VALUES (1) ON CONFLICT DO UPDATE SET lat = lat * 2", "ALTER TABLE nests ALTER COLUMN phone TYPE TEXT",
+			"CREATE VIEW v AS SELECT reveal(phone) FROM nests; SELECT * FROM v",
+		},
+		"not a number":     {"UPDATE nests SET lat = 'north'"},
+		"cut or edited":    {"UPDATE nests SET phone = 'sealed:office:0123456789abcdef:AAAA'"},
+		"has not heard of": {"UPDATE nests SET phone = 'sealed:office:0123456789abcdef:" + strings.Repeat("A", 107) + "'"},
+		"name the group":   {"CREATE TABLE t (p PRIVATE)"},
+		"can't be private": {"CREATE TABLE t (p PRIVATE(office, FILE))"},
+		"PRIVATE(office)":  {"CREATE TABLE t (p PRIVATE(office) DEFAULT 'x')"},
+	} {
+		for _, script := range scripts {
+			t.Log(script)
+			fails(o.Carla, script, why)
+		}
+	}
+	o.Carla.Exec("UPDATE nests SET phone = 'SECRET-one', lat = coalesce(lat, 0) WHERE phone IS NOT NULL AND lat NOTNULL")
+	_, err := o.Carla.DB.Commit(t.Context(), "The same values")
+	apitest.WantError(t, err, "nothing to commit")
+	o.Carla.Exec("INSERT INTO nests (id, lat) VALUES (1, 51.5) ON CONFLICT DO UPDATE SET lat = excluded.lat, phone = phone RETURNING *, reveal(lat)")
+	o.Carla.Exec("CREATE TABLE copy AS SELECT * FROM nests; UPDATE copy SET (lat, phone) = (SELECT reveal(lat) + 1, phone)")
+	o.Carla.WantAnswer("SELECT reveal(lat) || reveal(phone) || count(phone) FROM copy", "52.5SECRET-one1")
+}
+
+func TestAClashIsShownToReadersAndSettledSealed(t *testing.T) {
+	o := newOffice(t)
+	o.Carla.Lands("UPDATE nests SET phone = 'SECRET-ours', lat = 52")
+	o.ana.Send("UPDATE nests SET phone = 'SECRET-theirs', lat = 52, note = 'OPEN'")
+	must.Get(o.Carla.DB.Review(t.Context(), tabletrail.ReviewOptions{}))
+	o.Carla.Exec("UPDATE trail_conflicts SET take = 'ours' WHERE reveal(ours) = reveal(theirs)")
+	var sides []string
+	for c, err := range must.Get(o.Carla.DB.State()).Conflicts(t.Context()) {
+		must.Do(err)
+		sides = append(sides, fmt.Sprint(c.Sides))
+	}
+	if got := fmt.Sprint(sides); got != "[['SECRET-one' 'SECRET-ours' 'SECRET-theirs']]" {
+		t.Error(got)
+	}
+	o.Carla.Lands("UPDATE trail_conflicts SET value = 'SECRET-settled'")
+	o.Carla.WantAnswer(phones, "SECRET-settled")
+	o.ana.Lands("")
+	o.wantNothingPlain("OPEN")
+}
+
+// shownTo returns a phone as a row, blame and a diff have it, and how many rows a search for it finds.
+func shownTo(l apitest.Laptop) (shown []tabletrail.Value, found int) {
+	state := must.Get(l.DB.State())
+	nests := must.Get(state.Working().Table("nests"))
+	row := must.Get(nests.Lookup(must.Get(tabletrail.ValueOf(1))))
+	if status := must.Get(state.RowStatuses(l.Context(), nests, row)); status[0].Changed != nil {
+		l.Errorf("columns %v seem to have changed", status[0].Changed)
+	}
+	shown = append(shown, row.Values[2], must.Get(state.Blame(l.Context(), "HEAD", "nests", "1"))[2].Value)
+	shown = append(shown, must.Get(state.CellLog(l.Context(), nests, row, 2))[0].Value)
+	diff := must.Get(must.Get(state.Diff(l.Context(), "HEAD~1", "HEAD")).Only("nests"))
+	for change, err := range diff.Tables[0].Rows(l.Context()) {
+		must.Do(err)
+		shown = append(shown, change.New[2])
+	}
+	search := tabletrail.Search{Text: "secret", Sort: "lat", Filters: []tabletrail.Filter{{Column: "lat", Op: "at-least", Value: "9"}}, Limit: 9}
+	return shown, len(must.Get(nests.Find(l.Context(), search, time.Hour)).Rows)
+}
+
+func TestRowsDiffsAndBlameRevealForReaders(t *testing.T) {
+	o := newOffice(t)
+	if shown, found := shownTo(o.Carla); fmt.Sprint(shown, found) != "['SECRET-one' 'SECRET-one' 'SECRET-one' 'SECRET-one'] 1" {
+		t.Error(shown, found)
+	}
+	shown, found := shownTo(o.ana)
+	for _, v := range shown {
+		if !v.IsSealed() || found != 0 {
+			t.Error(v, found)
+		}
+	}
+}
+
+func TestAnOldColumnBecomesPrivate(t *testing.T) {
+	for name, script := range map[string]string{
+		"altered": "ALTER TABLE nests ALTER COLUMN note TYPE PRIVATE(office)",
+		"made again": `CREATE TABLE next (id INTEGER PRIMARY KEY, note PRIVATE(office), phone PRIVATE(office), lat PRIVATE(office, REAL));
+			INSERT INTO next SELECT * FROM nests; DROP TABLE nests; ALTER TABLE next RENAME TO nests`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := newOffice(t)
+			session := o.Carla.DB.Session(tabletrail.SessionOptions{})
+			done := must.Get(session.Run(t.Context(), script, nil))
+			session.Close()
+			if !strings.Contains(done.PrivateNote(), "The past of nests.note stays readable") {
+				t.Errorf("the note is %q", done.PrivateNote())
+			}
+			o.Carla.Lands("")
+			o.ana.Send("UPDATE nests SET note = 'elm'; INSERT INTO nests (id, note) VALUES (2, 'ash')")
+			must.Get(o.Carla.DB.Review(t.Context(), tabletrail.ReviewOptions{}))
+			must.Get(o.Carla.DB.Resolve(t.Context(), tabletrail.ResolveOptions{Take: "theirs"}))
+			o.Carla.Lands("")
+			o.ana.Lands("")
+			const notes = "SELECT group_concat(ifnull(reveal(note), '-'), ' ') FROM nests"
+			o.Carla.WantAnswer(notes, "elm ash")
+			o.ana.WantAnswer(notes, "- -")
+		})
+	}
+}

@@ -1,0 +1,220 @@
+// Package readers adds and removes the readers of private columns, and finds the keys with which one laptop seals and reveals
+// their cells. Package sealed has the cryptography.
+package readers
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"tabletrail/internal/data/rules"
+	"tabletrail/internal/data/sealed"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/members/audit"
+	"tabletrail/internal/members/signature"
+	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
+)
+
+// A Keyring is a table.Keyring. Its keys are those of main, here and at home, whichever branch or version is being used.
+type Keyring struct {
+	repo *repo.Repo
+
+	mu sync.Mutex
+	// keys were right when the store had this root.
+	root chunk.Hash
+	keys *keys
+}
+
+// NewKeyring returns that of a database. It costs nothing until it is used.
+func NewKeyring(r *repo.Repo) *Keyring { return &Keyring{repo: r} }
+
+// keys are what a laptop has at one time. They don't change.
+type keys struct {
+	source keySource
+	// sealing has, by group, the generation for new cells. exposed says that somebody who has left holds that.
+	sealing map[string]sealed.Generation
+	exposed map[string]bool
+	// groupOf has the group of each generation, by its ID.
+	groupOf map[string]string
+	secrets sealed.Secrets
+}
+
+// A keySource is all that keys follow from.
+type keySource struct {
+	main, home, recovered chunk.Hash
+	warnings              int
+}
+
+// CheckGroup implements table.Keyring.
+func (k *Keyring) CheckGroup(group string) error {
+	_, err := k.forGroup(group)
+	return err
+}
+
+func (k *Keyring) forGroup(group string) (*keys, error) {
+	now, err := k.current()
+	if err == nil && now.sealing[group].Public == nil {
+		err = fmt.Errorf("there is no group of readers called %s: a curator makes one by adding its first reader", group)
+	}
+	return now, err
+}
+
+// Seal implements table.Keyring.
+func (k *Keyring) Seal(group string, v value.Value) (value.Value, error) {
+	now, err := k.forGroup(group)
+	if err != nil {
+		return value.Value{}, err
+	}
+	switch cell, isSealed := value.SealedOf(v); {
+	case isSealed && now.groupOf[cell.Key] == group:
+		return v, nil
+	case isSealed:
+		return value.Value{}, errors.New("the cell is sealed to a key that this laptop has not heard of: sync first. If it is another survey's, a reader there must reveal it")
+	case now.exposed[group]:
+		return value.Value{}, fmt.Errorf("somebody who has left the group %s could read the value: sync once a curator has, which makes a new key", group)
+	}
+	return now.sealing[group].Seal(group, v)
+}
+
+// Reveal implements table.Keyring.
+func (k *Keyring) Reveal(v value.Value) (value.Value, bool) {
+	cell, isSealed := value.SealedOf(v)
+	if !isSealed {
+		return value.Value{}, false
+	}
+	now, err := k.current()
+	if err != nil || now.secrets[cell.Key] == nil {
+		return value.Value{}, false
+	}
+	return sealed.Open(cell, now.secrets[cell.Key])
+}
+
+func (k *Keyring) current() (*keys, error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	root := k.repo.Store.Root()
+	if k.keys != nil && root == k.root {
+		return k.keys, nil
+	}
+	w, err := k.repo.View()
+	if err != nil {
+		return nil, err
+	}
+	now, err := loadKeys(context.Background(), w, k.keys)
+	if err == nil {
+		k.root = root
+		k.keys = now
+	}
+	return now, err
+}
+
+// loadKeys returns the last ones, which may be nil, if they still hold.
+func loadKeys(ctx context.Context, w *repo.Work, last *keys) (*keys, error) {
+	shared, errShared := w.Metadata.RemoteBranches(repo.Survey)
+	warnings, errWarnings := audit.Findings(w.Metadata)
+	if err := errors.Join(errShared, errWarnings); err != nil {
+		return nil, err
+	}
+	source := keySource{w.Branches[repo.MainBranch], shared[repo.MainBranch], w.Metadata.Records[recoveredNote], len(warnings)}
+	if source.home.IsZero() {
+		source.home = source.main
+	}
+	if last != nil && last.source == source {
+		return last, nil
+	}
+	here, errHere := versionAt(ctx, w, source.main, nil)
+	home, errHome := versionAt(ctx, w, source.home, warnings)
+	if err := errors.Join(errHere, errHome); err != nil {
+		return nil, err
+	}
+	k := &keys{source: source, sealing: map[string]sealed.Generation{}, exposed: map[string]bool{}, groupOf: map[string]string{}}
+	own, _ := w.Repo.OwnKey() // a laptop without one can still seal
+	k.chooseSealing(home, here, own)
+	all := slices.Concat(here.groups.List(), home.groups.List())
+	for _, g := range all {
+		k.exposed[g.Name] = k.exposed[g.Name] || g.IsExposed(k.sealing[g.Name])
+		for _, generation := range g.Generations {
+			k.groupOf[generation.ID()] = g.Name
+		}
+	}
+	var err error
+	k.secrets, err = secretsOf(w, all...)
+	return k, err
+}
+
+// chooseSealing takes each group's newest generation at home. Anybody can put a newer one on a stick, so one that has
+// not landed counts only if this laptop or a curator's made it, after one that counts.
+func (k *keys) chooseSealing(home, here version, own signature.Key) {
+	counts := map[string]bool{}
+	for _, g := range home.groups.List() {
+		k.sealing[g.Name] = g.Newest()
+		for _, generation := range g.Generations {
+			counts[generation.ID()] = true
+		}
+	}
+	for _, g := range here.groups.List() {
+		for _, next := range g.Generations {
+			follows := counts[next.Follows] || k.sealing[g.Name].Public == nil
+			if counts[next.ID()] || !follows || !next.IsProved(g.Name) || next.Maker != own && !home.isCurators(next.Maker) {
+				continue
+			}
+			counts[next.ID()] = true
+			k.sealing[g.Name] = slices.MaxFunc([]sealed.Generation{next, k.sealing[g.Name]}, sealed.Generation.Compare)
+		}
+	}
+}
+
+// A version is the rules and the groups of one commit.
+type version struct {
+	rules  rules.Rules
+	groups *sealed.Groups
+}
+
+// versionAt reads a commit's, as they would be without the forgeries that some warnings tell of.
+func versionAt(ctx context.Context, w *repo.Work, commit chunk.Hash, warnings []audit.Finding) (v version, err error) {
+	data, err := charterAt(ctx, w, commit)
+	if err == nil && len(warnings) > 0 {
+		data, err = audit.PutRight(ctx, w.Repo.Graph, data, warnings)
+	}
+	if err == nil {
+		v.rules, err = rules.Of(data)
+	}
+	if err == nil {
+		v.groups, err = sealed.Read(data)
+	}
+	return v, err
+}
+
+// charterAt returns the tables of rules and members of a commit, which may be zero. It builds no others.
+func charterAt(ctx context.Context, w *repo.Work, commit chunk.Hash) (table.Snapshot, error) {
+	if commit.IsZero() {
+		return w.Repo.Env.Empty(), nil
+	}
+	c, errCommit := w.Repo.Graph.Load(commit)
+	charter, errCharter := rules.NewCharter(w.Repo.Graph)
+	if err := errors.Join(errCommit, errCharter); err != nil {
+		return table.Snapshot{}, err
+	}
+	rows, err := charter.At(ctx, c)
+	if err != nil {
+		return table.Snapshot{}, err
+	}
+	return charter.Tables(rows)
+}
+
+// isCurators reports whether a key is that of a curator's admitted laptop.
+func (v version) isCurators(key signature.Key) bool {
+	for row, err := range v.rules.Members.All() {
+		if err != nil || row.Laptop() != key || !v.rules.Trusts(row.Address) {
+			continue
+		}
+		if person, err := v.rules.Members.Person(row.Address); err == nil && person.MaySign(key) {
+			return true
+		}
+	}
+	return !v.rules.NamesProved // then anybody can act as one
+}
