@@ -18,7 +18,7 @@ import (
 // The log has an entry for each row that a statement writes. Its columns c1, c2 and so on have the key that the row had,
 // and then all its new values. The triggers use nothing that a plain SQLite lacks.
 const (
-	logTable  = "trail_log"
+	logTable  = "trail_edits"
 	createLog = "CREATE TABLE IF NOT EXISTS " + logTable +
 		" (seq INTEGER PRIMARY KEY, id INTEGER DEFAULT (random()), at REAL DEFAULT (julianday('now')), tbl TEXT, op TEXT)"
 )

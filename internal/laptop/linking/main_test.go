@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -16,7 +17,13 @@ import (
 	"tabletrail/internal/lab/apitest"
 )
 
-func TestMain(m *testing.M) { apitest.Main(m) }
+func TestMain(m *testing.M) {
+	if steps, err := strconv.ParseInt(os.Getenv(doomed), 10, 64); err == nil {
+		exchangeUntilKilled(steps)
+		return
+	}
+	apitest.Main(m)
+}
 
 const survey = `
 CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT UNIQUE, basin TEXT, longitude REAL, latitude REAL);
@@ -152,7 +159,7 @@ func wantFresh(t *testing.T, db *tabletrail.DB, path string) {
 	t.Helper()
 	links := must.Get(db.Links(t.Context()))
 	link := links[slices.IndexFunc(links, func(l tabletrail.Link) bool { return filepath.Base(l.Path) == filepath.Base(path) })]
-	if !link.UpToDate || link.Edits != (tabletrail.RowCounts{}) || link.Waiting > 0 || ask(path, "SELECT count(*) FROM trail_log") != "0" {
+	if !link.UpToDate || link.Edits != (tabletrail.RowCounts{}) || link.Waiting > 0 || ask(path, "SELECT count(*) FROM trail_edits") != "0" {
 		_, err := db.Link(t.Context(), path, tabletrail.LinkOptions{})
 		t.Fatalf("the file is not fresh: %+v: %v", link, err)
 	}

@@ -198,3 +198,19 @@ func TestColumnsOfTheFilesOwnAreKept(t *testing.T) {
 		o.wantInFile("SELECT mood_ FROM "+ask(o.path, "SELECT name FROM sqlite_schema WHERE name GLOB 'notes_*'")+" WHERE mood_ NOT NULL", "glad")
 	})
 }
+
+// A copy of a file and its journal, made in the middle of a transaction, is what a kill leaves.
+func TestAHalfWrittenFileIsRolledBack(t *testing.T) {
+	inBoth(t, func(o *office) {
+		o.edit("UPDATE sites SET basin = 'Verde' WHERE id = 1")
+		twin := o.copyOf(o.path)
+		writer := must.Get(sqlite3.Open(twin))
+		defer writer.Close()
+		must.Do(writer.Exec("PRAGMA cache_size = 1; BEGIN; DELETE FROM sites; DELETE FROM trail_edits; UPDATE notes SET note = hex(zeroblob(100000))"))
+		for _, suffix := range []string{"", "-journal"} {
+			must.Do(os.WriteFile(o.path+suffix, must.Get(os.ReadFile(twin+suffix)), 0o600))
+		}
+		o.share()
+		o.want(o.ben, "basin", "sites", "Gila, Salt, Verde")
+	})
+}

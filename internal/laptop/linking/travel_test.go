@@ -18,7 +18,7 @@ func TestCopiesBringOnlyTheirOwnEdits(t *testing.T) {
 	inBoth(t, func(o *office) {
 		first := o.copyOf(o.path)
 		edit(first, `INSERT INTO sites (id, name) VALUES (4, 'pool'), (5, 'slip'); INSERT INTO notes (note) VALUES ('new');
-			UPDATE sites SET basin = 'Verde' WHERE id < 3; UPDATE trail_log SET at = at - 1`)
+			UPDATE sites SET basin = 'Verde' WHERE id < 3; UPDATE trail_edits SET at = at - 1`)
 		later, fork := o.copyOf(first), o.copyOf(first)
 		edit(later, "UPDATE sites SET basin = 'Gila' WHERE id = 2; UPDATE notes SET n = 4 WHERE note = 'new'")
 		edit(fork, "UPDATE sites SET id = 6 WHERE id = 4; INSERT INTO notes (note) VALUES ('fork')")

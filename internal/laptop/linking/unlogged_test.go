@@ -26,7 +26,7 @@ func TestARewrittenTableIsCompared(t *testing.T) {
 		o.want(o.ben, "name, basin, (SELECT count(*) FROM visits WHERE site = id)", "sites", "FORD Salt 1, MARSH Verde 1, POOL 0, WEIR Gila 2")
 		o.want(o.ben, "note, n", "notes", "copy 2, dry 1, wet 9007199254740993")
 		o.edit("UPDATE sites SET name = 'dam' WHERE id = 7")
-		o.wantInFile("SELECT count(*) FROM trail_log", "1")
+		o.wantInFile("SELECT count(*) FROM trail_edits", "1")
 	})
 }
 
@@ -77,7 +77,7 @@ func TestARefreshOverwritesNoUnloggedEdit(t *testing.T) {
 
 func TestTriggersThatWereDroppedAndPutBackAreNoticed(t *testing.T) {
 	inBoth(t, func(o *office) {
-		const triggers = " FROM (SELECT * FROM sqlite_schema WHERE type = 'trigger' AND name GLOB 'trail_log*' ORDER BY rowid)"
+		const triggers = " FROM (SELECT * FROM sqlite_schema WHERE type = 'trigger' AND name GLOB 'trail_edits*' ORDER BY rowid)"
 		drops := ask(o.path, "SELECT group_concat('DROP TRIGGER ' || name, ';')"+triggers)
 		o.edit(drops + "; UPDATE visits SET depth = 7;" + ask(o.path, "SELECT group_concat(sql, ';')"+triggers))
 		o.share()
