@@ -25,8 +25,9 @@ const (
 
 // What an entry says of the row under its key.
 const (
-	opWritten = "w"
-	opDeleted = "d"
+	opInserted = "i"
+	opUpdated  = "u"
+	opDeleted  = "d"
 	// opAtRisk is for a row that REPLACE may remove, which fires no trigger.
 	opAtRisk = "r"
 )
@@ -87,21 +88,21 @@ func triggerBodies(l *table.Layout, columns []string) map[string]string {
 		rivals = append(rivals, list(pick(columns, unique), "@ = NEW.@", " AND "))
 	}
 	atRisk := intoLog(l, opAtRisk, len(key)) + commas(key) + " FROM " + name + " AS rival WHERE (" + strings.Join(rivals, " OR ") + ")"
-	written := func(keyPattern string) string {
-		return intoLog(l, opWritten, len(key)+len(columns)) + list(key, keyPattern, ", ") + ", " + list(columns, "NEW.@", ", ")
+	written := func(op, keyPattern string) string {
+		return intoLog(l, op, len(key)+len(columns)) + list(key, keyPattern, ", ") + ", " + list(columns, "NEW.@", ", ")
 	}
 	bodies := map[string]string{
 		beforeInsert: atRisk,
 		beforeUpdate: atRisk + " AND _rowid_ <> OLD._rowid_",
-		afterInsert:  written("NEW.@"),
-		afterUpdate:  written("OLD.@"),
+		afterInsert:  written(opInserted, "NEW.@"),
+		afterUpdate:  written(opUpdated, "OLD.@"),
 		afterDelete:  intoLog(l, opDeleted, len(key)) + list(key, "OLD.@", ", "),
 	}
 	if l.Keyless() { // a new row, or a copy of one, is given its trail_row by an update, which is logged
 		bodies[afterInsert] = fmt.Sprintf("UPDATE %[1]s SET %[2]s = CASE (SELECT count(*) FROM %[1]s AS twin WHERE %[2]s = NEW.%[2]s) WHEN 1 THEN %[2]s ELSE %[3]s END "+
 			"WHERE _rowid_ = NEW._rowid_", name, grid.LabelColumn, newHiddenKey)
 		bodies[beforeUpdate] = atRisk
-		bodies[afterUpdate] = written("NEW.@")
+		bodies[afterUpdate] = written(opUpdated, "NEW.@")
 	}
 	return bodies
 }

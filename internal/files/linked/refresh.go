@@ -319,7 +319,7 @@ func (r *refresher) keepWaiting(j job) error {
 			key = pick(spelled, s.key)
 		}
 		cells := slices.Concat(key, row.values)
-		if err := sqlitefile.Run(r.conn, intoLog(s.Layout, opWritten, len(cells))+"?"+strings.Repeat(", ?", len(cells)-1), cells...); err != nil {
+		if err := sqlitefile.Run(r.conn, intoLog(s.Layout, opUpdated, len(cells))+"?"+strings.Repeat(", ?", len(cells)-1), cells...); err != nil {
 			return err
 		}
 	}

@@ -140,6 +140,12 @@ func (s *sheet) forgetEdited(ctx context.Context) error {
 	if len(edited) == 0 {
 		return err
 	}
+	for c, err := range tree.Diff(s.Rows, s.held) {
+		if err != nil {
+			return err
+		}
+		edited = append(edited, spotOf(c.Key, keyFreed))
+	}
 	slices.Sort(edited)
 	all, err := s.recall()
 	for id, spots := range all {

@@ -33,7 +33,7 @@ type sheet struct {
 	isComplete bool
 
 	// rows has those that differ from the base, or may, by the name of their key in the file. One that was deleted stays,
-	// so that a row which is added under its key is that row.
+	// since it may be pasted back.
 	rows map[string]*row
 	// unsettled have changed since held was last brought up to date.
 	unsettled []*row
@@ -59,8 +59,8 @@ type sheet struct {
 type row struct {
 	// from is its key in the base, or nil if it is new.
 	from []byte
-	// key is as the file last spelled it. values are nil if the row is gone.
-	key, values []value.Value
+	// key is as the file last spelled it. values are nil if the row is gone, and last then has those that it had.
+	key, values, last []value.Value
 	// rowid is set once the row has been found in the table itself.
 	rowid   int64
 	isFound bool
@@ -112,7 +112,7 @@ func (s *sheet) replay(ctx context.Context, records []record) error {
 			continue
 		}
 		for _, e := range stage {
-			if err := cmp.Or(s.play(e), ctx.Err()); err != nil {
+			if err := cmp.Or(s.play(ctx, e), ctx.Err()); err != nil {
 				return err
 			}
 		}
@@ -123,7 +123,7 @@ func (s *sheet) replay(ctx context.Context, records []record) error {
 	return nil
 }
 
-func (s *sheet) play(e entry) error {
+func (s *sheet) play(ctx context.Context, e entry) error {
 	name := s.nameOf(e.key)
 	r, err := s.rowAt(name, e.key)
 	switch {
@@ -146,10 +146,29 @@ func (s *sheet) play(e entry) error {
 		}
 		s.set(other, nil)
 		s.rows[name], s.rows[to] = &row{key: e.key}, r
+	} else if (e.op == opInserted || r.values == nil) && !s.isPasted(ctx, r, e.row) {
+		s.set(r, nil)
+		r = &row{}
+		s.rows[name] = r
 	}
 	r.key = key
 	s.set(r, e.row)
 	return nil
+}
+
+// isPasted reports whether values that are inserted under a row's key are that row again. They must equal it, as it last was
+// or as the base has it, unless they have its trail_row.
+func (s *sheet) isPasted(ctx context.Context, r *row, values []value.Value) bool {
+	if s.Keyless() || r.values == nil && r.last == nil {
+		return true
+	}
+	cellsOf := func(values []value.Value) []byte {
+		_, cells, _ := s.encode(ctx, &row{from: r.from, values: values}) // what can't be read equals nothing
+		return cells
+	}
+	now := cellsOf(values)
+	base, _, _ := s.finder.Get(r.from) // which rowAt has read before
+	return now != nil && (table.SameCells(now, base) || table.SameCells(now, cellsOf(r.values)) || table.SameCells(now, cellsOf(r.last)))
 }
 
 // rowAt returns the row that the file has under a key, or last had there. If there never was one, it has no values.
@@ -172,6 +191,9 @@ func (s *sheet) rowAt(name string, key []value.Value) (*row, error) {
 }
 
 func (s *sheet) set(r *row, values []value.Value) {
+	if values == nil && r.values != nil {
+		r.last = r.values
+	}
 	r.values = values
 	if !r.isUnsettled {
 		r.isUnsettled = true

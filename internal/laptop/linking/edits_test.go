@@ -73,10 +73,20 @@ func TestReplaceRemovesRivals(t *testing.T) {
 
 func TestARowThatIsCutAndPastedIsThatRow(t *testing.T) {
 	inBoth(t, func(o *office) {
-		o.edit("PRAGMA foreign_keys = OFF; DELETE FROM sites WHERE id = 3; INSERT INTO sites (id, name, basin) VALUES (3, 'old ford', 'Salt')")
+		o.edit(`PRAGMA foreign_keys = OFF; UPDATE sites SET name = 'old ford' WHERE id = 3;
+			DELETE FROM sites WHERE id = 3; INSERT INTO sites (id, name, basin) VALUES (3, 'old ford', 'Salt')`)
 		o.ben.Exec("UPDATE sites SET basin = 'Verde' WHERE id = 3; INSERT INTO visits (site, day) VALUES (3, '2026-05-01')")
 		o.share()
 		o.want(o.ben, "name, basin, day", "sites JOIN visits ON id = site AND id = 3", "old ford Verde 2026-03-03, old ford Verde 2026-05-01")
+	})
+}
+
+func TestAnotherRowUnderTheSameKeyIsNew(t *testing.T) {
+	inBoth(t, func(o *office) {
+		o.edit("PRAGMA foreign_keys = OFF; REPLACE INTO sites (id, name, basin) VALUES (3, 'dam', 'Salt')")
+		o.ana.Exec("UPDATE sites SET basin = 'of the ford' WHERE id = 3")
+		o.wantClash("tangle sites [3]", "theirs")
+		o.want(o.ana, "name, basin", "sites WHERE id = 3", "dam Salt")
 	})
 }
 

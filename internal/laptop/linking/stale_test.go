@@ -15,7 +15,8 @@ func TestNoSideWinsInSilence(t *testing.T) {
 	const swaps = "UPDATE sites SET id = id + 10 WHERE id < 3; UPDATE sites SET id = 13 - id WHERE id > 10"
 	for name, c := range map[string]struct{ ben, script, clashes string }{
 		"another value":       {renames, "UPDATE sites SET basin = 'SALT' WHERE id = 3", "cell sites [3] basin"},
-		"the old value":       {renames, "REPLACE INTO sites SELECT * FROM old", "cell sites [3] basin"},
+		"the old value":       {renames, "UPDATE sites SET (name, basin) = (SELECT name, basin FROM old WHERE old.id = sites.id)", "cell sites [3] basin"},
+		"the old row":         {renames, "REPLACE INTO sites SELECT * FROM old", "tangle sites [3]"},
 		"a rewritten table":   {renames, rewrite("sites", "SELECT * FROM old"), "cell sites [3] basin"},
 		"a deletion":          {"UPDATE visits SET depth = 7 WHERE site = 3", "DELETE FROM visits WHERE site = 3", `delete visits [3,"2026-03-03"]`},
 		"a row that had gone": {"DELETE FROM sites WHERE id = 3", "REPLACE INTO sites SELECT * FROM old", "delete sites [3]"},

@@ -141,10 +141,10 @@ func (w *week) editInQGIS() {
 		at := cell{row[0], column}
 		w.unsaved[at] = w.write(at, cmp.Or(w.unsaved[at], row[2]))
 		script = func() string {
-			if now := rowsOf(w.editor, "SELECT tag FROM visits WHERE fid = "+row[1]); !slices.Equal(now, row[:1]) {
+			if now := rowsOf(w.editor, "SELECT tag FROM visits WHERE fid = "+row[1]); now != nil && now[0] != row[0] {
 				w.Fatalf("the feature id of visit %s has gone to %v", row[0], now)
 			}
-			return fmt.Sprintf("UPDATE visits SET %s = %s WHERE fid = %s", column, w.unsaved[at], row[1])
+			return fmt.Sprintf("UPDATE visits SET %s = %s WHERE tag = %s", column, w.unsaved[at], row[0])
 		}
 	}
 	w.buffer = append(w.buffer, func() { must.Do(w.editor.Exec(script())) })
@@ -280,7 +280,20 @@ func (w *week) settle(db *tabletrail.DB) {
 	for lost := range strings.SplitSeq(answer(db, "min(ours, theirs)", "trail_conflicts"+values), ", ") {
 		w.seen[lost] = true
 	}
+	rows := answer(db, "v.value ->> 'tag', v.value ->> 'a', v.value ->> 'b'", "trail_conflicts, json_each(theirs, '$.visits') v WHERE kind = 'tangle'")
 	must.Get(db.Exec(w.Context(), "UPDATE trail_conflicts SET value = max(ours, theirs)"+values+"; UPDATE trail_conflicts SET take = 'ours'"))
+	for _, row := range strings.FieldsFunc(rows, func(r rune) bool { return r == ',' }) {
+		theirs := strings.Fields(row)
+		w.retype(db, cell{theirs[0], "a"}, theirs[1])
+		w.retype(db, cell{theirs[0], "b"}, theirs[2])
+	}
+}
+
+// retype gives a cell the larger of its own value and the one that a tangle showed.
+func (w *week) retype(db *tabletrail.DB, at cell, shown string) {
+	row := fmt.Sprintf(" WHERE tag = %s AND %s", at.tag, at.column)
+	w.seen[answer(db, "min("+at.column+", "+shown+")", "visits"+row+" <> "+shown)] = true
+	must.Get(db.Exec(w.Context(), "UPDATE visits SET "+at.column+" = "+shown+row+" < "+shown))
 }
 
 func (w *week) check(team []*tabletrail.DB) {
