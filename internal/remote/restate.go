@@ -29,7 +29,7 @@ func keepLandings(n *repo.Metadata, name string, list chunk.Hash) error {
 	return n.Remember(formerLandingsNote+name, lists, lists...)
 }
 
-// RestateLandings tells the home's log when the work landed first that this laptop has put back.
+// RestateLandings tells the home's log when the work landed first that this laptop has put back, and of its late swaps.
 func (client *Client) RestateLandings(ctx context.Context) error {
 	notes, err := client.Repo.Metadata()
 	if err != nil || !client.AtHome() {
@@ -58,13 +58,14 @@ func (client *Client) adoptLandings(ctx context.Context, old chunk.Hash, again b
 		return nil
 	}
 	return client.restate(ctx, func(w *repo.Work, refs history.Refs, now int64) ([]repo.Landing, error) {
+		until := client.advanceClock(max(now, w.Metadata.HomeRead()))
 		if again {
 			return client.landingsLacking(w, refs, []chunk.Hash{old}, w.Metadata.Remotes[client.Name].Landings)
 		}
 		landings, err := client.landingsLacking(w, refs, []chunk.Hash{old}, chunk.Hash{})
 		for _, branch := range refs.Names() {
 			if format.IsShared(branch) { // it may be ahead of the old home's
-				landings = append(landings, repo.Landing{Tip: repo.Tip{Branch: branch, Commit: refs[branch]}, Time: now})
+				landings = append(landings, repo.Landing{Tip: repo.Tip{Branch: branch, Commit: refs[branch]}, Time: now, Until: until})
 			}
 		}
 		return slices.Insert(landings, 0, repo.Landing{}), err
@@ -93,10 +94,12 @@ func (client *Client) restate(ctx context.Context, plan func(w *repo.Work, refs 
 		next := v.Manifest
 		for some := range slices.Chunk(landings, mostRestated) {
 			told := make([]format.Landing, len(some))
+			var delays []format.Delay
 			for i, l := range some {
+				delays = withDelay(delays, l.Time, l.Until)
 				told[i] = format.Landing{Move: format.Move{Ref: repo.Restated + l.Branch, Head: l.Commit}, Time: l.Time}
 			}
-			if next, err = client.WithRecord(ctx, next, format.Restating(told, now)); err != nil {
+			if next, err = client.WithRecord(ctx, next, format.Restating(told, delays, now)); err != nil {
 				return nil, err
 			}
 		}

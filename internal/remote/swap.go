@@ -63,6 +63,7 @@ func (client *Client) Swap(ctx context.Context, q *Request, v *View, next *forma
 	}
 	next.Time = v.Now().Unix()
 	added := next.Tail[len(next.Tail)-1:]
+	began := time.Now().Round(0) // only the wall clock runs while a laptop sleeps
 	if err := client.complete(ctx, v, next); err != nil {
 		return nil, err
 	}
@@ -78,6 +79,9 @@ func (client *Client) Swap(ctx context.Context, q *Request, v *View, next *forma
 	if err == nil && newer.Manifest == next {
 		err = client.Witness(added)
 	}
+	if client.HasSeen(added[0]) || err != nil && q.inFlight > v.Generation {
+		client.keepIfLate(added[0], time.Since(began))
+	}
 	return newer, err
 }
 
@@ -85,12 +89,13 @@ func (client *Client) Swap(ctx context.Context, q *Request, v *View, next *forma
 func (client *Client) complete(ctx context.Context, v *View, next *format.Manifest) error {
 	atHome, err := client.writeHome(ctx, next)
 	rec := next.Tail[len(next.Tail)-1]
-	if atHome {
-		rec.Tips = nil
-		rec.Delays = v.delay
-	}
 	if len(rec.Landings()) > 0 {
 		rec.Time = client.landingTime(v)
+		rec.Delays = withDelay(rec.Delays, rec.Time, client.advanceClock(rec.Time))
+	}
+	if atHome {
+		rec.Tips = nil
+		rec.Delays = append(rec.Delays, v.delay...)
 	}
 	return err
 }

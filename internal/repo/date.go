@@ -51,6 +51,8 @@ func startHere(day time.Time) time.Time {
 type moment struct {
 	commit chunk.Hash
 	since  time.Time
+	// until is that of its Landing.
+	until int64
 }
 
 // sharedBranchOf returns the remote and the branch of it that a name stands for.
@@ -82,6 +84,7 @@ func (w *Work) pastOf(name string, head *history.Commit) iter.Seq2[moment, error
 				break
 			}
 			oldest.since = time.Unix(l.Time, 0)
+			oldest.until = l.Until
 			if !yield(oldest, err) || err != nil {
 				return
 			}
@@ -133,7 +136,8 @@ func (w *Work) byDate(past iter.Seq2[moment, error], text string) (*history.Comm
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnknownRevision, err)
 	}
-	var best, rival chunk.Hash
+	var best moment
+	var rival chunk.Hash
 	wrong, least := 0, 0 // compared with a cut above the head
 	for at, err := range past {
 		if err != nil {
@@ -143,8 +147,8 @@ func (w *Work) byDate(past iter.Seq2[moment, error], text string) (*history.Comm
 		switch {
 		case !old:
 			wrong--
-		case best.IsZero() || wrong < least:
-			best = at.commit
+		case best.commit.IsZero() || wrong < least:
+			best = at
 			rival = chunk.Hash{}
 			least = wrong
 		case wrong == least:
@@ -153,20 +157,25 @@ func (w *Work) byDate(past iter.Seq2[moment, error], text string) (*history.Comm
 		if old {
 			wrong++
 		}
-		if !best.IsZero() && wrong >= least+sureAfter {
+		if !best.commit.IsZero() && wrong >= least+sureAfter {
 			break
 		}
 	}
-	if best.IsZero() || wrong < least {
+	if best.commit.IsZero() || wrong < least {
 		return nil, fmt.Errorf("%w: the history begins after %s", ErrUnknownRevision, text)
 	}
-	return w.unlessRivalled(text, best, rival)
+	return w.unlessInDoubt(text, end, best, rival)
 }
 
-func (w *Work) unlessRivalled(text string, best, rival chunk.Hash) (*history.Commit, error) {
-	found, err := w.Repo.Graph.Load(best)
-	if rival.IsZero() || err != nil {
+// unlessInDoubt returns a moment's commit, unless it has a rival, or may have landed after the end of a period.
+func (w *Work) unlessInDoubt(text string, end time.Time, best moment, rival chunk.Hash) (*history.Commit, error) {
+	found, err := w.Repo.Graph.Load(best.commit)
+	if err != nil || rival.IsZero() && (best.until == 0 || best.until <= end.Unix()) {
 		return found, err
+	}
+	if rival.IsZero() {
+		return nil, fmt.Errorf("%w: %s may not have landed until %s, since its sync stalled or a laptop's clock was wrong. Name a commit, or another time",
+			ErrUnknownRevision, describeCommit(found), time.Unix(best.until, 0).UTC().Format(time.RFC3339))
 	}
 	other, err := w.Repo.Graph.Load(rival)
 	if err != nil {

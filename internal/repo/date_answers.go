@@ -3,7 +3,6 @@ package repo
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/storage/chunk"
@@ -27,8 +26,14 @@ type answer struct {
 	Commit chunk.Hash `json:"commit"`
 }
 
-// NoteHomeRead records that the laptop has all that the home had at a time.
-func (n *Metadata) NoteHomeRead(at time.Time) error { return n.Remember(readNote, at.Unix()) }
+// NoteHomeRead records that the laptop has all that the home had at a Unix time.
+func (n *Metadata) NoteHomeRead(at int64) error { return n.Remember(readNote, at) }
+
+// HomeRead returns that time, or 0.
+func (n *Metadata) HomeRead() (at int64) {
+	_, _ = n.Recall(readNote, &at) // without it, no answer is kept
+	return at
+}
 
 // atDate returns the commit at which the shared branch stood that a name stands for. head is that name's commit.
 func (w *Work) atDate(name string, head *history.Commit, date string) (*history.Commit, error) {
@@ -39,13 +44,8 @@ func (w *Work) atDate(name string, head *history.Commit, date string) (*history.
 	_, end, _ := ParsePeriod(date) // byDate has read it
 	remote, branch := w.sharedBranchOf(name)
 	home := w.Metadata.Remotes[w.Metadata.logOf(remote)]
-	if err := w.Metadata.requireArrived(home.Landings, branch, found, end); err != nil {
-		return nil, err
-	}
 	branches, err := history.LoadRefs(w.Repo.Store, home.Branches)
-	var read int64
-	_, _ = w.Metadata.Recall(readNote, &read) // without it, no answer is kept
-	if home.Role != Home || branches[branch].IsZero() || end.Unix() >= read || err != nil {
+	if home.Role != Home || branches[branch].IsZero() || end.Unix() >= w.Metadata.HomeRead() || err != nil {
 		return found, err
 	}
 	given := answer{Branch: branch, End: end.Unix(), Commit: found.Hash}

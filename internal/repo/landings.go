@@ -19,6 +19,36 @@ type Landing struct {
 	Tip
 	// Time is in Unix seconds, or 0 if the log doesn't say.
 	Time int64
+	// Until is how late it may have been, if that is later than Time. Only Timeline sets it.
+	Until int64
+}
+
+// A list also tells of work that may be later than its time, by two entries under names that no branch can have.
+const (
+	delayFrom = "?from"
+	delayTo   = "?to"
+)
+
+// Delay returns the entries which say that the work of one time may have landed as late as another.
+func Delay(from, to int64) []Landing {
+	return []Landing{{Tip: Tip{Branch: delayFrom}, Time: from}, {Tip: Tip{Branch: delayTo}, Time: to}}
+}
+
+// delaysIn returns how late the work of each time in a list may have landed.
+func (n *Metadata) delaysIn(list chunk.Hash) (map[int64]int64, error) {
+	var to int64
+	until := map[int64]int64{}
+	for l, err := range n.landingsIn(list, delayFrom, delayTo) {
+		switch {
+		case err != nil:
+			return nil, err
+		case l.Branch == delayTo:
+			to = l.Time
+		default:
+			until[l.Time] = max(until[l.Time], to)
+		}
+	}
+	return until, nil
 }
 
 // AddLandings returns the list that has more landings, given oldest first, than the one whose newest chunk is list.

@@ -17,8 +17,14 @@ const Restated = "^"
 // Timeline yields the landings of a branch in a list, newest first, with each restated one in its place.
 func (w *Work) Timeline(list chunk.Hash, branch string) iter.Seq2[Landing, error] {
 	return func(yield func(Landing, error) bool) {
+		until, err := w.Metadata.delaysIn(list)
+		if err != nil {
+			yield(Landing{}, err)
+			return
+		}
 		restated := restatedLandings{work: w}
 		for l, err := range w.Metadata.landingsIn(list, branch, Restated+branch, Restated) {
+			l.Until = until[l.Time]
 			switch {
 			case err != nil:
 				yield(l, err)
@@ -63,9 +69,12 @@ func (r *restatedLandings) yieldAfter(l *Landing, yield func(Landing, error) boo
 	return true
 }
 
-// compareLandings orders two by their times, and within one second by their commits' heights.
+// LeastDelay is how many seconds later than its time a swap must have ended, to be told of.
+const LeastDelay = 3
+
+// compareLandings orders two by their times, or by their commits' heights if either may have been first.
 func (w *Work) compareLandings(a, b Landing) int {
-	if a.Time != b.Time {
+	if a.Time >= max(b.Time, b.Until)+LeastDelay || b.Time >= max(a.Time, a.Until)+LeastDelay {
 		return cmp.Compare(a.Time, b.Time)
 	}
 	first, errFirst := w.Repo.Graph.Load(a.Commit)

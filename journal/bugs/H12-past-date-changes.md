@@ -31,3 +31,30 @@ A restored manifest was stored late too. So above 10 s the reader first checks t
 Correcting the landing's time was weighed against refusing. The lander and a reader see different ends of the stall, so they would have given different answers again. Two spans that both cover the truth can only differ in what they refuse.
 
 Three cases have no witness, or lose it. A home on a drive has no clock but the laptop's. A host may date a file by when its upload began, and then only the lander knows of a stall, which it tells only if it swaps again. And the log that follows a move or a total loss gets the old landings without their stalls.
+
+## One span for each landing
+
+The rule is now the same for stalls and slow clocks. A landing has an earliest time and a latest, both in the log, and is never given for a date between them.
+
+- **A drive** notes the latest time at which a laptop read it or landed there. A landing with an earlier time gets that as its latest. So nothing that lands after a reading is given for a time before it.
+- **A new log** is told both times. Landings whose spans overlap go in the order of their commits. By time alone, a move put the work of a flat battery before all other work.
+- **A lander whose swap was late** notes that on its disk, and tells the log as it tells of restated landings: at the end of that sync or push, or of its next.
+
+The tests are `slow_clock.txt`, `stall-is-forgotten-by-a-new-log` and `stall-on-a-bucket-that-dates-by-the-start`. The two older scripts with a slow clock had stopped testing it, and now build a program that has one.
+A fetch from a folder now makes an empty file, a late swap costs one more swap, and a date reads the whole list of landings.
+
+These were weighed, and not built.
+
+| option | why not |
+| --- | --- |
+| Times that never decrease along the log | A reading leaves nothing in the log, so a slow clock can be later than all of it and still earlier than the reading. One fast clock would also have every later date give old rows in silence. |
+| Answer only for times before the log's last record, and have each sync add one | It is exact. But a clone, or a key that can only read, would be refused yesterday in every quiet week. |
+| Confirm every landing by a second swap | It doubles the swaps of each lone sync, and a lid that is closed at `saved` would leave days refused. |
+| Drop the laptop's memory of its answers | It would save about 80 lines, but nothing else guards the two cases below, or the time between a restore and the next sync. |
+
+The price is that one clock which is far ahead has later work on that drive refused by date, where it used to be outvoted. The drive can't tell one fast clock from slow ones that follow it.
+
+### What can't be mended
+
+In two cases the host's bytes and times are just those of a sync that was on time. One is a reading from a write-protected drive, followed by a slow clock. The other is a swap that stalls in mid-upload on a bucket that dates it by the start, before its laptop has told of that.
+A new laptop must treat each as it treats the punctual sync, and so must answer. The earlier reader saw just what it sees in a quiet week, and so must answer too. Only the second option above ends both cases, by refusing ordinary work.

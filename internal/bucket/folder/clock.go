@@ -2,7 +2,11 @@ package folder
 
 import (
 	"os"
+	"strconv"
+	"strings"
 	"time"
+
+	"tabletrail/internal/base/disk"
 )
 
 // coarsestTime is how far a file system may round a file's time, as FAT does.
@@ -18,6 +22,38 @@ func Now(dir string) time.Time {
 		return after
 	}
 	return made
+}
+
+// seenPrefix starts the name of an empty file in workDir. The rest is a Unix time at which a laptop used the folder.
+const seenPrefix = "seen-"
+
+// Advance notes in a folder that a Unix time has come, and returns the latest that is noted. So a drive, which has only
+// the clocks of the laptops that it meets, can show that one is behind. A folder that can't be written to notes nothing.
+func Advance(dir string, to int64) int64 {
+	b := &Bucket{dir: dir}
+	if b.refuseLinks(lockFile) != nil {
+		return to
+	}
+	entries, _ := os.ReadDir(b.path(workDir))
+	var latest int64
+	var earlier []string
+	for _, e := range entries {
+		digits, isNote := strings.CutPrefix(e.Name(), seenPrefix)
+		if at, err := strconv.ParseInt(digits, 10, 64); isNote && err == nil {
+			latest = max(latest, at)
+			earlier = append(earlier, b.path(workDir+"/"+e.Name()))
+		}
+	}
+	if latest >= to {
+		return latest
+	}
+	note := b.path(workDir + "/" + seenPrefix + strconv.FormatInt(to, 10))
+	if disk.WriteNew(disk.OS, note, disk.Bytes(nil)) == nil && disk.OS.SyncDir(b.path(workDir)) == nil {
+		for _, file := range earlier {
+			_ = os.Remove(file) // or else the next laptop does
+		}
+	}
+	return to
 }
 
 func (b *Bucket) timeOfNewFile() (time.Time, error) {

@@ -3,6 +3,7 @@ package promises
 import (
 	"context"
 	"encoding/json"
+	"regexp"
 	"slices"
 	"time"
 
@@ -73,15 +74,29 @@ func (r *run) endCarriers(crews []*laptop) {
 func (l *laptop) askDates() {
 	for i := range 10 {
 		second := l.began.Add(l.stormBegan + l.For/10*time.Duration(i)).Truncate(time.Second).Add(time.Second)
-		var answer struct{ Commits [1]struct{ Commit string } }
-		p := l.local("log", "-n", "1", "origin/main@"+second.UTC().Format(time.RFC3339))
-		out := l.execute(p)
-		if p.Exit == judge.Done { // a refusal names no commit, which the judge then misses
-			l.must(json.Unmarshal(out, &answer))
-		}
-		past := judge.Past{Laptop: l.machine.Name, Head: answer.Commits[0].Commit, At: second.Add(time.Second).Sub(l.began)}
-		l.note(func(r *judge.Record) { r.Pasts = append(r.Pasts, past) })
+		l.askDate(second)
 	}
+}
+
+// stallEnd finds the end of a stalled swap in the refusal of a time within it.
+var stallEnd = regexp.MustCompile(`may not have landed until (\S+),`)
+
+// askDate records what main was at the end of a second, or at the end of the stalled swap that this falls in.
+func (l *laptop) askDate(second time.Time) {
+	var answer struct{ Commits [1]struct{ Commit string } }
+	p := l.local("log", "-n", "1", "origin/main@"+second.UTC().Format(time.RFC3339))
+	out := l.execute(p)
+	if found := stallEnd.FindStringSubmatch(p.Stderr + string(out)); found != nil {
+		if end, err := time.Parse(time.RFC3339, found[1]); err == nil && end.After(second) {
+			l.askDate(end)
+			return
+		}
+	}
+	if p.Exit == judge.Done { // any other refusal names no commit, which the judge then misses
+		l.must(json.Unmarshal(out, &answer))
+	}
+	past := judge.Past{Laptop: l.machine.Name, Head: answer.Commits[0].Commit, At: second.Add(time.Second).Sub(l.began)}
+	l.note(func(r *judge.Record) { r.Pasts = append(r.Pasts, past) })
 }
 
 // viewSplits has these laptops read the first commit of every split on main, which shows the rows that it put back.

@@ -46,6 +46,9 @@ func Push(ctx context.Context, l *laptop.Laptop, remoteName, name string) (PushR
 		if result.Moved, err = push(ctx, result.Branch, tip); err == nil {
 			result.FilesSent, err = attached.Push(ctx, client, tip.Hash)
 		}
+		if err == nil && result.Moved && len(client.Mirror.Lost) == 0 {
+			_ = client.RestateLandings(ctx) // in case the swap was late; the next sync tries again
+		}
 		if err == nil && result.Moved && result.Branch == repo.MainBranch && !client.AtHome() {
 			_ = client.TellOfHome(ctx) // the push is done, and the next sync there tells it too
 		}

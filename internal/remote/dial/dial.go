@@ -99,7 +99,8 @@ func placeOf(ctx context.Context, stored repo.Remote) remote.Options {
 			return disk.Stamps(filepath.Join(stored.URL, filepath.FromSlash(name)))
 		}
 		clock := func() time.Time { return FolderClock(stored.URL) }
-		return remote.Options{Address: stored.URL, Stamps: stamps, Clock: clock}
+		advance := func(to int64) int64 { return folders.Advance(stored.URL, to) }
+		return remote.Options{Address: stored.URL, Stamps: stamps, Clock: clock, Advance: advance}
 	}
 	kept, _ := KeyOf(stored) // opening the bucket tells of an error
 	endpoint := open.ConfiguredEndpoint(ctx, stored.URL, open.Options{Endpoint: stored.Endpoint, Key: kept})

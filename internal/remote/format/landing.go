@@ -51,7 +51,9 @@ func (rec *Record) Landings() (landings []Landing) {
 }
 
 // Restating returns a record that moves nothing, and tells of landings that another log had.
-func Restating(landings []Landing, now int64) *Record { return &Record{landings: landings, Time: now} }
+func Restating(landings []Landing, delays []Delay, now int64) *Record {
+	return &Record{landings: landings, Delays: delays, Time: now}
+}
 
 // timedLandings returns those of some records, or none if no record has a time.
 func timedLandings(records []*Record) (landings []Landing) {

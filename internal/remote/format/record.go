@@ -34,7 +34,7 @@ type Record struct {
 	Inventory Inventory
 	// Time is when it was made, in Unix seconds, if its swap moves a shared branch.
 	Time int64
-	// Delays has that of the swap before it, if that was late. A summary has those of all its records.
+	// Delays tell of landings, here or earlier, that may be later than their times. A summary has those of all its records.
 	Delays []Delay
 	// Tips are the commits that it brought to a carrier, in order, each with the shared branch that it is meant for.
 	// The home's records have none.
