@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -83,4 +84,32 @@ func TestClosingManyReviewsKeepsTheManifestSmall(t *testing.T) {
 			})
 		})
 	}
+}
+
+// This host doesn't say when it stored a file, so only the lander knows of the stall.
+func TestLanderTellsOfItsLateSwap(t *testing.T) {
+	inOffice(t, func(t *testing.T, o *office) {
+		other := o.Copy()
+		o.Must(o.Commit(o.change(1)))
+		time.Sleep(time.Minute)
+		during := time.Now().Add(2 * time.Second).Format(time.RFC3339)
+		stall := sync.OnceFunc(func() { time.Sleep(5 * time.Second) })
+		o.Via(&sim.Tap{Bucket: o.Host, Before: func(kind, _ string) error {
+			if kind == "swap" {
+				stall()
+			}
+			return nil
+		}}).Save(nil)
+		other.Save(nil)
+		err := other.Run(func(_ context.Context, r *repo.Repo) error {
+			w, err := r.View()
+			if err == nil {
+				_, err = w.Resolve(during)
+			}
+			return err
+		})
+		if err == nil || !strings.Contains(err.Error(), "may not have landed") {
+			t.Errorf("a time within the stall gives %v", err)
+		}
+	})
 }

@@ -40,7 +40,7 @@ The rule is now the same for stalls and slow clocks. A landing has an earliest t
 - **A new log** is told both times. Landings whose spans overlap go in the order of their commits. By time alone, a move put the work of a flat battery before all other work.
 - **A lander whose swap was late** notes that on its disk, and tells the log as it tells of restated landings: at the end of that sync or push, or of its next.
 
-The tests are `slow_clock.txt`, `stall-is-forgotten-by-a-new-log` and `stall-on-a-bucket-that-dates-by-the-start`. The two older scripts with a slow clock had stopped testing it, and now run a program that has one.
+The tests are `slow_clock.txt`, `TestLanderTellsOfItsLateSwap`, `stall-is-forgotten-by-a-new-log` and `stall-on-a-bucket-that-dates-by-the-start`. The two older scripts with a slow clock had stopped testing it, and now run a program that has one.
 A fetch from a folder now makes an empty file, a late swap costs one more swap, and a date reads the whole list of landings.
 
 These were weighed, and not built.
