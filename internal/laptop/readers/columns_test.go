@@ -44,6 +44,15 @@ func TestSQLRefusesWhatNeedsTheValue(t *testing.T) {
 	o.Carla.WantAnswer("SELECT reveal(lat) || reveal(phone) || count(phone) FROM copy", "52.5SECRET-one1")
 }
 
+func TestAPrivateColumnIsRenamedUnderAView(t *testing.T) {
+	o := newOffice(t)
+	o.Carla.Lands("CREATE VIEW owners AS SELECT id, phone FROM nests; ALTER TABLE nests RENAME COLUMN phone TO mobile")
+	o.Carla.WantAnswer("SELECT type FROM pragma_table_info('nests') WHERE name = 'lat'", "PRIVATE(office, REAL)")
+	o.ana.Lands("UPDATE nests SET phone = 'SECRET-late'")
+	o.Carla.Lands("")
+	o.Carla.WantAnswer("WITH v (id, cell) AS (SELECT * FROM owners) SELECT reveal(cell) FROM v", "SECRET-late")
+}
+
 func TestAClashIsShownToReadersAndSettledSealed(t *testing.T) {
 	o := newOffice(t)
 	o.Carla.Lands("UPDATE nests SET phone = 'SECRET-ours', lat = 52")

@@ -10,6 +10,8 @@ import (
 	"regexp"
 	"testing"
 
+	"github.com/ncruces/go-sqlite3"
+
 	"tabletrail"
 	"tabletrail/internal/base/must"
 	"tabletrail/internal/lab/apitest"
@@ -47,6 +49,32 @@ func TestExportsComeBackUnchanged(t *testing.T) {
 		_, err = o.ana.DB.Export(t.Context(), "nests", revealed+"."+format, tabletrail.ExportOptions{Reveal: true})
 		apitest.WantError(t, err, "can't read all of nests.phone")
 	}
+}
+
+func editSQLite(path, script string) {
+	conn := must.Get(sqlite3.Open(path))
+	must.Do(errors.Join(conn.Exec(script), conn.Close()))
+}
+
+func TestARevealedDatabaseComesBackWithOnlyItsEdits(t *testing.T) {
+	o := newOffice(t)
+	path := filepath.Join(t.TempDir(), "all.sqlite")
+	cell := fmt.Sprint(apitest.One(o.Carla.DB.SQL(), "SELECT phone FROM nests"))
+	must.Get(o.Carla.DB.ExportAll(t.Context(), path, tabletrail.ExportOptions{Reveal: true}))
+	editSQLite(path, "UPDATE nests SET lat = lat + 1 WHERE phone = 'SECRET-one'")
+	must.Get(o.Carla.DB.ImportAll(t.Context(), path, tabletrail.ImportOptions{}))
+	apitest.WantAnswers(t, o.Carla.DB, map[string]string{"SELECT reveal(lat) FROM nests": "52.5", "SELECT phone FROM nests": cell})
+}
+
+func TestALinkedFileKeepsNoTypedValue(t *testing.T) {
+	o := newOffice(t)
+	path := filepath.Join(o.ana.DB.Dir(), "survey.sqlite")
+	must.Get(o.ana.DB.Link(t.Context(), path, tabletrail.LinkOptions{}))
+	editSQLite(path, "UPDATE nests SET phone = 'SECRET-typed'; INSERT INTO nests (id, note, phone) VALUES (2, 'OPEN', 'SECRET-added')")
+	o.ana.Lands("")
+	o.wantNothingPlain("OPEN")
+	o.Carla.Lands("")
+	o.Carla.WantAnswer(phones, "SECRET-typed SECRET-added")
 }
 
 func TestASealedExportIsTypedOver(t *testing.T) {
@@ -87,7 +115,7 @@ func download(l apitest.Laptop, rows, private string) (*tabletrail.Imported, err
 	must.Get(must.Get(archive.CreateHeader(&zip.FileHeader{Name: "form.csv", Method: zip.Store})).Write([]byte("KEY,note,phone\n" + rows)))
 	must.Do(archive.Close())
 	from := &watchedReader{Reader: bytes.NewReader(data.Bytes()), atEnd: func() {
-		if folderHas(l.DB.Dir(), "SECRET") {
+		if folderHas(l.DB.Dir(), "SECRET-") {
 			l.Error("a temporary file has a private value")
 		}
 	}}

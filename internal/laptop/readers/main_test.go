@@ -64,7 +64,7 @@ func (o *office) remove(name string) {
 func (o *office) wantNothingPlain(open string) {
 	o.Helper()
 	clone := o.Stranger("Analyst")
-	for text, want := range map[string]bool{open: true, "SECRET": false} {
+	for text, want := range map[string]bool{open: true, "SECRET-": false} {
 		if got := folderHas(o.ana.DB.Dir(), text) || storeHas(o.ana.DB, text) || folderHas(o.ana.Settings, text); got != want {
 			o.Errorf("Ana's laptop has %s: %v", text, got)
 		}

@@ -3,6 +3,7 @@ package ddl
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/ncruces/go-sqlite3"
 
@@ -22,7 +23,7 @@ func Mirror(engine Engine, catalog *table.Catalog) (*sqlite3.Conn, error) {
 			err = engine.Declare(conn, o.SQL)
 		}
 		if err == nil {
-			err = lite.Run(conn, o.SQL)
+			err = lite.Run(conn, forSQLite(catalog, o))
 		}
 		if err != nil {
 			lite.Close(conn)
@@ -30,6 +31,20 @@ func Mirror(engine Engine, catalog *table.Catalog) (*sqlite3.Conn, error) {
 		}
 	}
 	return conn, nil
+}
+
+// forSQLite returns an object's SQL with each PRIVATE type in quotes, since SQLite takes only numbers between a type's brackets.
+func forSQLite(catalog *table.Catalog, o Object) string {
+	if o.Kind != "table" {
+		return o.SQL
+	}
+	for _, c := range catalog.Table(o.Name).Columns {
+		if c.Type.Group() != "" {
+			start := "\n  " + sqltext.QuoteIfNeeded(c.Name) + " "
+			o.SQL = strings.Replace(o.SQL, start+c.Type.String(), start+sqltext.Quote(c.Type.String()), 1)
+		}
+	}
+	return o.SQL
 }
 
 // rewriteViews returns the views as they are after an ALTER TABLE that renames something. Only SQLite knows which of
