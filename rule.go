@@ -20,7 +20,7 @@ type Rule struct {
 	Set   bool   `json:"set"`
 }
 
-// RuleNames returns those of all rules: "hold", "curators", "locked", "most-rows" and "names".
+// RuleNames returns those of all rules: "hold", "curators", "locked", "frozen", "most-rows" and "names".
 func RuleNames() []string { return rules.All() }
 
 // Rules returns every rule, in the order of RuleNames.
@@ -49,6 +49,51 @@ func (db *DB) SetRules(ctx context.Context, values map[string]string) error {
 // SetRule is SetRules for one rule.
 func (db *DB) SetRule(ctx context.Context, name, value string) error {
 	return db.SetRules(ctx, map[string]string{name: value})
+}
+
+// Locks say what in one table only curators may change. Others can edit it, and that work then waits for a curator.
+// Nothing is locked until a curator is named.
+type Locks struct {
+	// Whole says that all of the table is locked.
+	Whole bool `json:"whole"`
+	// Columns are the locked ones.
+	Columns []string `json:"columns"`
+	// MayFreeze says that the rule "frozen" names the table, or one above it.
+	MayFreeze bool `json:"may_freeze"`
+}
+
+// Locks returns those of the working set's rules, by the name of each table that has any.
+func (s *State) Locks(ctx context.Context) (map[string]Locks, error) {
+	data := s.work.Data
+	inForce, err := gate.Followed(ctx, s.work, data)
+	if err != nil {
+		return nil, err
+	}
+	all := map[string]Locks{}
+	fence := inForce.Fence(data.Env, data.Catalog)
+	for _, l := range data.Catalog.Tables {
+		locks := Locks{Whole: inForce.Locks(l), Columns: fence.LockedColumns(l), MayFreeze: fence.MayFreeze(l)}
+		if locks.Whole || len(locks.Columns) > 0 || locks.MayFreeze {
+			all[l.Name] = locks
+		}
+	}
+	return all, nil
+}
+
+// Frozen reports, for each of some rows of a table, whether it or any row above it meets a condition of the rule
+// "frozen". It goes by the table's own snapshot. A sync goes by the shared branch.
+func (s *State) Frozen(ctx context.Context, t *Table, rows ...*Row) ([]bool, error) {
+	data := t.snapshot.data
+	inForce, err := gate.Followed(ctx, s.work, data)
+	frozen := make([]bool, len(rows))
+	if !inForce.HasFence() || err != nil {
+		return frozen, err
+	}
+	frost := inForce.Fence(data.Env, data.Catalog).In(data)
+	for i := 0; i < len(rows) && err == nil; i++ {
+		frozen[i], err = frost.Covers(ctx, t.stored.Layout, storedValues(rows[i].Values))
+	}
+	return frozen, err
 }
 
 // TrustsAuthor reports whether the working set's rules name this copy's author as a curator, or name none.

@@ -7,6 +7,7 @@ import (
 	"tabletrail/internal/base/seq"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/laptop/desk"
+	"tabletrail/internal/laptop/gate"
 	"tabletrail/internal/laptop/syncing"
 	"tabletrail/internal/remote/ship"
 	"tabletrail/internal/repo"
@@ -64,6 +65,8 @@ type Status struct {
 	// Held counts the rows that wait on them, and OwnHeld those that this copy's author wrote.
 	Held    int `json:"held_rows"`
 	OwnHeld int `json:"own_held_rows"`
+	// WouldBeHeld says why a locked column or a frozen row would hold work that is uncommitted or unsaved.
+	WouldBeHeld []string `json:"would_be_held,omitempty"`
 	// UnsentFiles counts the committed files that this copy has yet to get to the survey's home, and UnsentBytes their
 	// size. FilesOnCarrier counts those of them that a carrier has.
 	UnsentFiles    int   `json:"unsent_files"`
@@ -122,6 +125,7 @@ func (s *State) Status(ctx context.Context) (*Status, error) {
 		Merging: found.Merging, Conflicts: found.Conflicts, Reviews: found.Reviews, Rescued: found.Rescued, Held: held, OwnHeld: own, News: len(news),
 		Warnings: warnings,
 	}
+	status.WouldBeHeld, _ = gate.WouldCross(ctx, s.db.laptop, s.work, found.Unsaved > 0) // only a warning
 	return status, s.countUnsentFiles(status)
 }
 

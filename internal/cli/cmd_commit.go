@@ -56,6 +56,10 @@ func (a *app) tellWarnings(done tabletrail.CommitResult, advice string) {
 			plural(n, "file"), oneLine(done.MissingFiles[0].Name))
 	}
 	if len(done.WouldBeHeld) > 0 {
-		a.tell("warning: a rule will hold part of this work for a curator, since it %s%s", oneLine(strings.Join(done.WouldBeHeld, "; ")), advice)
+		a.tell("%s%s", wouldBeHeldLine(done.WouldBeHeld), advice)
 	}
+}
+
+func wouldBeHeldLine(reasons []string) string {
+	return "warning: a rule will hold part of this work for a curator, since it " + oneLine(strings.Join(reasons, "; "))
 }

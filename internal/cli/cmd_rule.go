@@ -22,12 +22,17 @@ func (a *app) ruleCommand() *cobra.Command {
 
   hold       rows: a clash holds back only its rows. backlog: it holds all of that sync
   curators   mail addresses, with commas between. Once any is named, only they review, and others'
-             work waits if it changes a definition, a rule or a locked table, or passes most-rows
-  locked     tables, with commas between
+             work waits if it changes a definition, a rule or what is locked or frozen, or
+             passes most-rows
+  locked     TABLE or TABLE.COLUMN, with commas between. Others' new rows must have a locked
+             column's default, and so must those that they delete
+  frozen     TABLE WHERE CONDITION, with semicolons between. It covers the rows that match on
+             the shared branch, and all rows under them by foreign keys, new ones included
   most-rows  the existing rows of one table that one sync may delete or overwrite
   names      trusted: anybody can sign with any name. proved: work waits unless it comes from
              an admitted laptop of its author's, as the command members shows`,
-		Example:   "  tabletrail rule curators ines@example.org,tom@example.org\n  tabletrail rule locked species,sites\n  tabletrail rule",
+		Example: "  tabletrail rule curators ines@example.org,tom@example.org\n  tabletrail rule locked species,visits.approved\n" +
+			"  tabletrail rule frozen \"visits WHERE approved\"\n  tabletrail rule",
 		Args:      cobra.MaximumNArgs(2),
 		ValidArgs: tabletrail.RuleNames(),
 		RunE: a.inDB(func(ctx context.Context, db *tabletrail.DB, args []string) (err error) {

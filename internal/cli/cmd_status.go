@@ -93,6 +93,9 @@ func (p page) uncommitted(s *tabletrail.Status, links []tabletrail.Link) {
 }
 
 func (p page) waiting(s *tabletrail.Status) {
+	if len(s.WouldBeHeld) > 0 {
+		p.line("%s", wouldBeHeldLine(s.WouldBeHeld))
+	}
 	if len(s.Reviews) > 0 {
 		p.line("%d waiting for review: see 'tabletrail review --list'", len(s.Reviews))
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"tabletrail/internal/base/must"
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/data/rules"
 	"tabletrail/internal/lab/sim"
@@ -240,6 +241,21 @@ func TestLargeEntryIsJudgedByARuleThatLandsMeanwhile(t *testing.T) {
 		if got := ask(tom, "SELECT count(*) FROM traps WHERE note = 'new'"); got != "0" {
 			t.Errorf("%s rows have landed of a backlog that must wait whole", got)
 		}
+	})
+}
+
+func TestLargeEntryLeavesARowThatIsFrozenMeanwhile(t *testing.T) {
+	sim.Bubble(t, func(t *testing.T) {
+		r := newRecode(t, "")
+		r.ben.Must(r.ben.Edit(func(ctx context.Context, w *repo.Work) error {
+			w.Data = must.Get(rules.Set(ctx, w.Data, "curators", "ines@example.org"))
+			w.Data = must.Get(rules.Set(ctx, w.Data, "frozen", "traps WHERE tag = 'done'"))
+			return w.Commit(ctx, sim.Who(), "Freeze what is done")
+		}))
+		r.hurry(r.ben)
+		tom := r.land(r.lands("UPDATE traps SET tag = 'done' WHERE id = 3"), r.lands("UPDATE traps SET tag = 'open' WHERE id = 4"))
+		r.wantRounds("[rows that the work changes have been frozen <nil>]")
+		wantTraps(tom, "1,10,ben / 2,13,new / 3,10,old / 4,13,new / 5,13,new")
 	})
 }
 

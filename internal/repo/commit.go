@@ -169,7 +169,7 @@ func (w *Work) prepareRules(ctx context.Context, merges bool) error {
 	if len(w.Facts.Tagged(history.TagMembers)) == 0 { // settling a warning takes a forged key out
 		err = cmp.Or(sealed.CheckKept(committed, w.Data), sealed.CheckGuarded(committed, w.Data))
 	}
-	return cmp.Or(err, rules.CheckWayIn(committed, w.Data))
+	return cmp.Or(err, rules.CheckFrozen(committed, w.Data), rules.CheckWayIn(committed, w.Data))
 }
 
 // RequireClean returns an error that wraps ErrDirty if there are uncommitted changes or an open merge.

@@ -11,6 +11,7 @@ import (
 	"tabletrail/internal/data/merge"
 	"tabletrail/internal/data/merge/dispute"
 	"tabletrail/internal/data/rules"
+	"tabletrail/internal/data/split"
 	"tabletrail/internal/data/table"
 )
 
@@ -163,8 +164,7 @@ func (r *Repo) BreachesUnder(ctx context.Context, inForce rules.Rules, branches 
 		return nil, err
 	}
 	s.Rules = inForce
-	heads := func() ([]*history.Commit, error) { return []*history.Commit{shared}, nil }
-	return s.Breaches(ctx, heads, commits, func() (table.Delta, error) { return g.DeltaSince(ctx, shared, tip) })
+	return s.Breaches(ctx, split.TargetAt(ctx, g, shared), commits, func() (table.Delta, error) { return g.DeltaSince(ctx, shared, tip) })
 }
 
 // Withdraws reports whether some commits take others' rows from the review branches of a host, as its rules forbid.

@@ -13,7 +13,7 @@ interface Reference { table: string; key: string; sighting: string; title: strin
 type References = Record<number, Reference | undefined>;
 interface Row {
   key: string; place: string; seen: string; sighting: string; name: string; cells: Cell[];
-  clipped?: ByPosition; changed?: number[]; new?: boolean; title?: string; titles?: ByPosition; references?: References;
+  clipped?: ByPosition; changed?: number[]; new?: boolean; frozen?: boolean; title?: string; titles?: ByPosition; references?: References;
   /** The page sets this on a row that keeps its place after it was deleted from elsewhere. */
   gone?: boolean;
   /** What stood in this place when the typing came to it, if it has been read again since. Edits are meant for that row. */
@@ -59,7 +59,7 @@ type SyncStage = "" | "saving" | "merging" | "downloading" | "helping" | "sendin
 interface Status extends DiffSummary {
   branch: string; head: string; clean: boolean; upstream: string; ahead: number; behind: number; unsaved: number;
   shared: boolean; merging: string[]; conflicts: number; reviews: string[]; rescued?: string[]; rewound: boolean; unshared_tags: string[] | null; queued: number; held_rows: number;
-  home: string; on_carrier: number; to_carry: number; carriers: string[]; waits_on?: string;
+  home: string; on_carrier: number; to_carry: number; carriers: string[]; waits_on?: string; would_be_held?: string[];
   unsent_files: number; unsent_bytes: number; files_on_carrier: number; warnings?: { commit: string; text: string }[];
 }
 interface PageStatus {
@@ -100,7 +100,8 @@ interface Member {
   laptops: { key: string; state: "admitted" | "revoked" | "asks"; since?: string }[];
 }
 interface MemberChange { shared: boolean }
-interface Rules { values: Record<string, string>; may_review: boolean }
+interface Locks { whole: boolean; columns: string[] | null; may_freeze: boolean }
+interface Rules { values: Record<string, string>; locks: Record<string, Locks | undefined>; may_review: boolean }
 interface ClashFilter { parts?: { id: string; seen: string }[]; facets?: Record<string, string>; text?: string }
 interface Clash {
   id: string; seen: string; row: string; source: string; table: string; column: string; kind: string; about: string; revised: boolean; overtaken: boolean; row_clashes: number;

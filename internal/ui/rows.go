@@ -68,6 +68,8 @@ type shownRow struct {
 	// Changed are the positions of the cells that are not yet committed.
 	Changed []int `json:"changed,omitempty"`
 	New     bool  `json:"new,omitempty"`
+	// Frozen says that others' changes to it wait for a curator.
+	Frozen bool `json:"frozen,omitempty"`
 	// Name is what messages call the row. Title is a few words from it, and Titles those of the rows that its cells refer to, by position.
 	Name   string         `json:"name"`
 	Title  string         `json:"title,omitempty"`
@@ -243,6 +245,10 @@ func showRows(ctx context.Context, state *tabletrail.State, t *tabletrail.Table,
 	if err != nil {
 		return nil, err
 	}
+	frozen, err := state.Frozen(ctx, t, rows...)
+	if err != nil {
+		return nil, err
+	}
 	witness, err := state.Witness(t.Name)
 	if err != nil {
 		return nil, err
@@ -262,6 +268,7 @@ func showRows(ctx context.Context, state *tabletrail.State, t *tabletrail.Table,
 		shown[n] = shownRow{
 			Key: row.ID, Place: row.Cursor, Seen: digestValues(row.Values), Cells: clipAll(row.Values, limit), Clipped: map[int]string{},
 			Changed: statuses[n].Changed, New: statuses[n].New, Name: nameOf(t.Schema, row.Values, titles), Title: titleOf(t.Schema, row), Titles: titles,
+			Frozen: frozen[n],
 		}
 		if shown[n].Sighting, err = witness.See(row.ID); err != nil {
 			return nil, err

@@ -11,6 +11,8 @@ import (
 type surveyRules struct {
 	// Values has each rule's, by its name.
 	Values map[string]string `json:"values"`
+	// Locks has what they guard, by table.
+	Locks map[string]tabletrail.Locks `json:"locks"`
 	// MayReview is false if curators are named, and this laptop's author is none of them.
 	MayReview bool `json:"may_review"`
 }
@@ -23,6 +25,9 @@ func rulesOf(ctx context.Context, state *tabletrail.State) (surveyRules, error) 
 	shown := surveyRules{Values: map[string]string{}}
 	for _, r := range all {
 		shown.Values[r.Name] = r.Value
+	}
+	if shown.Locks, err = state.Locks(ctx); err != nil {
+		return shown, err
 	}
 	shown.MayReview, err = state.MayReview(ctx)
 	return shown, err

@@ -89,11 +89,7 @@ func (s *series) holdsOn(ctx context.Context, head *history.Commit) (branch spli
 	if err != nil || !split.MayHaveHolds(inForce, head) {
 		return branch, nil, err
 	}
-	input, err := s.batch.merger.InputFor(ctx, head)
-	if err != nil {
-		return branch, nil, err
-	}
-	if branch, err = split.OpenBranch(ctx, s.graph, s.ours, input); err != nil {
+	if branch, err = split.OpenBranch(ctx, s.graph, s.ours, s.batch.merger, head); err != nil {
 		return branch, nil, err
 	}
 	holds, err = branch.Holds(ctx, inForce)

@@ -12,9 +12,9 @@ import (
 )
 
 // A Breach is a reason for which a backlog's changes to one table or view wait for a curator. MostRows holds only those
-// to rows that were there before. The other rules hold all.
+// to rows that were there before. The other rules hold all, unless there are Keys.
 type Breach struct {
-	// Rule is Names, Locked, MostRows, or else Curators, for a change to a definition or a rule.
+	// Rule is Names, Locked, Frozen, MostRows, or else Curators, for a change to a definition or a rule.
 	Rule string
 	// From and To are the table before and after the backlog, as in a table.TableDelta. Both are nil for a view.
 	From, To *table.Layout
@@ -22,23 +22,29 @@ type Breach struct {
 	Name string
 	// Reason says it to people, as in "deletes or overwrites 2000 rows of counts, and most-rows is 1000".
 	Reason string
+	// Keys are the backlog's, in order, for the rows that a locked column or a frozen row holds.
+	Keys []string
+	// Tried says that a trial merge showed it. Untraced says that none of the backlog's changes could be named as its
+	// cause, so that all of them wait. The table is then the shared branch's.
+	Tried, Untraced bool
 }
 
 // Is reports whether two breaches are of one rule, in one table or view.
 func (b Breach) Is(other Breach) bool { return b.Rule == other.Rule && b.Name == other.Name }
 
 // Judge returns what the rules hold of a backlog. Its commits are those that the shared branch lacks, each after its
-// parents, and delta gives what they change together. delta is not called if nothing can be held.
+// parents, and delta gives what they change together. delta is not called if nothing can be held, and try only if
+// a locked column or a frozen row may be changed.
 //
 // Curators' commits are held by no rule, and neither is what a curator has merged in, or what has landed on main at
 // home. If the backlog has others' commits too, the tables that those write are judged. Before all that, each name must
 // pass the rule of names. A member's change to the rules or the members needs a review, which names it.
-func (r Rules) Judge(ctx context.Context, g *history.Graph, commits []*history.Commit, delta func() (table.Delta, error)) ([]Breach, error) {
+func (r Rules) Judge(ctx context.Context, g *history.Graph, commits []*history.Commit, delta func() (table.Delta, error), try Trial) ([]Breach, error) {
 	names, err := r.checkNames(ctx, g, commits)
 	if err != nil {
 		return nil, err
 	}
-	breaches, err := r.heldOfMembers(ctx, g, commits, names, delta)
+	breaches, err := r.heldOfMembers(ctx, g, commits, names, delta, try)
 	if names.doubt != "" || err != nil {
 		return breaches, err
 	}
@@ -71,7 +77,7 @@ func (r Rules) unreviewedInCharter(ctx context.Context, g *history.Graph, commit
 }
 
 // heldOfMembers returns what the rules hold of the commits that no curator has made or merged in.
-func (r Rules) heldOfMembers(ctx context.Context, g *history.Graph, commits []*history.Commit, names nameCheck, delta func() (table.Delta, error)) ([]Breach, error) {
+func (r Rules) heldOfMembers(ctx context.Context, g *history.Graph, commits []*history.Commit, names nameCheck, delta func() (table.Delta, error), try Trial) ([]Breach, error) {
 	suspects, err := r.unvouched(ctx, g, commits, names)
 	if len(suspects) == 0 && names.doubt == "" || err != nil {
 		return nil, err
@@ -84,6 +90,11 @@ func (r Rules) heldOfMembers(ctx context.Context, g *history.Graph, commits []*h
 		return names.breaches(changes), nil
 	}
 	breaches, err := r.Breaches(ctx, changes)
+	if err != nil {
+		return nil, err
+	}
+	fenced, err := r.breachesOnTrial(ctx, g, commits[len(commits)-1], changes, try)
+	breaches = Union(breaches, fenced...)
 	if len(breaches) == 0 || len(suspects) == len(commits) || err != nil {
 		return breaches, err
 	}
@@ -100,7 +111,7 @@ func (r Rules) ofSuspects(ctx context.Context, g *history.Graph, breaches []Brea
 		accounted, err = writtenBy(ctx, g, others)
 	}
 	return slices.DeleteFunc(breaches, func(b Breach) bool {
-		return !touched.haveMade(b) && (accounted.haveMade(b) || !r.NamesProved)
+		return !b.Untraced && !touched.haveMade(b) && (accounted.haveMade(b) || !r.NamesProved)
 	}), err
 }
 
@@ -160,7 +171,7 @@ func (r Rules) breachesIn(t table.TableDelta, n table.Counts) (breaches []Breach
 	if l.IsReserved() || t.From == nil || t.To == nil {
 		return breaches
 	}
-	if n.Total() > 0 && (has(r.Locked, l.Name) || slices.Contains(r.lockedIDs, l.ID)) {
+	if n.Total() > 0 && r.Locks(l) {
 		add(Locked, fmt.Sprintf("changes %s, which is locked", l.Name))
 	}
 	if n.Changed+n.Deleted > r.MostRows {
@@ -221,8 +232,8 @@ func StillHolding(ctx context.Context, breaches []Breach, delta table.Delta) ([]
 			return nil, err
 		}
 		breaches = slices.DeleteFunc(breaches, func(b Breach) bool {
-			isGone := b.Rule == Locked && n.Total() == 0 || b.Rule == MostRows && n.Changed+n.Deleted == 0
-			return b.To == t.To && isGone
+			isGone := (b.Rule == Locked || b.Rule == Frozen) && n.Total() == 0 || b.Rule == MostRows && n.Changed+n.Deleted == 0
+			return b.To == t.To && isGone && !b.Tried
 		})
 	}
 	return breaches, nil

@@ -47,7 +47,9 @@ func (charter Charter) Rules(rows CharterRows) (Rules, error) {
 	if err != nil {
 		return Rules{}, err
 	}
-	return Of(data)
+	r, err := Of(data)
+	r.catalog = nil
+	return r, err
 }
 
 // Alone returns the rules of a commit, as a Charter reads them.

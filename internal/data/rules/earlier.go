@@ -1,10 +1,12 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -30,6 +32,7 @@ func (r Rules) Since(ctx context.Context, g *history.Graph, base *history.Commit
 		versions[i].NamesProved = versions[i].NamesProved && !r.NamesProved
 		versions[i].Members = r.Members
 		versions[i].main = r.main
+		versions[i].catalog = r.catalog
 	}
 	return slices.DeleteFunc(versions, r.holdsAllOf), nil
 }
@@ -41,6 +44,9 @@ func (r Rules) holdsAllOf(earlier Rules) bool {
 	}
 	isNewCurator := func(address string) bool { return !slices.Contains(earlier.Curators, address) }
 	isUnlocked := func(name string) bool { return !has(r.Locked, name) }
+	if earlier.freezesMoreThan(r) {
+		return false
+	}
 	return r.Guarded() && r.MostRows <= earlier.MostRows && !slices.ContainsFunc(r.Curators, isNewCurator) && !slices.ContainsFunc(earlier.Locked, isUnlocked)
 }
 
@@ -71,9 +77,12 @@ func versionsAt(ctx context.Context, g *history.Graph, commits []*history.Commit
 		if root := rows.Roots()[0]; !seen[root] {
 			seen[root] = true
 			version, err := charter.Rules(rows)
-			if err != nil {
+			catalog, errCatalog := g.Catalog(c)
+			if err := cmp.Or(err, errCatalog); err != nil {
 				return nil, err
 			}
+			version.lockedFor = []*table.Catalog{catalog}
+			version.frozenFor = version.lockedFor
 			versions = append(versions, version)
 		}
 	}

@@ -34,11 +34,21 @@ func PassedIn(ctx context.Context, g *history.Graph, before, after *history.Comm
 	if len(suspects) == 0 || err != nil {
 		return nil, err
 	}
-	move, err := g.Delta(ctx, before, after)
+	delta, err := g.Delta(ctx, before, after)
 	if err != nil {
 		return nil, err
 	}
-	breaches, err := breachesIn(ctx, move, inForce)
+	fenced, err := inForce.passedFence(ctx, g, step{before, after, delta, commits, suspects})
+	if err != nil {
+		return nil, err
+	}
+	passed, err = inForce.passedTables(ctx, g, delta, commits, suspects)
+	return append(passed, fenced...), err
+}
+
+// passedTables is PassedIn for the rules that go by whole tables.
+func (r Rules) passedTables(ctx context.Context, g *history.Graph, move table.Delta, commits, suspects []*history.Commit) ([]Passed, error) {
+	breaches, err := breachesIn(ctx, move, r)
 	if len(breaches) == 0 || err != nil {
 		return nil, err
 	}
@@ -50,7 +60,7 @@ func PassedIn(ctx context.Context, g *history.Graph, before, after *history.Comm
 		return nil, err
 	}
 	others := slices.DeleteFunc(slices.Clone(commits), func(c *history.Commit) bool { return slices.Contains(suspects, c) })
-	if breaches, err = inForce.breachesWithout(ctx, g, move, others); err != nil {
+	if breaches, err = r.breachesWithout(ctx, g, move, others); err != nil {
 		return nil, err
 	}
 	writers, err := writersOf(ctx, g, move, commits)

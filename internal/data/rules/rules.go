@@ -13,7 +13,9 @@ import (
 	"strconv"
 	"strings"
 
+	"tabletrail/internal/base/seq"
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/rules/fence"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/members"
 )
@@ -26,12 +28,13 @@ const (
 	Hold     = "hold"
 	Curators = "curators"
 	Locked   = "locked"
+	Frozen   = "frozen"
 	MostRows = "most-rows"
 	Names    = "names"
 )
 
 // All returns the names of all rules, in the order in which they are shown.
-func All() []string { return []string{Hold, Curators, Locked, MostRows, Names} }
+func All() []string { return []string{Hold, Curators, Locked, Frozen, MostRows, Names} }
 
 // Rules are the rules in force.
 type Rules struct {
@@ -39,8 +42,10 @@ type Rules struct {
 	HoldBacklog bool
 	// Curators are mail addresses. Until one is named anybody may review, and no rule holds anything.
 	Curators []string
-	// Locked are the names of the tables that only curators change.
+	// Locked are the tables and columns that only curators change, as TABLE or TABLE.COLUMN.
 	Locked []string
+	// Frozen says which rows only curators change, or put anything under.
+	Frozen []fence.Term
 	// MostRows is how many existing rows of one table a sync may delete or overwrite.
 	MostRows int64
 	// NamesProved says that work waits unless a key of its author's made it. Members lists the keys.
@@ -53,6 +58,10 @@ type Rules struct {
 	main *history.Commit
 	// lockedIDs know a locked table on a laptop that has it under an older name.
 	lockedIDs []table.ID
+	// catalog is that of the tables which the rules were read with, if any.
+	catalog *table.Catalog
+	// lockedFor and frozenFor are those for which the two rules were written, as far as that is known.
+	lockedFor, frozenFor []*table.Catalog
 }
 
 // Defaults returns the rules of a survey that has set none.
@@ -80,9 +89,15 @@ func (r Rules) Text(name string) string {
 		return strings.Join(r.Curators, ",")
 	case name == Locked:
 		return strings.Join(r.Locked, ",")
+	case name == Frozen:
+		return frozenText(r.Frozen)
 	default:
 		return strconv.FormatInt(r.MostRows, 10)
 	}
+}
+
+func frozenText(terms []fence.Term) string {
+	return strings.Join(seq.Distinct(seq.Map(terms, fence.Term.String)), "; ")
 }
 
 // parse sets one rule from its text, or else leaves it as it is.
@@ -107,6 +122,8 @@ func (r *Rules) parse(name, text string) error {
 		r.NamesProved = strings.EqualFold(text, Proved)
 	case Locked:
 		r.Locked = items(text)
+	case Frozen:
+		return r.parseFrozen(text)
 	case MostRows:
 		most, err := strconv.ParseInt(text, 10, 64)
 		if err != nil || most < 0 {
@@ -116,6 +133,15 @@ func (r *Rules) parse(name, text string) error {
 	default:
 		return CheckName(name)
 	}
+	return nil
+}
+
+func (r *Rules) parseFrozen(text string) error {
+	terms, err := fence.ParseFrozen(text)
+	if err != nil {
+		return fmt.Errorf("%s is TABLE WHERE CONDITION, or several with semicolons between, and not %q: %w", Frozen, text, err)
+	}
+	r.Frozen = terms
 	return nil
 }
 

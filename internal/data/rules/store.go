@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -8,6 +9,7 @@ import (
 	"strings"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/rules/fence"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/members"
@@ -36,6 +38,7 @@ func Layout() (*table.Layout, error) { return table.Compile(schema()) }
 func Of(data table.Snapshot) (Rules, error) {
 	r := Defaults()
 	r.Members = members.RosterOf(data)
+	r.catalog = data.Catalog
 	set, err := Stored(data)
 	for name, text := range set {
 		_ = r.parse(name, text) // Prepare keeps this release from committing such a row
@@ -121,11 +124,18 @@ func Set(ctx context.Context, data table.Snapshot, name, text string) (table.Sna
 		return data, err
 	}
 	for i, locked := range r.Locked {
-		t, err := data.Table(locked)
+		t, err := fence.ParseLock(locked, data.Catalog).Checked(data)
 		if err != nil {
 			return data, err
 		}
-		r.Locked[i] = t.Name
+		r.Locked[i] = t.String()
+	}
+	for i, frozen := range r.Frozen {
+		t, err := frozen.Checked(data)
+		if err != nil {
+			return data, err
+		}
+		r.Frozen[i] = t
 	}
 	return PutRow(ctx, data, name, r.Text(name))
 }
@@ -179,7 +189,7 @@ func PutRow(ctx context.Context, data table.Snapshot, name, text string) (table.
 }
 
 // Prepare readies a snapshot to be committed on top of head. It refuses a changed rule that can't be read, which SQL
-// or a decision may have written, and has locks follow the tables that were renamed.
+// or a decision may have written, and has the rules follow the tables and columns that were renamed.
 func Prepare(ctx context.Context, head, data table.Snapshot) (table.Snapshot, error) {
 	was, err := Stored(head)
 	if err != nil {
@@ -195,26 +205,34 @@ func Prepare(ctx context.Context, head, data table.Snapshot) (table.Snapshot, er
 			return data, fmt.Errorf("%s: %w", table.RulesTable, err)
 		}
 	}
-	if locked := renamed(r.Locked, items(was[Locked]), head.Catalog, data.Catalog); !slices.Equal(locked, r.Locked) {
-		return PutRow(ctx, data, Locked, strings.Join(locked, ","))
+	change := renaming{data.Env, head.Catalog, data.Catalog}
+	if locked := change.locks(r.Locked, items(was[Locked])); !slices.Equal(locked, r.Locked) {
+		if data, err = PutRow(ctx, data, Locked, strings.Join(locked, ",")); err != nil {
+			return data, err
+		}
+	}
+	before, _ := fence.ParseFrozen(was[Frozen]) // what can't be read froze nothing
+	if frozen := change.terms(r.Frozen, before); !slices.Equal(frozen, r.Frozen) {
+		return PutRow(ctx, data, Frozen, frozenText(frozen))
 	}
 	return data, nil
 }
 
-// renamed returns the names that the locked tables of one catalog have in the next. If another table has taken the name of
-// one that was locked before, both are locked.
-func renamed(names, before []string, from, to *table.Catalog) (now []string) {
-	for _, name := range names {
-		at := -1
-		if from.Table(name) != nil {
-			at = slices.Index(table.MatchTables(from, to), from.Position(name))
+// CheckFrozen refuses a condition that a snapshot has gained since head, and that Set would refuse. SQL may have written it.
+func CheckFrozen(head, data table.Snapshot) error {
+	was, errWas := Of(head)
+	now, err := Of(data)
+	if err := cmp.Or(errWas, err); err != nil {
+		return err
+	}
+	kept := renaming{data.Env, head.Catalog, data.Catalog}.terms(was.Frozen, was.Frozen)
+	for _, t := range now.Frozen {
+		if slices.Contains(kept, t) {
+			continue
 		}
-		if at < 0 || to.Table(name) != nil {
-			now = append(now, name)
-		}
-		if at >= 0 && (to.Table(name) == nil || has(before, name)) {
-			now = append(now, to.Tables[at].Name)
+		if _, err := t.Checked(data); err != nil {
+			return fmt.Errorf("%s: %s: %w", table.RulesTable, Frozen, err)
 		}
 	}
-	return items(strings.Join(now, ","))
+	return nil
 }

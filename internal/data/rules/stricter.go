@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/rules/fence"
 	"tabletrail/internal/members"
 )
 
@@ -33,7 +34,12 @@ func AreStricter(ctx context.Context, g *history.Graph, earlier, later *history.
 func (r Rules) guardsMoreThan(then Rules) bool {
 	demotes := !then.Guarded() || slices.ContainsFunc(then.Curators, func(curator string) bool { return !has(r.Curators, curator) })
 	locks := slices.ContainsFunc(r.Locked, func(name string) bool { return !has(then.Locked, name) })
-	return demotes || locks || r.MostRows < then.MostRows
+	return demotes || locks || r.freezesMoreThan(then) || r.MostRows < then.MostRows
+}
+
+// freezesMoreThan reports whether these rules have a condition that others lack.
+func (r Rules) freezesMoreThan(other Rules) bool {
+	return slices.ContainsFunc(r.Frozen, func(t fence.Term) bool { return !slices.Contains(other.Frozen, t) })
 }
 
 // AreThoseOf reports whether a commit has these very rules and members. Laptops that have joined by an invitation don't

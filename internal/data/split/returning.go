@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"slices"
-	"strings"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/dispute"
@@ -34,9 +33,9 @@ func (s *selection) holdReturning(ctx context.Context, p *part, reason string) e
 // bringsBack reports whether a change adds again the rows whose deletions and overwrites a review holds for their number.
 func bringsBack(ctx context.Context, g *history.Graph, review *history.Commit, held *dispute.Holdings, change table.Delta) (bool, error) {
 	for _, t := range change.Tables {
-		reason, err := ruleReasonsIn(g, review, t.Layout().Name)
+		breaches, err := breachesRecordedIn(g, review, rules.Breach{Name: t.Layout().Name})
 		var rows table.Counts
-		if strings.Contains(reason, ruleReason(rules.Breach{Rule: rules.MostRows})) {
+		if slices.ContainsFunc(breaches, func(b rules.Breach) bool { return b.Rule == rules.MostRows }) {
 			rows, err = table.CountChanges(ctx, t.Rows)
 		}
 		var back returned

@@ -31,23 +31,31 @@ type Hold struct {
 // A Branch is work under review.
 type Branch struct {
 	backlog *backlog
-	// shared is the head of the branch that it waits for.
-	shared *history.Commit
+	// shared is the branch that it waits for.
+	shared Target
 }
 
-// OpenBranch reads a review branch, given as what a merge of it into a shared head takes in.
-func OpenBranch(ctx context.Context, g *history.Graph, shared *history.Commit, input merge.Input) (Branch, error) {
+// OpenBranch reads a review branch that is to be added to a merger, which has gone on from a shared head.
+func OpenBranch(ctx context.Context, g *history.Graph, shared *history.Commit, m *merge.Merger, head *history.Commit) (Branch, error) {
+	input, err := m.InputFor(ctx, head)
+	if err != nil {
+		return Branch{}, err
+	}
+	target := TargetAt(ctx, g, shared)
+	target.start = func() (*merge.Merger, error) { return m, nil }
 	b, err := newBacklog(ctx, g, input)
-	return Branch{b, shared}, err
+	return Branch{b, target}, err
 }
 
 // BranchOf is OpenBranch for a merge into a shared head.
 func BranchOf(ctx context.Context, g *history.Graph, shared, head *history.Commit) (Branch, error) {
-	input, err := inputFor(ctx, g, startOnce(ctx, g, shared), shared, head)
+	target := TargetAt(ctx, g, shared)
+	input, err := inputFor(ctx, g, target.start, shared, head)
 	if err != nil {
 		return Branch{}, err
 	}
-	return OpenBranch(ctx, g, shared, input)
+	b, err := newBacklog(ctx, g, input)
+	return Branch{b, target}, err
 }
 
 // HoldsOn returns the Holds of a branch that waits for a shared head.
@@ -94,6 +102,7 @@ func (r Branch) Everything(ctx context.Context, inForce rules.Rules) ([]Hold, er
 	for i, breach := range breaches {
 		holds[i].Breach = breach
 		breach.Rule = rules.Curators
+		breach.Keys = nil
 		b, err := r.holding(ctx, breach)
 		if err == nil {
 			err = b.findAuthors(ctx, &holds[i])
@@ -112,8 +121,7 @@ func (r Branch) breaches(ctx context.Context, inForce rules.Rules) ([]rules.Brea
 	if err := s.Await(b.tip()); err != nil {
 		return nil, err
 	}
-	shared := func() ([]*history.Commit, error) { return []*history.Commit{r.shared}, nil }
-	breaches, err := s.Breaches(ctx, shared, b.input.Brought, func() (table.Delta, error) { return b.change, nil })
+	breaches, err := s.Breaches(ctx, r.shared, b.input.Brought, func() (table.Delta, error) { return b.change, nil })
 	if err != nil {
 		return nil, err
 	}

@@ -16,6 +16,7 @@ import (
 	"tabletrail/internal/base/disk/crashfs"
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/query/check"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/land"
 	"tabletrail/internal/remote/upkeep"
@@ -44,7 +45,7 @@ func (l *Rig) Must(err error) {
 // Who signs every commit.
 func Who() repo.Authorship { return repo.Authorship{Author: "Ada", Time: time.Now()} }
 
-func (l *Rig) options() repo.Options { return repo.Options{FS: l.Disk} }
+func (l *Rig) options() repo.Options { return repo.Options{FS: l.Disk, Checks: check.Compile} }
 
 // Found returns a laptop that has made a database with these rows, and synced it to an empty host.
 func Found(t testing.TB, host bucket.Bucket, rows Rows) *Rig {

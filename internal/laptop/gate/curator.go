@@ -114,6 +114,11 @@ func WouldBeHeld(ctx context.Context, w *repo.Work) ([]string, error) {
 	if w.Branch != repo.MainBranch {
 		return nil, nil
 	}
+	breaches, err := breachesAhead(ctx, w)
+	return reasonsOf(breaches), err
+}
+
+func breachesAhead(ctx context.Context, w *repo.Work) ([]rules.Breach, error) {
 	shared, err := w.LastShared()
 	if shared == nil && err == nil {
 		shared, err = w.Repo.Graph.Load(w.Head.Parents[0])
@@ -121,8 +126,7 @@ func WouldBeHeld(ctx context.Context, w *repo.Work) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	breaches, err := w.Breaches(ctx, shared, w.Head)
-	return reasonsOf(breaches), err
+	return w.Breaches(ctx, shared, w.Head)
 }
 
 func reasonsOf(breaches []rules.Breach) []string {

@@ -29,6 +29,7 @@ var (
 	errBranchMoved = errors.New("a review branch or a fork that bears on the work has changed")
 	errHasSome     = errors.New("the host has gained or lost some of the work")
 	errOtherRules  = errors.New("the rules or the members have changed")
+	errFrozen      = errors.New("rows that the work changes have been frozen")
 	errClashes     = errors.New("what has landed clashes with the work")
 )
 
@@ -49,6 +50,9 @@ func (b *Batch) follow(ctx context.Context, last *Batch, who repo.Authorship) er
 		return err
 	}
 	if last.refs[l.name] != last.before[l.name] {
+		if err := l.requireUnfrozen(ctx, work.Tip, last.lanes[l.name].head); err != nil {
+			return err
+		}
 		if clashes, err := l.takeAllOf(ctx, last.lanes[l.name].head); clashes > 0 || err != nil {
 			return cmp.Or(err, errClashes)
 		}
@@ -127,6 +131,21 @@ func requireSameRules(ctx context.Context, l *lane, last *Batch) error {
 	}
 	if same, err := found.AreThoseOf(ctx, l.graph, l.head); !same || !found.Members.Is(left.Members) {
 		return cmp.Or(err, errOtherRules)
+	}
+	return nil
+}
+
+// requireUnfrozen returns an error if the last round's merge of a tip changes rows that have been frozen since.
+func (l *lane) requireUnfrozen(ctx context.Context, tip, merged *history.Commit) (err error) {
+	if l.splitter.Rules, err = l.rules(ctx); !l.splitter.Rules.HasFence() || err != nil {
+		return err
+	}
+	m, err := l.mergerOf(ctx)
+	if err != nil {
+		return err
+	}
+	if crosses, err := l.splitter.WouldCross(ctx, m, tip, merged); crosses || err != nil {
+		return cmp.Or(err, errFrozen)
 	}
 	return nil
 }

@@ -1,6 +1,6 @@
 // The changes that are not yet committed.
 import { call, latest } from "./api.js";
-import { lockChip } from "./desk/rules.js";
+import { heldCallout, lockChip } from "./desk/rules.js";
 import { ask } from "./dialog.js";
 import { showDiff } from "./diff.js";
 import { address, button, fill, h, placeholder } from "./dom.js";
@@ -45,6 +45,7 @@ export function changesView(_, signal) {
       h("div", "toolbar", h("h1", {}, "Changes"), h("span", "spacer"), !status.clean && (merging
         ? h("a", { className: "button", href: address("review") }, "Go to the open merge")
         : [button("Discard all", () => askDiscard("", seen), "danger quiet"), button("Commit…", () => askCommit(false))])),
+      heldCallout(),
       status.clean
         ? placeholder("Nothing to commit", h("p", {}, "What you edit or import shows here until you commit it."))
         : showDiff({}, status, signal, (t) => [lockChip(t.table), !merging && button("Discard", () => askDiscard(t.table, seen), "small quiet")]));

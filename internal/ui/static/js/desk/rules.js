@@ -43,27 +43,41 @@ export async function agreesToStepDown(address, curators) {
  * Reports whether the rules lock a table. A lock holds only once a curator is named.
  * @param {string} table
  */
-export const isLocked = (table) => Boolean(now.rules.values.curators) && now.rules.values.locked.toLowerCase().split(",").includes(table.toLowerCase());
+export const isLocked = (table) => Boolean(now.rules.locks[table]?.whole);
+
+/** @param {string} table */
+export const lockedColumns = (table) => now.rules.locks[table]?.columns ?? [];
+
+/** Says whose changes a lock holds. */
+export const whoWaits = () => (now.rules.may_review ? "others' changes wait for a curator" : "your changes will wait for a curator");
 
 /**
- * Marks a table that is locked.
+ * Marks a table that is locked, or that may have a part which is.
  * @param {string} table
  */
 export function lockChip(table) {
-  const said = now.rules.may_review ? "Locked: others' changes wait for a curator" : "Locked: your changes will wait for a curator";
-  return isLocked(table) && h("span", "chip held", icon("lock"), said);
+  const what = isLocked(table) ? "Locked" : "Where a lock shows";
+  return Object.hasOwn(now.rules.locks, table) && h("span", "chip held", icon("lock"), `${what}: ${whoWaits()}`);
+}
+
+/** Warns of the changes to locked columns and frozen rows that have yet to be synced. */
+export function heldCallout() {
+  const reasons = now.status.would_be_held;
+  return reasons && h("p", "callout", `Part of your work will wait for a curator, since it ${visible(reasons.join("; "))}.`);
 }
 
 /** @param {Rules} rules */
 function askRules({ values, may_review }) {
   const fields = {
     curators: h("input", { value: spaced(values.curators), placeholder: "ines@example.org, tom@example.org" }),
-    locked: h("input", { value: spaced(values.locked), placeholder: "species, sites" }),
+    locked: h("input", { value: spaced(values.locked), placeholder: "species, visits.approved" }),
+    frozen: h("input", { value: values.frozen.replace(/[\r\n]+/g, " "), placeholder: "visits WHERE approved" }),
     "most-rows": h("input", { value: values["most-rows"], inputMode: "numeric" }),
     hold: select([["rows", "Only the rows concerned"], ["backlog", "All of that sync"]], values.hold),
     names: select([["trusted", "Trusted: anybody can sign with any name"], ["proved", "Proved by each laptop's key"]], values.names),
   };
-  const changed = () => Object.entries(fields).filter(([name, field]) => field.value !== spaced(values[name])).map(([name, field]) => [name, field.value]);
+  const shown = new Map(Object.values(fields).map((field) => [field, field.value]));
+  const changed = () => Object.entries(fields).filter(([, field]) => field.value !== shown.get(field)).map(([name, field]) => [name, field.value]);
 
   async function action() {
     const changes = Object.fromEntries(changed());
@@ -74,7 +88,8 @@ function askRules({ values, may_review }) {
     title: "The survey's rules", confirm: "Save", action,
     body: [
       labelled("Curators", fields.curators, "Mail addresses. Once any is named, only they review, and others' changes to the tables' design wait for them."),
-      labelled("Locked tables", fields.locked, "Others' changes to these wait for a curator. A lock holds only once a curator is named."),
+      labelled("Locked tables and columns", fields.locked, "Others' changes to these wait for a curator. A lock holds only once a curator is named."),
+      labelled("Frozen rows", fields.frozen, "Others' changes to the rows that match, and to all rows under them, wait for a curator. Put semicolons between several."),
       labelled("Most rows", fields["most-rows"], "A sync that deletes or overwrites more rows of one table waits for a curator, once one is named."),
       labelled("What a clash holds back", fields.hold),
       labelled("Names", fields.names, "Once they are proved, work waits unless it comes from a laptop that Members lists under its author."),
@@ -85,10 +100,12 @@ function askRules({ values, may_review }) {
 
 /** @param {Rules} rules */
 export function rulesCard(rules) {
-  const { curators, locked, hold, "most-rows": most } = rules.values;
+  const { curators, locked, frozen, hold, "most-rows": most } = rules.values;
   const said = curators
-    ? [`Curators: ${visible(spaced(curators))}. `, locked && `Locked: ${visible(spaced(locked))}. `, `A sync may delete or overwrite ${count(Number(most), "row")} of a table.`]
-    : ["No curator is named, so any laptop can empty or drop a table for everyone.", locked && ` The lock on ${visible(spaced(locked))} does nothing until one is.`];
+    ? [`Curators: ${visible(spaced(curators))}. `, locked && `Locked: ${visible(spaced(locked))}. `, frozen && `Frozen: ${visible(frozen)}. `,
+      `A sync may delete or overwrite ${count(Number(most), "row")} of a table.`]
+    : ["No curator is named, so any laptop can empty or drop a table for everyone.", locked && ` The lock on ${visible(spaced(locked))} does nothing until one is.`,
+      frozen && " No row is frozen until one is."];
   return h("section", { className: "card waiting", "aria-label": "Rules" },
     h("div", "row", h("div", {}, h("b", {}, "Rules"), h("small", {}, said, hold === "backlog" && " A clash holds back all of its sync.")),
       h("span", "spacer"), button("Change the rules…", () => askRules(rules), "quiet")));

@@ -1,4 +1,5 @@
 // Draws a grid's rows, with what was typed into them and what is wrong with it.
+import { lockedColumns, whoWaits } from "../desk/rules.js";
 import { address, button, fill, h } from "../dom.js";
 import { isNumber, showCell, showTitled, visible } from "../format.js";
 import { whatWaits } from "../held.js";
@@ -73,8 +74,9 @@ export function sheet(table, listing, on) {
    * @param {Search} search
    */
   function heading({ name, type, key }, c, { sort, descending }) {
-    const sorter = button([key && icon("key"), visible(name)], () => on.sort(name));
-    sorter.title = `${type}${key ? ", part of the key" : ""}. Click to sort.`;
+    const locked = lockedColumns(table).includes(name);
+    const sorter = button([key && icon("key"), locked && icon("lock"), visible(name)], () => on.sort(name));
+    sorter.title = `${type}${key ? ", part of the key" : ""}. ${locked ? `Locked: ${whoWaits()}. ` : ""}Click to sort.`;
     return h("th", { className: classes[c], ariaSort: sort !== name ? undefined : descending ? "descending" : "ascending" }, sorter);
   }
 
@@ -87,7 +89,7 @@ export function sheet(table, listing, on) {
     const problem = edits.findLast((edit) => edit.problem)?.problem;
     const waits = held.get(row.key);
     const unsavedParts = edits.map((edit) => [edit.cells, edit.problem, Boolean(edit.fill)]);
-    if (!differs(line, row.cells, row.titles, row.changed, row.new, row.gone, !row.key, waits, unsavedParts)) return line;
+    if (!differs(line, row.cells, row.titles, row.changed, row.new, row.frozen, row.gone, !row.key, waits, unsavedParts)) return line;
     line.className = row.gone ? "gone" : !row.key && problem ? "unadded" : waits ? "held" : row.new ? "added" : "";
     columns.forEach(({ type }, c) => {
       const { value, title } = latestCell(row, c, edits);
@@ -101,9 +103,15 @@ export function sheet(table, listing, on) {
       fill(cell, h("div", {}, showTitled(value, type, title), other));
     });
     if (waits) markHeld(line, waits);
-    else if (!line.cells[0].querySelector("button")) fill(line.cells[0], opener(line));
-    if (problem || !waits) fill(line.cells[columns.length + 1], problem ? h("div", "problem-note", visible(problem)) : row.gone && h("div", {}, "Deleted meanwhile"));
+    else if (differs(line.cells[0], row.frozen) || !line.cells[0].querySelector("button")) fill(line.cells[0], opener(line, row));
+    if (problem || !waits) fill(line.cells[columns.length + 1], problem ? h("div", "problem-note", visible(problem)) : remarkOn(row));
     return line;
+  }
+
+  /** @param {Row} row */
+  function remarkOn(row) {
+    if (row.gone) return h("div", {}, "Deleted meanwhile");
+    return row.frozen && h("div", {}, `Frozen: ${whoWaits()}`);
   }
 
   /**
@@ -173,9 +181,12 @@ export function sheet(table, listing, on) {
   }
   scroller.onscroll = () => reveal(Math.round((scroller.scrollTop + scroller.clientHeight / 2) / (body.rows[0]?.offsetHeight || 32))) && on.shift();
 
-  /** @param {HTMLTableRowElement} line */
-  function opener(line) {
-    const made = named("Open this row", button(icon("open"), () => on.open(line.sectionRowIndex), "quiet"));
+  /**
+   * @param {HTMLTableRowElement} line
+   * @param {Row} row
+   */
+  function opener(line, { frozen }) {
+    const made = named("Open this row", button(icon(frozen ? "lock" : "open"), () => on.open(line.sectionRowIndex), frozen ? "quiet frozen" : "quiet"));
     made.tabIndex = -1; // Space does it
     return made;
   }
@@ -221,7 +232,7 @@ export function sheet(table, listing, on) {
         fill(foot, emptyLine(icon("plus")));
         foot.rows[0].ariaLabel = "New row";
       }
-      if (differs(head, columns, classes, search.sort, search.descending)) {
+      if (differs(head, columns, classes, search.sort, search.descending, lockedColumns(table))) {
         fill(head, h("tr", {}, h("th"), columns.map((column, c) => heading(column, c, search)), h("th", "filler")));
       }
       if (differs(ghosts, columns, classes, waiting.absent)) fill(ghosts, waiting.absent.map(ghost));

@@ -1,0 +1,138 @@
+package fence
+
+import (
+	"context"
+
+	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
+)
+
+// A Frost tells which rows are frozen in one version of the tables. It goes up from a row by its foreign keys, and so
+// never reads a table. It is not safe for concurrent use.
+type Frost struct {
+	fence  *Fence
+	tables *table.Editor
+	// known has the answers for the parents so far.
+	known map[reference]bool
+}
+
+// A reference is what some children have in the columns of a foreign key.
+type reference struct {
+	link   *table.Link
+	values string
+}
+
+// In returns the frost of some tables that have the fence's catalog.
+func (f *Fence) In(data table.Snapshot) *Frost {
+	return &Frost{fence: f, tables: data.Edit(), known: map[reference]bool{}}
+}
+
+// Covers reports whether a row meets a condition, or any of its ancestors does.
+func (f *Frost) Covers(ctx context.Context, l *table.Layout, row []value.Value) (bool, error) {
+	if meets, err := f.meets(l, row); meets || err != nil {
+		return meets, err
+	}
+	return f.coversParent(ctx, l, row)
+}
+
+func (f *Frost) meets(l *table.Layout, row []value.Value) (bool, error) {
+	for _, holds := range f.fence.conditions[l] {
+		if meets, err := holds(row); meets || err != nil {
+			return meets, err
+		}
+	}
+	return false, nil
+}
+
+// An ancestor is a row that a search has reached by a reference of its child's.
+type ancestor struct {
+	table *table.Layout
+	row   []value.Value
+	by    reference
+	child *ancestor
+}
+
+// coversParent is Covers without the row itself. Rows may refer to each other in a ring, so none is known to be free
+// until the search has ended.
+func (f *Frost) coversParent(ctx context.Context, l *table.Layout, row []value.Value) (bool, error) {
+	seen := map[reference]bool{}
+	for queue := []*ancestor{{table: l, row: row}}; len(queue) > 0; queue = queue[1:] {
+		parents, frozen, err := f.climb(ctx, queue[0], seen)
+		if err != nil {
+			return false, err
+		}
+		if frozen {
+			for a := queue[0]; a.child != nil; a = a.child {
+				f.known[a.by] = true
+			}
+			return true, nil
+		}
+		queue = append(queue, parents...)
+	}
+	for ref := range seen {
+		f.known[ref] = false
+	}
+	return false, nil
+}
+
+// climb reports whether one of a row's parents is plainly frozen. If none is, it returns those that are still in doubt.
+func (f *Frost) climb(ctx context.Context, from *ancestor, seen map[reference]bool) (parents []*ancestor, frozen bool, err error) {
+	for _, link := range f.fence.catalog.Links() {
+		if link.Child != from.table || link.Broken != nil || !f.fence.mayFreeze[link.Target] {
+			continue
+		}
+		values := rowops.Pick(from.row, link.ChildColumns)
+		if rowops.HasNull(values) {
+			continue
+		}
+		ref := reference{link, link.AsParent(values)}
+		if _, known := f.known[ref]; !known && !seen[ref] {
+			seen[ref] = true
+			row, err := f.examine(ctx, ref, values)
+			if err != nil {
+				return nil, false, err
+			}
+			if row != nil {
+				parents = append(parents, &ancestor{table: link.Target, row: row, by: ref, child: from})
+			}
+		}
+		if f.known[ref] {
+			return nil, true, nil
+		}
+	}
+	return parents, false, nil
+}
+
+// examine returns a parent, or nil, and notes it if it meets a condition.
+func (f *Frost) examine(ctx context.Context, ref reference, values []value.Value) ([]value.Value, error) {
+	parent, err := parentIn(ctx, f.tables, ref.link, values)
+	if parent.Data == nil || err != nil {
+		return nil, err
+	}
+	row, err := rowops.Decode(ref.link.Target, parent.Key, parent.Data)
+	if err != nil {
+		return nil, err
+	}
+	meets, err := f.meets(ref.link.Target, row)
+	if meets {
+		f.known[ref] = true
+	}
+	return row, err
+}
+
+// parentIn returns the row that some values refer to by a link, if there is one.
+func parentIn(ctx context.Context, tables *table.Editor, link *table.Link, values []value.Value) (parent rowops.Row, err error) {
+	rows, err := tables.Table(link.Target.Name)
+	if err != nil {
+		return parent, err
+	}
+	for key, err := range rows.Find(ctx, link.TargetColumns, values) {
+		if err == nil {
+			parent.Key = append(parent.Key, key...)
+			parent.Data, err = rows.Get(key)
+		}
+		return parent, err
+	}
+	return parent, nil
+}

@@ -1,0 +1,135 @@
+package rules
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"tabletrail/internal/base/seq"
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/rules/fence"
+	"tabletrail/internal/data/table"
+)
+
+// A Trial returns what a merge of a commit would do to the shared tables.
+type Trial func(*history.Commit) (fence.Effect, error)
+
+// HasFence reports whether the rules may lock a column, or freeze any rows.
+func (r Rules) HasFence() bool {
+	mayNameColumn := func(item string) bool { return strings.Contains(item, ".") }
+	return r.Guarded() && (len(r.Frozen) > 0 || slices.ContainsFunc(r.Locked, mayNameColumn))
+}
+
+// Fence returns the columns and rows that the rules guard in a catalog.
+func (r Rules) Fence(env *table.Env, catalog *table.Catalog) *fence.Fence {
+	if !r.HasFence() {
+		return fence.New(env, catalog, nil)
+	}
+	catalogs := append(slices.Clone(r.lockedFor), catalog)
+	var terms []fence.Term
+	for _, item := range r.Locked {
+		terms = append(terms, fence.ParseLock(item, catalogs...).Readings(env, catalog, r.lockedFor)...)
+	}
+	for _, t := range r.Frozen {
+		terms = append(terms, t.Readings(env, catalog, r.frozenFor)...)
+	}
+	return fence.New(env, catalog, terms)
+}
+
+// Locks reports whether the rules lock all of a table.
+func (r Rules) Locks(l *table.Layout) bool {
+	return r.Guarded() && (has(r.Locked, l.Name) || slices.Contains(r.lockedIDs, l.ID))
+}
+
+// breachesOnTrial is BreachesOfFence for a backlog, which is merged only if it comes near the fence.
+func (r Rules) breachesOnTrial(ctx context.Context, g *history.Graph, tip *history.Commit, change table.Delta, try Trial) ([]Breach, error) {
+	if !r.HasFence() || r.catalog != nil && !r.Fence(g.Env, r.catalog).IsNear(change) {
+		return nil, nil
+	}
+	effect, err := try(tip)
+	if err != nil {
+		return nil, err
+	}
+	return r.BreachesOfFence(ctx, effect, change)
+}
+
+// BreachesOfFence returns what locked columns and frozen rows hold of a change that no curator made, given its effect.
+func (r Rules) BreachesOfFence(ctx context.Context, effect fence.Effect, change table.Delta) (breaches []Breach, err error) {
+	crossings, err := r.Fence(effect.Before.Env, effect.Before.Catalog).Crossings(ctx, effect)
+	if err != nil {
+		return nil, err
+	}
+	for _, crossing := range crossings {
+		causes, traced, err := crossing.Trace(ctx, effect, change)
+		if err != nil {
+			return nil, err
+		}
+		whole := breachBy(crossing)
+		if !traced {
+			whole.Untraced = true
+			breaches = Union(breaches, whole)
+			continue
+		}
+		for _, cause := range causes {
+			t := change.Tables[cause.At]
+			b := Breach{Rule: whole.Rule, From: t.From, To: t.To, Name: t.Layout().Name, Reason: whole.Reason, Keys: cause.Keys, Tried: true}
+			if cause.Above {
+				b.Reason = fmt.Sprintf("gives rows of %s other keys, and so %s", b.Name, b.Reason)
+			}
+			breaches = Union(breaches, b)
+		}
+	}
+	return breaches, nil
+}
+
+// breachBy returns the breach that a crossing is in the shared table.
+func breachBy(c fence.Crossing) Breach {
+	b := Breach{Rule: Frozen, From: c.Table, To: c.Table, Name: c.Table.Name, Tried: true}
+	switch {
+	case len(c.Columns) > 0:
+		b.Rule = Locked
+		b.Reason = describeLocked(c)
+	case len(c.Rows) == 0:
+		b.Reason = "may change frozen rows of " + b.Name
+	case len(c.Rows) == 1:
+		b.Reason = "changes 1 frozen row of " + b.Name
+	default:
+		b.Reason = fmt.Sprintf("changes %d frozen rows of %s", len(c.Rows), b.Name)
+	}
+	return b
+}
+
+func describeLocked(c fence.Crossing) string {
+	deed, are := "changes", "are"
+	if len(c.Rows) == 0 {
+		deed = "may change"
+	}
+	if len(c.Columns) == 1 {
+		are = "is"
+	}
+	names := seq.Map(c.Table.Names(c.Columns), func(column string) string { return c.Table.Name + "." + column })
+	return fmt.Sprintf("%s %s, which %s locked", deed, strings.Join(names, " and "), are)
+}
+
+// Union adds some breaches to a list. Of two that are of one rule and table it keeps one, with the rows of both.
+func Union(list []Breach, more ...Breach) []Breach {
+	for _, b := range more {
+		at := slices.IndexFunc(list, b.Is)
+		if at < 0 {
+			list = append(list, b)
+			continue
+		}
+		known := &list[at]
+		known.Untraced = known.Untraced || b.Untraced
+		if known.Keys == nil || b.Keys == nil {
+			known.Keys = nil
+			continue
+		}
+		if len(b.Keys) > len(known.Keys) {
+			known.Reason = b.Reason
+		}
+		known.Keys = slices.Compact(slices.Sorted(slices.Values(slices.Concat(known.Keys, b.Keys))))
+	}
+	return list
+}

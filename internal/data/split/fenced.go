@@ -1,0 +1,94 @@
+package split
+
+import (
+	"context"
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge"
+	"tabletrail/internal/data/rules"
+	"tabletrail/internal/data/rules/fence"
+	"tabletrail/internal/data/table"
+)
+
+// Locked columns and frozen rows are judged by what a merge would do to the shared tables. The part of a split that is
+// to land is judged again, so a mistake in telling which rows are at fault only makes more of them wait.
+
+// A Target is the branch that a backlog is judged for.
+type Target struct {
+	heads func() ([]*history.Commit, error)
+	// start is called only if the backlog must be merged on trial.
+	start starter
+}
+
+// TargetAt returns the branch that has a head.
+func TargetAt(ctx context.Context, g *history.Graph, head *history.Commit) Target {
+	heads := func() ([]*history.Commit, error) { return []*history.Commit{head}, nil }
+	return Target{heads, startOnce(ctx, g, head)}
+}
+
+// targetOf returns the branch that a merger has so far.
+func targetOf(merger func() (*merge.Merger, error)) Target {
+	heads := func() ([]*history.Commit, error) {
+		m, err := merger()
+		if err != nil {
+			return nil, err
+		}
+		return m.Heads(), nil
+	}
+	return Target{heads, merger}
+}
+
+// trial returns the rules' way to merge a commit into the branch, which stays as it is.
+func (t Target) trial(ctx context.Context) rules.Trial {
+	return func(c *history.Commit) (e fence.Effect, err error) {
+		m, err := t.start()
+		if err != nil {
+			return e, err
+		}
+		shared, _ := m.State()
+		if e.Before, err = shared.Snapshot(ctx); err != nil {
+			return e, err
+		}
+		m = m.Fork()
+		m.Guard()
+		merged, err := tryMerge(ctx, m, c)
+		if err == nil {
+			e.After, err = merged.tables.Snapshot(ctx)
+		}
+		return e, err
+	}
+}
+
+func (b *backlog) target() Target {
+	return targetOf(func() (*merge.Merger, error) { return b.shared, nil })
+}
+
+// crossedBy returns what the fence holds of a backlog, if another commit is merged in its place.
+func (s *Splitter) crossedBy(ctx context.Context, b *backlog, instead *history.Commit) ([]rules.Breach, error) {
+	if s.Rules.Waived || !s.Rules.HasFence() {
+		return nil, nil
+	}
+	inForce, err := s.locks.Follow(ctx, s.Graph, s.Rules, b.target().heads)
+	if err != nil {
+		return nil, err
+	}
+	try := func(*history.Commit) (fence.Effect, error) { return b.target().trial(ctx)(instead) }
+	breaches, err := inForce.Judge(ctx, s.Graph, b.input.Brought, func() (table.Delta, error) { return b.change, nil }, try)
+	return slices.DeleteFunc(breaches, func(breach rules.Breach) bool { return !breach.Tried }), err
+}
+
+// WouldCross reports whether what has passed of a backlog, at an earlier head, would by now change a frozen row or a
+// locked column of a merger's.
+func (s *Splitter) WouldCross(ctx context.Context, m *merge.Merger, tip, passed *history.Commit) (bool, error) {
+	input, err := m.Fork().InputFor(ctx, tip)
+	if len(input.Brought) == 0 || err != nil {
+		return false, err
+	}
+	change, err := input.Changes(ctx, s.Graph)
+	if err != nil {
+		return false, err
+	}
+	breaches, err := s.crossedBy(ctx, &backlog{shared: m, input: input, change: change}, passed)
+	return len(breaches) > 0, err
+}

@@ -1,0 +1,39 @@
+package table
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"tabletrail/internal/data/value"
+)
+
+// A Condition reports whether a row makes an expression true, or makes it fail. It is safe for concurrent use.
+type Condition func(row []value.Value) (bool, error)
+
+// Condition compiles an expression over a table's columns. It refuses what a CHECK may not have, so that every laptop gets one answer.
+func (env *Env) Condition(l *Layout, expr string) (Condition, error) {
+	type job struct {
+		layout *Layout
+		expr   string
+	}
+	if known, ok := env.checks.Load(job{l, expr}); ok {
+		return known.(Condition), nil
+	}
+	if env.compileChecks == nil {
+		return nil, errors.New("nothing here can evaluate a condition")
+	}
+	negated := *l
+	negated.Checks = []Check{{Expr: "NOT (" + expr + "\n)"}}
+	check, err := env.compileChecks(&negated)
+	if err != nil {
+		cause := strings.TrimPrefix(err.Error(), fmt.Sprintf("table %s: CHECK (%s): ", l.Name, negated.Checks[0].Expr))
+		return nil, errors.New(strings.ReplaceAll(cause, "a CHECK", "a condition"))
+	}
+	holds := Condition(func(row []value.Value) (bool, error) {
+		broken, err := check(row)
+		return len(broken) > 0, err
+	})
+	env.checks.Store(job{l, expr}, holds)
+	return holds, nil
+}
