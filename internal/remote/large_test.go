@@ -249,6 +249,7 @@ func TestLargeEntryLeavesARowThatIsFrozenMeanwhile(t *testing.T) {
 		r := newRecode(t, "")
 		r.ben.Must(r.ben.Edit(func(ctx context.Context, w *repo.Work) error {
 			w.Data = must.Get(rules.Set(ctx, w.Data, "curators", "ines@example.org"))
+			w.Data = must.Get(rules.Set(ctx, w.Data, "most-rows", "10000"))
 			w.Data = must.Get(rules.Set(ctx, w.Data, "frozen", "traps WHERE tag = 'done'"))
 			return w.Commit(ctx, sim.Who(), "Freeze what is done")
 		}))

@@ -42,7 +42,7 @@ func (r Rules) Locks(l *table.Layout) bool {
 	return r.Guarded() && (has(r.Locked, l.Name) || slices.Contains(r.lockedIDs, l.ID))
 }
 
-// breachesOnTrial is BreachesOfFence for a backlog, which is merged only if it comes near the fence.
+// breachesOnTrial is traced for a backlog, which is merged only if it comes near the fence.
 func (r Rules) breachesOnTrial(ctx context.Context, g *history.Graph, tip *history.Commit, change table.Delta, try Trial) ([]Breach, error) {
 	if !r.HasFence() || r.catalog != nil && !r.Fence(g.Env, r.catalog).IsNear(change) {
 		return nil, nil
@@ -51,12 +51,22 @@ func (r Rules) breachesOnTrial(ctx context.Context, g *history.Graph, tip *histo
 	if err != nil {
 		return nil, err
 	}
-	return r.BreachesOfFence(ctx, effect, change)
+	return r.traced(ctx, effect, change)
 }
 
-// BreachesOfFence returns what locked columns and frozen rows hold of a change that no curator made, given its effect.
-func (r Rules) BreachesOfFence(ctx context.Context, effect fence.Effect, change table.Delta) (breaches []Breach, err error) {
-	crossings, err := r.Fence(effect.Before.Env, effect.Before.Catalog).Crossings(ctx, effect)
+// BreachesBy returns what an effect does to locked columns and frozen rows. It is for warnings, and has no Keys.
+func (r Rules) BreachesBy(ctx context.Context, effect fence.Effect) ([]Breach, error) {
+	crossings, err := r.crossings(ctx, effect)
+	return seq.Map(crossings, breachBy), err
+}
+
+func (r Rules) crossings(ctx context.Context, effect fence.Effect) ([]fence.Crossing, error) {
+	return r.Fence(effect.Before.Env, effect.Before.Catalog).Crossings(ctx, effect)
+}
+
+// traced returns what locked columns and frozen rows hold of a change that no curator made, given its effect.
+func (r Rules) traced(ctx context.Context, effect fence.Effect, change table.Delta) (breaches []Breach, err error) {
+	crossings, err := r.crossings(ctx, effect)
 	if err != nil {
 		return nil, err
 	}

@@ -65,7 +65,7 @@ func (r Rules) crossingsBy(ctx context.Context, g *history.Graph, m step) ([]fen
 	if err != nil {
 		return nil, err
 	}
-	return r.Fence(g.Env, before.Catalog).Crossings(ctx, fence.Effect{Before: before, After: after})
+	return r.crossings(ctx, fence.Effect{Before: before, After: after})
 }
 
 // whoCrossed returns the suspects that were the last to write a row of some crossings.

@@ -47,10 +47,6 @@ func WouldCross(ctx context.Context, l *laptop.Laptop, w *repo.Work, withCommits
 	if err != nil || inForce.Trusts(who.Author) || !w.Merge.IsZero() {
 		return reasonsOf(ofCommits), err
 	}
-	change, err := table.Diff(ctx, committed, w.Data)
-	if err != nil {
-		return nil, err
-	}
-	uncommitted, err := inForce.BreachesOfFence(ctx, fence.Effect{Before: committed, After: w.Data}, change)
+	uncommitted, err := inForce.BreachesBy(ctx, fence.Effect{Before: committed, After: w.Data})
 	return reasonsOf(append(ofCommits, uncommitted...)), err
 }

@@ -47,6 +47,7 @@ func (f *Fence) Crossings(ctx context.Context, e Effect) (all []Crossing, err er
 // A curator may have given them those in the same backlog.
 func (f *Frost) follow(crossings []Crossing) (grew bool, err error) {
 	maps.DeleteFunc(f.known, func(_ reference, frozen bool) bool { return !frozen })
+	f.last.table = nil
 	before := len(f.known)
 	for _, link := range f.fence.catalog.Links() {
 		at := slices.IndexFunc(crossings, func(c Crossing) bool { return c.Table == link.Target && c.Columns == nil })
@@ -61,8 +62,9 @@ func (f *Frost) follow(crossings []Crossing) (grew bool, err error) {
 }
 
 func (f *Frost) followBy(link *table.Link, parents Crossing) error {
+	d := newDecoder(parents.layout)
 	for _, change := range parents.Rows {
-		was, now, err := decode(parents.layout, change)
+		was, now, err := d.decode(change)
 		if err != nil {
 			return err
 		}
@@ -76,10 +78,30 @@ func (f *Frost) followBy(link *table.Link, parents Crossing) error {
 	return nil
 }
 
-func decode(l *table.Layout, change table.RowChange) (was, now []value.Value, err error) {
-	was, errWas := rowops.Decode(l, change.OldKey, change.Old)
-	now, err = rowops.Decode(l, change.NewKey, change.New)
-	return was, now, cmp.Or(errWas, err)
+// A decoder reads both versions of one changed row after another, into the same memory.
+type decoder struct {
+	rows   [2]*table.Row
+	values [2][]value.Value
+}
+
+func newDecoder(l *table.Layout) *decoder {
+	return &decoder{rows: [2]*table.Row{l.NewRow(), l.NewRow()}}
+}
+
+// decode returns nil for a version that is not there.
+func (d *decoder) decode(change table.RowChange) (was, now []value.Value, err error) {
+	var both [2][]value.Value
+	for i, version := range versions(change) {
+		if version.Data == nil {
+			continue
+		}
+		if err := d.rows[i].Reset(version.Key, version.Data); err != nil {
+			return nil, nil, err
+		}
+		d.values[i] = d.rows[i].AppendValues(d.values[i][:0])
+		both[i] = d.values[i]
+	}
+	return both[0], both[1], nil
 }
 
 func (f *Fence) crossingsOf(ctx context.Context, frost *Frost, delta table.Delta) (all []Crossing, err error) {
@@ -127,6 +149,7 @@ func (f *Fence) doubtsIn(t table.TableDelta) (all []Crossing, err error) {
 
 func (f *Frost) crossingsIn(ctx context.Context, t table.TableDelta) ([]Crossing, error) {
 	locked, frozen := Crossing{Table: t.From, layout: t.To}, Crossing{Table: t.From, layout: t.To}
+	d := newDecoder(t.To)
 	for change, err := range table.DiffByID(t.Rows) {
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return nil, err
@@ -134,7 +157,7 @@ func (f *Frost) crossingsIn(ctx context.Context, t table.TableDelta) ([]Crossing
 		if !change.Moved() && table.SameCells(change.Old, change.New) { // two laptops entered the same row
 			continue
 		}
-		was, now, err := decode(t.To, change)
+		was, now, err := d.decode(change)
 		if err != nil {
 			return nil, err
 		}

@@ -16,6 +16,8 @@ type Fence struct {
 	conditions map[*table.Layout][]table.Condition
 	// mayFreeze has those tables, and all below them.
 	mayFreeze map[*table.Layout]bool
+	// up has the foreign keys by which a table's rows may be under a frozen one.
+	up map[*table.Layout][]*table.Link
 	// bearing has the tables that are guarded in any way, and all above them, since children may follow a key.
 	bearing map[*table.Layout]bool
 }
@@ -26,12 +28,17 @@ type Fence struct {
 func New(env *table.Env, catalog *table.Catalog, terms []Term) *Fence {
 	f := &Fence{
 		catalog: catalog, locked: map[*table.Layout][]int{}, conditions: map[*table.Layout][]table.Condition{},
-		mayFreeze: map[*table.Layout]bool{}, bearing: map[*table.Layout]bool{},
+		mayFreeze: map[*table.Layout]bool{}, up: map[*table.Layout][]*table.Link{}, bearing: map[*table.Layout]bool{},
 	}
 	for _, t := range terms {
 		f.add(env, t)
 	}
 	f.spread()
+	for _, link := range catalog.Links() {
+		if link.Broken == nil && f.mayFreeze[link.Target] {
+			f.up[link.Child] = append(f.up[link.Child], link)
+		}
+	}
 	return f
 }
 

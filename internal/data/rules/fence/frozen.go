@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"bytes"
 	"context"
 
 	"tabletrail/internal/data/merge/rowops"
@@ -15,6 +16,13 @@ type Frost struct {
 	tables *table.Editor
 	// known has the answers for the parents so far.
 	known map[reference]bool
+	// last is the latest answer about a row's parents. Rows come in order, so the next often has the same.
+	last struct {
+		table   *table.Layout
+		parents []byte
+		frozen  bool
+	}
+	scratch []byte
 }
 
 // A reference is what some children have in the columns of a foreign key.
@@ -53,9 +61,28 @@ type ancestor struct {
 	child *ancestor
 }
 
-// coversParent is Covers without the row itself. Rows may refer to each other in a ring, so none is known to be free
-// until the search has ended.
+// coversParent is Covers without the row itself.
 func (f *Frost) coversParent(ctx context.Context, l *table.Layout, row []value.Value) (bool, error) {
+	f.scratch = f.scratch[:0]
+	for _, link := range f.fence.up[l] {
+		for _, i := range link.ChildColumns {
+			f.scratch = value.AppendCell(f.scratch, row[i])
+		}
+	}
+	if f.last.table != l || !bytes.Equal(f.last.parents, f.scratch) {
+		frozen, err := f.search(ctx, l, row)
+		if err != nil {
+			return false, err
+		}
+		f.last.table = l
+		f.last.parents = append(f.last.parents[:0], f.scratch...)
+		f.last.frozen = frozen
+	}
+	return f.last.frozen, nil
+}
+
+// search looks for a frozen ancestor. Rows may refer to each other in a ring, so none is known to be free until it has ended.
+func (f *Frost) search(ctx context.Context, l *table.Layout, row []value.Value) (bool, error) {
 	seen := map[reference]bool{}
 	for queue := []*ancestor{{table: l, row: row}}; len(queue) > 0; queue = queue[1:] {
 		parents, frozen, err := f.climb(ctx, queue[0], seen)
@@ -78,10 +105,7 @@ func (f *Frost) coversParent(ctx context.Context, l *table.Layout, row []value.V
 
 // climb reports whether one of a row's parents is plainly frozen. If none is, it returns those that are still in doubt.
 func (f *Frost) climb(ctx context.Context, from *ancestor, seen map[reference]bool) (parents []*ancestor, frozen bool, err error) {
-	for _, link := range f.fence.catalog.Links() {
-		if link.Child != from.table || link.Broken != nil || !f.fence.mayFreeze[link.Target] {
-			continue
-		}
+	for _, link := range f.fence.up[from.table] {
 		values := rowops.Pick(from.row, link.ChildColumns)
 		if rowops.HasNull(values) {
 			continue

@@ -2,13 +2,11 @@ package fence
 
 import (
 	"context"
-	"maps"
 	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
-	"tabletrail/internal/storage/tree"
 )
 
 // A Cause is some of a backlog's changes to one table, from which a crossing comes.
@@ -53,15 +51,14 @@ func (t *tracer) positionOf(shared *table.Layout) int {
 // trace adds the causes of some changes to a shared table, and reports whether all have one.
 func (t *tracer) trace(ctx context.Context, shared *table.Layout, rows []table.RowChange, above bool) (bool, error) {
 	if at := t.positionOf(shared); at >= 0 {
-		s := newSearch(rows)
-		keys, err := s.among(t.change.Tables[at], shared)
+		keys, missing, err := find(rows, t.change.Tables[at], shared)
 		if err != nil {
 			return false, err
 		}
 		if len(keys) > 0 {
 			t.causes = append(t.causes, Cause{At: at, Keys: keys, Above: above})
 		}
-		rows = s.missing()
+		rows = missing
 	}
 	parents, all, err := t.formerParents(ctx, shared, rows)
 	for _, l := range t.before.Catalog().Tables {
@@ -90,7 +87,7 @@ func (t *tracer) addParents(ctx context.Context, parents map[*table.Layout][]tab
 	if l == t.crossing.Table {
 		layout = t.crossing.layout
 	}
-	was, now, err := decode(layout, row)
+	was, now, err := newDecoder(layout).decode(row)
 	if was == nil || err != nil {
 		return false, err
 	}
@@ -113,91 +110,4 @@ func (t *tracer) addParents(ctx context.Context, parents map[*table.Layout][]tab
 		}
 	}
 	return followed, nil
-}
-
-// A search looks for some of an effect's rows among a backlog's changes.
-type search struct {
-	rows []table.RowChange
-	// byFirst and byKey have their positions, by the first keys in their IDs and by their present ones.
-	byFirst, byKey map[string][]int
-	// same has for each the backlog's keys for that very row, and placed those for any row under its key.
-	same, placed map[int][]string
-}
-
-func newSearch(rows []table.RowChange) *search {
-	s := &search{rows: rows, byFirst: map[string][]int{}, byKey: map[string][]int{}, same: map[int][]string{}, placed: map[int][]string{}}
-	for n, change := range rows {
-		for _, row := range versions(change) {
-			if row.Data != nil {
-				s.byFirst[row.ID().First] = withLast(s.byFirst[row.ID().First], n)
-				s.byKey[string(row.Key)] = withLast(s.byKey[string(row.Key)], n)
-			}
-		}
-	}
-	return s
-}
-
-func versions(c table.RowChange) [2]rowops.Row {
-	return [2]rowops.Row{{Key: c.OldKey, Data: c.Old}, {Key: c.NewKey, Data: c.New}}
-}
-
-// withLast appends an item, unless the list ends with it.
-func withLast[T comparable](list []T, item T) []T {
-	if len(list) > 0 && list[len(list)-1] == item {
-		return list
-	}
-	return append(list, item)
-}
-
-// among returns the keys of the rows that it finds in one table. One that a rebuild has given a new ID goes by its key.
-func (s *search) among(own table.TableDelta, shared *table.Layout) ([]string, error) {
-	to := table.NewLenientConverter(own.Layout(), shared)
-	for change, err := range own.Rows {
-		if err != nil {
-			return nil, err
-		}
-		s.try(to, change, change.Old)
-		s.try(to, change, change.New)
-	}
-	for n, keys := range s.placed {
-		if s.same[n] == nil {
-			s.same[n] = keys
-		}
-	}
-	keys := slices.Concat(slices.Collect(maps.Values(s.same))...)
-	slices.Sort(keys)
-	return slices.Compact(keys), nil
-}
-
-// try notes the rows that one side of a change may be.
-func (s *search) try(to *table.Converter, change tree.Change, cells []byte) {
-	row := rowops.Row{Key: change.Key, Data: cells}
-	var err error
-	if !to.SameKeys() {
-		row, err = rowops.ConvertRow(to, row)
-	}
-	if cells == nil || err != nil { // a row that doesn't fit the shared key is none of those
-		return
-	}
-	id := row.ID()
-	for _, n := range s.byFirst[id.First] {
-		if both := versions(s.rows[n]); both[0].Is(id) || both[1].Is(id) {
-			s.same[n] = withLast(s.same[n], string(change.Key))
-		}
-	}
-	for _, n := range s.byKey[string(row.Key)] {
-		if s.same[n] == nil {
-			s.placed[n] = withLast(s.placed[n], string(change.Key))
-		}
-	}
-}
-
-// missing returns the rows that were not found.
-func (s *search) missing() (rows []table.RowChange) {
-	for n, row := range s.rows {
-		if s.same[n] == nil {
-			rows = append(rows, row)
-		}
-	}
-	return rows
 }
