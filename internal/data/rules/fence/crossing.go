@@ -50,7 +50,7 @@ func (f *Frost) follow(crossings []Crossing) (grew bool, err error) {
 	f.last.table = nil
 	before := len(f.known)
 	for _, link := range f.fence.catalog.Links() {
-		at := slices.IndexFunc(crossings, func(c Crossing) bool { return c.Table == link.Target && c.Columns == nil })
+		at := slices.IndexFunc(crossings, func(c Crossing) bool { return c.Table == link.Target && c.Columns == nil && c.Rows != nil })
 		if at < 0 || link.Broken != nil {
 			continue
 		}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"tabletrail"
 	"tabletrail/internal/base/must"
 	"tabletrail/internal/lab/apitest"
 )
@@ -40,7 +41,8 @@ func TestNoRandomWorkChangesApprovedRows(t *testing.T) {
 			for range 12 {
 				p := []apitest.Person{s.ines, s.ana, s.ben}[chance.IntN(3)]
 				before := s.guarded()
-				if revision := fmt.Sprint("HEAD~", chance.IntN(3)); p.DB != s.ines.DB && chance.IntN(4) == 0 {
+				revision := fmt.Sprint("HEAD~", chance.IntN(3))
+				if p.DB != s.ines.DB && chance.IntN(4) == 0 {
 					revert(p, revision)
 				}
 				for range 1 + chance.IntN(5) {
@@ -52,6 +54,12 @@ func TestNoRandomWorkChangesApprovedRows(t *testing.T) {
 						t.Log(p.DB.Author, edit)
 					}
 				}
+				if p.DB != s.ines.DB && chance.IntN(3) == 0 { // the laptop doesn't hear what became of its work
+					_, _ = p.DB.Commit(t.Context(), "Work") // there may be none
+					author := p.DB.Author
+					p.DB = apitest.CopyOf(t, p.DB)
+					p.DB.Author = author
+				}
 				report := send(p, "")
 				t.Log("held:", report.HeldRows, report.WaitsWhole)
 				if p.DB != s.ines.DB {
@@ -59,6 +67,11 @@ func TestNoRandomWorkChangesApprovedRows(t *testing.T) {
 				} else if report.HeldRows > 0 {
 					t.Fatal("the curator's work waits")
 				}
+			}
+			before := s.guarded()
+			for _, waiting := range must.Get(s.ines.DB.Waiting(tabletrail.ReviewOptions{})) {
+				s.answer(waiting.Branch, "ours")
+				s.wantGuarded(before)
 			}
 		})
 	}

@@ -59,6 +59,7 @@ func TestOnlyWhatIsGuardedWaits(t *testing.T) {
 		"her own new column":          {"", "ALTER TABLE rings ADD COLUMN leg TEXT; UPDATE rings SET colour = 'x'", 3},
 		"she drops the approval":      {"", "ALTER TABLE visits DROP COLUMN approved; " + zeroAll, 3},
 		"she drops a table":           {"", "DROP TABLE rings", 3},
+		"she drops a parent":          {"", "DROP TABLE rings; DROP TABLE counts", 8},
 		"she lifts the rules herself": {"", "DELETE FROM trail_rules WHERE name = 'frozen'; " + zeroAll, 3},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -160,6 +161,13 @@ func TestALockedCellCannotBeChangedByEnteringItsRowAgain(t *testing.T) {
 	wantHeld(s.ben, "UPDATE visits SET note = 'x'; DELETE FROM counts", 0)
 	send(s.ana, "")
 	wantHeld(s.ana, "DELETE FROM visits", 1)
+}
+
+func TestANewRowWithDefaultsOfAnyTypeLands(t *testing.T) {
+	s := surveyOf(t, `CREATE TABLE t (id INTEGER PRIMARY KEY, a REAL DEFAULT 0, b TEXT DEFAULT 1, c INTEGER DEFAULT (1 + 1),
+		d TEXT DEFAULT NULL, e DATE DEFAULT '2020-01-01', f COUNTER DEFAULT 0, g COUNTER)`, "t.a,t.b,t.c,t.d,t.e,t.f,t.g", "")
+	wantHeld(s.ana, "INSERT INTO t (id) VALUES (1)", 0)
+	wantHeld(s.ana, "UPDATE t SET f = f + 1; INSERT INTO t (id, a) VALUES (2, NULL)", 2)
 }
 
 func TestRowsThatReferToEachOtherInARing(t *testing.T) {

@@ -105,7 +105,7 @@ func (s *survey) wantGuarded(want string) {
 // answer has Ines review a branch, and take one side in all its conflict rows.
 func (s *survey) answer(branch, side string) {
 	must.Get(s.ines.DB.Review(s.Context(), tabletrail.ReviewOptions{Branches: []string{branch}}))
-	for ask(s.ines, "SELECT 1 FROM trail_conflicts") != "" {
+	for round := 0; round < 10 && ask(s.ines, "SELECT 1 FROM trail_conflicts") != ""; round++ {
 		must.Get(s.ines.DB.Exec(s.Context(), "UPDATE trail_conflicts SET take = ?", side))
 	}
 	wantHeld(s.ines, "", 0)
