@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"tabletrail/internal/data/sqltext"
 	"tabletrail/internal/data/value"
 )
 
@@ -22,6 +23,11 @@ func (env *Env) Condition(l *Layout, expr string) (Condition, error) {
 	}
 	if env.compileChecks == nil {
 		return nil, errors.New("nothing here can evaluate a condition")
+	}
+	for _, name := range sqltext.Identifiers(expr) {
+		if i := l.Position(name.Unquoted()); i >= 0 && l.Columns[i].Type.Kind == value.KindPrivate {
+			return nil, fmt.Errorf("%s is private, and every laptop must be able to read a condition's columns", l.Columns[i].Name)
+		}
 	}
 	negated := *l
 	negated.Checks = []Check{{Expr: "NOT (" + expr + "\n)"}}
