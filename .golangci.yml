@@ -116,12 +116,15 @@ linters:
           list-mode: lax
           deny: *module
           allow:
+            - tabletrail/internal/base/seq
             - tabletrail/internal/storage/chunk
             - tabletrail/internal/storage/tree
             - tabletrail/internal/data/value
+            - tabletrail/internal/data/sqltext
             - tabletrail/internal/data/table
             - tabletrail/internal/data/history
             - tabletrail/internal/data/merge
+            - tabletrail/internal/data/rules/fence
             - tabletrail/internal/members$
             - tabletrail/internal/members/signature
         sealed:
