@@ -78,3 +78,17 @@ Most of the trouble was not in single sentences. The pages followed the program'
 - Whether staff need an administrator's rights on Windows. The program has only been run under Wine.
 - How to make 1,200 bucket keys. The guide leaves that to the cloud's own tools, and no cloud has been tried.
 - Whether a copy that is made while people sync is always whole. The guide says to verify each copy.
+
+## Cutting it, for 0.5.0
+
+With no limit on words, each mended bug left its sentence in the manual. Without the benchmarks and the known issues, it grew to 60,200 words by `wc -w`. The page on counts had a table of nine reasons for which `add` is refused, though the program prints the reason itself.
+
+| option | why not, or why |
+| --- | --- |
+| Pack the sentences | That had failed before, as above |
+| Move the cases to an appendix | It would still need mending with every fix. The fault scripts have the cases, and are run |
+| **State the rule, an example and the limits** | Chosen |
+
+A case went if the program refuses or asks there, and says why. It stayed if a user could lose work or trust a wrong answer without knowing of it. Flags were left to `--help`, and the pages about the inside moved to `docs/inside/`.
+
+Those pages now have 35,700 words, and the aim was 33,000. The estimate had overlooked how much is contract: the stored formats take 6,800 words, and the commands with their JSON fields 2,100. The 30 questions above have not been put to the shorter manual.
