@@ -78,6 +78,10 @@ func (db *DB) Link(ctx context.Context, path string, o LinkOptions) (Link, error
 	return linkOf(report), withSettings(err)
 }
 
+// ErrLinkClash means that a linked file's edits have left a merge open, with conflict rows. An error that wraps it wraps
+// ErrConflicts too. From Sync, it says that all other work is safe.
+var ErrLinkClash = linking.ErrClash
+
 // Links says how each of this copy's linked files stands.
 func (db *DB) Links(ctx context.Context) ([]Link, error) {
 	w, err := db.repo.View()

@@ -41,7 +41,7 @@ type WatchOptions struct {
 }
 
 // Watch syncs the database in dir whenever its current branch has a commit or a file that the remote lacks, until ctx ends. It
-// commits nothing, so uncommitted changes stay on the laptop, and it waits while a merge is open.
+// commits only the edits in linked files, so other changes stay on the laptop, and it waits while a merge is open.
 //
 // Without Every or Land it makes no request while there is nothing to send, so others' work arrives only with the next
 // sync. After a failure it waits for a random time, which grows to between one and three minutes.
@@ -143,7 +143,7 @@ func (w *watched) hasAnythingToSend() (due bool, err error) {
 }
 
 func (w *watched) sync(ctx context.Context) (err error) {
-	o := SyncOptions{Remote: w.Remote, KeepEdits: true, Land: w.Land}
+	o := SyncOptions{Remote: w.Remote, KeepEdits: true, Land: w.Land, isUnattended: true}
 	if w.Sync != nil {
 		err = w.Sync(ctx, w.db, o)
 	} else {

@@ -75,7 +75,9 @@ It never sends uncommitted changes, and asks nothing of the host while there is 
 --every also syncs at that interval, so that others' work arrives. --land is for an office machine that is
 always on: it reads the host every second, stays up to date, and merges the work of laptops that are far behind.
 
-Exit codes: 3 if some of its rows wait for review, 5 if the host can't be reached (nothing was
+The edits in linked files are committed first, even without -m. If they clash, the rest is synced without them.
+
+Exit codes: 3 if some of its rows wait for review or a linked file clashes, 5 if the host can't be reached (nothing was
 saved), 6 if it went away or time ran out before the answer came (sync again to learn the outcome),
 7 if the rows are saved and some of their files are not (sync again to go on), and 8 if the host
 has lost the work since "saved", and it could not be sent again (keep the laptop, and sync again).`,
@@ -198,10 +200,11 @@ func (a *app) sync(ctx context.Context, db *tabletrail.DB, o tabletrail.SyncOpti
 	if errors.Is(err, tabletrail.ErrUncommitted) {
 		return fmt.Errorf("%w. 'sync -m MESSAGE' commits and syncs in one step", err)
 	}
-	if errors.Is(err, tabletrail.ErrConflicts) { // its exit code would say that the work is saved
+	isSent := err == nil || errors.Is(err, tabletrail.ErrFilesUnsent) || errors.Is(err, tabletrail.ErrLinkClash)
+	if !isSent && errors.Is(err, tabletrail.ErrConflicts) { // its exit code would say that the work is saved
 		return errors.New("nothing was sent: " + explain(err))
 	}
-	if err != nil && !errors.Is(err, tabletrail.ErrFilesUnsent) {
+	if !isSent {
 		return err
 	}
 	a.tellEnded(db, &report, o.Remote)

@@ -105,7 +105,7 @@ func (s *sheet) encode(ctx context.Context, r *row) (key, cells []byte, err erro
 		if err != nil {
 			return nil, nil, fmt.Errorf("%s: %w", c.Name, err)
 		}
-		values[i] = v
+		values[i] = s.seals.steady(r, i, c.Type, v)
 	}
 	if err := s.placePoint(values, was, r.values); err != nil {
 		return nil, nil, err

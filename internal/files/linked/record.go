@@ -5,7 +5,9 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
@@ -104,11 +106,15 @@ func lastIDs(entries []entry) (ids []int64) {
 }
 
 // digest stands for a row, or for its absence. Link is nowhere but in the file, so the history gives no value away.
-func (h *Header) digest(key, cells []byte) []byte {
+func (s *sheet) digest(key, cells []byte) []byte {
 	if cells == nil {
 		return []byte{0}
 	}
-	sum := chunk.Sum(slices.Concat([]byte(h.Link), key, table.Bare(cells)))
+	values, _ := rowops.Decode(s.Layout, key, cells) // which this program has just encoded
+	for _, i := range s.ColumnsOf(value.KindPrivate) {
+		values[i] = s.seals.typed(values[i])
+	}
+	sum := chunk.Sum(value.AppendCells(append([]byte(s.file.Link), key...), values))
 	return sum[:8]
 }
 

@@ -53,6 +53,7 @@ type sheet struct {
 	refusal error
 
 	speller
+	seals seals
 }
 
 // A row is one that the file has changed, or may have.
@@ -279,7 +280,7 @@ func (s *sheet) account(ctx context.Context, logged tree.Tree, records []record)
 	for _, name := range slices.Sorted(maps.Keys(digests)) {
 		key, then := []byte(name), digests[name]
 		cells, _, err := s.held.Get(key)
-		now := s.file.digest(key, cells)
+		now := s.digest(key, cells)
 		if err == nil && bytes.Equal(then, now) {
 			again[name] = cells
 			continue

@@ -11,8 +11,8 @@ import (
 	"tabletrail/internal/lab/long"
 )
 
-// BenchmarkRefresh times the refresh alone, on a table of 100,000 rows. As a long test it has 10 million.
-func BenchmarkRefresh(b *testing.B) {
+// BenchmarkLink times refreshes alone, and then a commit of edits, on a table of 100,000 rows. As a long test it has 10 million.
+func BenchmarkLink(b *testing.B) {
 	rows := long.Size(100_000, 10_000_000)
 	ctx, path := b.Context(), filepath.Join(b.TempDir(), "survey.gpkg")
 	db := must.Get(tabletrail.Init(ctx, b.TempDir()))
@@ -41,4 +41,12 @@ func BenchmarkRefresh(b *testing.B) {
 			}
 		})
 	}
+	b.Run("6% edited in the file", func(b *testing.B) {
+		for b.Loop() {
+			b.StopTimer()
+			edit(path, fmt.Sprint("UPDATE counts SET mass = mass + 1 WHERE species = 'species 2' AND sample % 5 < 3 AND sample < ", rows/10))
+			b.StartTimer()
+			b.ReportMetric(float64(must.Get(db.Commit(ctx, "Work")).Rows.Changed), "rows")
+		}
+	})
 }

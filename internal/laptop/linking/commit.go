@@ -14,8 +14,11 @@ import (
 	"tabletrail/internal/repo"
 )
 
+// ErrClash means that a linked file's edits can't be committed without a person's answer.
+var ErrClash = errors.New("the file's edits clash, so they are not committed")
+
 // Commit takes in the edits of the linked files, and commits them with every other change. If a file's clash, their merge
-// is left open, and the error wraps repo.ErrConflicts. A merge that was open is committed first, by itself.
+// is left open, and the error wraps ErrClash and repo.ErrConflicts. A merge that was open is committed first, by itself.
 func (ls Links) Commit(ctx context.Context, message string) (committing.Result, error) {
 	wasMerging := false
 	done, err := ls.commit(ctx, func(w *repo.Work) (taken []Report, _ string, err error) {
@@ -73,10 +76,14 @@ func (ls Links) takeAll(ctx context.Context, w *repo.Work) (taken []Report, err 
 		case err != nil:
 			*w = before
 			ls.Tell(Report{Path: path, Unread: err})
-		case report != nil && report.Conflicts > 0:
-			clash := fmt.Errorf("the edits in %s clash: %w", filepath.Base(path), repo.MergeOutcome{Conflicts: report.Conflicts}.Err())
+		case report == nil:
+		case report.Conflicts > 0 && ls.Clashes != nil:
+			*w = before
+			ls.Clashes(path)
+		case report.Conflicts > 0:
+			clash := fmt.Errorf("%s: %w, and %w", filepath.Base(path), ErrClash, repo.MergeOutcome{Conflicts: report.Conflicts}.Err())
 			return append(taken, *report), cmp.Or(w.Save(ctx), clash)
-		case report != nil:
+		default:
 			taken = append(taken, *report)
 		}
 	}

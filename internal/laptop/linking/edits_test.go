@@ -1,6 +1,7 @@
 package linking_test
 
 import (
+	"context"
 	"errors"
 	"testing"
 
@@ -161,13 +162,15 @@ func TestEditsCanBeDiscarded(t *testing.T) {
 	})
 }
 
-func TestAnAbortedMergeLeavesTheEditsInTheFile(t *testing.T) {
+func TestAClashHoldsUpNoOtherWorkAndSurvivesAnAbort(t *testing.T) {
 	inBoth(t, func(o *office) {
 		o.edit("UPDATE sites SET basin = 'Verde'")
 		o.ana.Exec("UPDATE sites SET basin = 'Agua' WHERE id = 1")
-		if _, err := o.ana.DB.Sync(o.Context(), tabletrail.SyncOptions{Message: "Work"}); !errors.Is(err, tabletrail.ErrConflicts) {
+		if _, err := o.ana.DB.Sync(o.Context(), tabletrail.SyncOptions{Message: "Work"}); !errors.Is(err, tabletrail.ErrLinkClash) {
 			o.Fatal(err)
 		}
+		o.ben.Sync()
+		o.want(o.ben, "basin", "sites", "Agua, Gila, Salt")
 		must.Do(o.ana.DB.AbortMerge(o.Context()))
 		o.want(o.ana, "basin", "sites", "Agua, Gila, Salt")
 		o.wantClash("cell sites [1] basin", "theirs")
@@ -190,4 +193,20 @@ func TestEditsStayOnTheirBranch(t *testing.T) {
 		o.ana.Commit("")
 		o.want(o.ana, "basin", "sites", "Salt, Verde, Verde")
 	})
+}
+
+func TestAWatchLeavesClashingEditsInTheFile(t *testing.T) {
+	o := newOffice(t, "survey.sqlite", tabletrail.LinkOptions{})
+	o.ana.Commit("UPDATE sites SET basin = 'Agua' WHERE id = 1")
+	o.edit("UPDATE sites SET basin = 'Verde'")
+	ctx, stop := context.WithCancel(t.Context())
+	must.Do(tabletrail.Watch(ctx, o.ana.DB.Dir(), tabletrail.WatchOptions{Sync: func(ctx context.Context, db *tabletrail.DB, options tabletrail.SyncOptions) error {
+		defer stop()
+		db.Linked = o.ana.DB.Linked
+		must.Get(db.Sync(ctx, options))
+		return nil
+	}}))
+	o.wantTold("they clash")
+	o.want(o.ana, "basin", "sites", "Agua, Gila, Salt")
+	o.wantClash("cell sites [1] basin", "theirs")
 }

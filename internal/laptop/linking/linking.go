@@ -25,6 +25,8 @@ type Links struct {
 	RunAt func(revision string) files.Runner
 	// Tell hears of each intake and refresh that did anything, or couldn't.
 	Tell func(Report)
+	// Clashes, if it is set, is called for a file whose edits would leave conflict rows. They then stay in the file.
+	Clashes func(path string)
 }
 
 // A Report says how one file stands, or what was done with it.

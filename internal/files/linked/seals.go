@@ -1,0 +1,41 @@
+package linked
+
+import "tabletrail/internal/data/value"
+
+// Sealing gives another cell each time, so a value that was typed in a private column would seem to be edited whenever its
+// row is read again. seals remembers what each was sealed as.
+type seals struct {
+	cells map[typing]value.Value
+	// values has what was typed, by its sealed cell.
+	values map[string]value.Value
+}
+
+type typing struct {
+	row    *row
+	column int
+	value  string
+}
+
+// steady returns the cell that a row's value in a column was first given.
+func (s *seals) steady(r *row, column int, t value.Type, cell value.Value) value.Value {
+	if t.Kind != value.KindPrivate {
+		return cell
+	}
+	at := typing{r, column, r.values[column].String()}
+	if first, isKnown := s.cells[at]; isKnown {
+		return first
+	}
+	if s.cells == nil {
+		s.cells, s.values = map[typing]value.Value{}, map[string]value.Value{}
+	}
+	s.cells[at], s.values[cell.String()] = cell, r.values[column]
+	return cell
+}
+
+// typed returns what was typed for a cell, or else that itself.
+func (s *seals) typed(cell value.Value) value.Value {
+	if typed, isKnown := s.values[cell.String()]; isKnown {
+		return typed
+	}
+	return cell
+}
