@@ -1,6 +1,7 @@
 package linked
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"hash/maphash"
@@ -55,7 +56,7 @@ func (s *sheet) lookUp() error {
 	}
 	defer stmt.Close()
 	for _, name := range slices.Sorted(maps.Keys(s.rows)) {
-		err := query(stmt, s.rows[name].key, func(found []value.Value) error {
+		err := query(stmt, s.rows[name].key.values(), func(found []value.Value) error {
 			if s.nameOf(pick(found, s.key)) != name { // a collation takes it for equal
 				return nil
 			}
@@ -79,10 +80,10 @@ func (s *sheet) observe(name string, found []value.Value) error {
 		return err
 	}
 	r.rowid, r.isFound = rowid, true
-	if !slices.EqualFunc(r.values, values, same) {
-		s.set(r, kept(values))
+	if now := pack(values); !bytes.Equal(r.values, now) {
+		s.set(r, now)
 	}
-	r.key = pick(r.values, s.key)
+	r.key = pack(pick(values, s.key))
 	return nil
 }
 

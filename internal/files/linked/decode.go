@@ -94,20 +94,21 @@ func (s *sheet) encode(ctx context.Context, r *row) (key, cells []byte, err erro
 	if err != nil {
 		return nil, nil, err
 	}
+	now := r.values.values()
 	for i, c := range s.Columns {
-		if s.names[i] == "" || same(was[i], r.values[i]) {
+		if s.names[i] == "" || same(was[i], now[i]) {
 			continue
 		}
-		v, err := s.env.FitNew(ctx, c.Type, r.values[i])
-		if isRounded(c.Type, values[i], r.values[i], v) {
+		v, err := s.env.FitNew(ctx, c.Type, now[i])
+		if isRounded(c.Type, values[i], now[i], v) {
 			continue
 		}
 		if err != nil {
 			return nil, nil, fmt.Errorf("%s: %w", c.Name, err)
 		}
-		values[i] = s.seals.steady(r, i, c.Type, v)
+		values[i] = s.seals.steady(r, i, c.Type, now[i], v)
 	}
-	if err := s.placePoint(values, was, r.values); err != nil {
+	if err := s.placePoint(values, was, now); err != nil {
 		return nil, nil, err
 	}
 	if key, err = s.keyOf(r, values); err != nil {
@@ -177,14 +178,15 @@ func (s *sheet) placePoint(values, was, now []value.Value) error {
 // keyOf returns a row's stored key. If a new row has none, it makes up one that is the same whenever the file is read.
 func (s *sheet) keyOf(r *row, values []value.Value) ([]byte, error) {
 	seed := func() []byte {
-		sum := chunk.Sum(value.AppendCells(fmt.Append(nil, s.file.Link, s.file.Generation, r.rowid), r.values))
+		sum := chunk.Sum(append(fmt.Append(nil, s.file.Link, s.file.Generation, r.rowid), r.values...))
 		return sum[:]
 	}
 	if s.Keyless() {
-		if owner := s.rows[s.nameOf(r.key)]; r.key[0].IsNull() || owner != r {
+		key := r.key.values()
+		if owner := s.rows[s.nameOf(key)]; key[0].IsNull() || owner != r {
 			return value.AppendKey(nil, value.Blob(seed()[:16])), nil
 		}
-		part, err := s.keyPart(0, r.key[0])
+		part, err := s.keyPart(0, key[0])
 		if err != nil {
 			return nil, err
 		}

@@ -131,7 +131,7 @@ func watch(conn *sqlite3.Conn, l *table.Layout, layer *sqlitefile.Layer) error {
 	// With the index last in the schema, a trigger that is dropped and made again can't get its serial back.
 	statements = append(statements, "DROP INDEX IF EXISTS "+replacedIndex, "CREATE INDEX "+replacedIndex+" ON "+replacedTable+" (tbl)")
 	if l.Keyless() {
-		statements = append(statements, fmt.Sprintf("CREATE INDEX %s_%x ON %s (%[1]s)", grid.LabelColumn, string(l.ID), sqltext.Quote(l.Name)))
+		statements = append(statements, fmt.Sprintf("CREATE INDEX IF NOT EXISTS %s_%x ON %s (%[1]s)", grid.LabelColumn, string(l.ID), sqltext.Quote(l.Name)))
 	}
 	return conn.Exec(strings.Join(statements, ";\n"))
 }
@@ -140,10 +140,8 @@ func isEmpty(name string) bool { return name == "" }
 
 // An entry is one row of the log.
 type entry struct {
-	id       int64
-	at       float64
-	op       string
-	key, row []value.Value
+	seq, id int64
+	at      float64
 }
 
 // readLog returns a table's entries, oldest first.
@@ -151,15 +149,22 @@ func (s *sheet) readLog() (entries []entry, err error) {
 	if s.file.objects.table(logTable) == nil {
 		return nil, nil
 	}
-	const fixed = 3
-	sql := fmt.Sprintf("SELECT id, at, op, %s FROM %s WHERE tbl = %s ORDER BY seq",
-		list(cellNames(len(s.key)+len(s.layer.Columns)), logTable+".@", ", "), logTable, value.Text(string(s.ID)))
-	var row []value.Value
+	sql := fmt.Sprintf("SELECT seq, id, at FROM %s WHERE tbl = %s ORDER BY seq", logTable, value.Text(string(s.ID)))
 	err = sqlitefile.Each(s.file.conn, sql, func(stmt *sqlite3.Stmt) error {
-		row = lite.AppendRow(row[:0], stmt)
-		cells := kept(row[fixed:])
-		entries = append(entries, entry{row[0].Int(), row[1].Real(), string(row[2].Bytes()), cells[:len(s.key)], cells[len(s.key):]})
+		entries = append(entries, entry{stmt.ColumnInt64(0), stmt.ColumnInt64(1), stmt.ColumnFloat(2)})
 		return nil
 	})
 	return entries, err
+}
+
+// eachEdit passes to visit what each of some entries says. The values are valid only during the call.
+func (s *sheet) eachEdit(entries []entry, visit func(op string, key, values []value.Value) error) error {
+	sql := fmt.Sprintf("SELECT op, %s FROM %s WHERE tbl = %s AND seq BETWEEN %d AND %d ORDER BY seq",
+		list(cellNames(len(s.key)+len(s.layer.Columns)), logTable+".@", ", "), logTable, value.Text(string(s.ID)), entries[0].seq, entries[len(entries)-1].seq)
+	var row []value.Value
+	return sqlitefile.Each(s.file.conn, sql, func(stmt *sqlite3.Stmt) error {
+		row = lite.AppendRow(row[:0], stmt)
+		cells := row[1:]
+		return visit(string(row[0].Bytes()), cells[:len(s.key)], cells[len(s.key):])
+	})
 }

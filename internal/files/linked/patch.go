@@ -14,6 +14,7 @@ import (
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/query/lite"
+	"tabletrail/internal/storage/tree"
 )
 
 // errUnseen means that a row is not as the base and the log say, since a program has switched the triggers off.
@@ -39,8 +40,7 @@ type patcher struct {
 // A lateRow has the values of the layer's columns, and then those of the table's others if it has been there before.
 type lateRow []value.Value
 
-func (r *refresher) patch(ctx context.Context, j job) error {
-	s := j.from
+func (r *refresher) patch(ctx context.Context, s *sheet, changes tree.Changes) error {
 	p := &patcher{
 		sheet: s, quoted: sqltext.Quote(s.name), former: newSpeller(s.Table, s.layer),
 		unique: slices.Concat(uniqueColumns(s.Layout)...), statements: map[string]*sqlite3.Stmt{},
@@ -60,7 +60,7 @@ func (r *refresher) patch(ctx context.Context, j job) error {
 	task := progress.Start(ctx, "refreshing "+s.Name, progress.Rows, 0)
 	defer task.End()
 	before := r.Rows
-	for c, err := range table.DiffByID(j.changes) {
+	for c, err := range table.DiffByID(changes) {
 		if err == nil {
 			err = p.change(c)
 		}
@@ -154,7 +154,7 @@ func (p *patcher) respell(r *row) error {
 	if err != nil {
 		return err
 	}
-	columns := p.differing(r.values, now)
+	columns := p.differing(r.values.values(), now)
 	if len(columns) == 0 {
 		return nil
 	}

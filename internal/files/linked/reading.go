@@ -153,7 +153,7 @@ func (r *reading) findings() (found Findings) {
 		}
 		for _, row := range s.waiting() {
 			if found.Waiting++; found.Waiting <= mostShown {
-				found.Problems = append(found.Problems, fmt.Sprintf("%s, row %s: %v", s.Name, strings.Join(seq.Map(row.key, value.Value.String), ", "), row.problem))
+				found.Problems = append(found.Problems, fmt.Sprintf("%s, row %s: %v", s.Name, strings.Join(seq.Map(row.key.values(), value.Value.String), ", "), row.problem))
 			}
 		}
 		if added := s.added(); len(added) > 0 {

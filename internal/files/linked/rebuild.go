@@ -23,14 +23,14 @@ import (
 // ids, and their cells in the columns that were added to the file.
 
 // sameInFile reports whether a file declares two versions of a table alike.
-func sameInFile(a, b *table.Layout) bool {
-	declared := func(l *table.Layout) table.Schema {
-		s := l.Clone()
+func sameInFile(a, b table.Schema) bool {
+	declared := func(s table.Schema) table.Schema {
+		s = s.Clone()
 		s.Checks = nil
 		s.Indexes = slices.DeleteFunc(s.Indexes, func(index table.Index) bool { return !index.Unique })
 		return s.Clone()
 	}
-	return a == b || reflect.DeepEqual(declared(a), declared(b))
+	return reflect.DeepEqual(declared(a), declared(b))
 }
 
 func (s *sheet) asideName() string { return fmt.Sprintf("trail_old_%x", string(s.ID)) }

@@ -194,9 +194,9 @@ type job struct {
 	changes tree.Changes
 }
 
-// rebuilds reports whether the table has to be made again.
-func (j job) rebuilds() bool {
-	return j.changes == nil || j.from.watcher == nil || j.from.refusal != nil || !sameInFile(j.from.Layout, j.to.Layout)
+// reshapes reports whether the file must declare the table anew.
+func (j job) reshapes() bool {
+	return j.changes == nil || j.from.watcher == nil || j.from.refusal != nil || !sameInFile(j.from.Schema, j.to.Schema)
 }
 
 func (r *refresher) jobs(ctx context.Context, held table.Snapshot) (jobs []job, err error) {
@@ -229,7 +229,7 @@ func (r *refresher) withViews(ctx context.Context, jobs []job) error {
 	if err != nil {
 		return err
 	}
-	isReshaped := slices.ContainsFunc(jobs, job.rebuilds) || !slices.Equal(r.views, r.target.Catalog.Views)
+	isReshaped := slices.ContainsFunc(jobs, job.reshapes) || !slices.Equal(r.views, r.target.Catalog.Views)
 	if !stores && !isReshaped {
 		return r.do(ctx, sqlitefile.Whole{}, jobs)
 	}
@@ -248,16 +248,19 @@ func (r *refresher) withViews(ctx context.Context, jobs []job) error {
 
 func (r *refresher) do(ctx context.Context, whole sqlitefile.Whole, jobs []job) error {
 	for _, j := range jobs {
-		if err := r.prepare(ctx, j); err != nil {
+		if err := r.prepare(ctx, whole, j); err != nil {
 			return err
 		}
 	}
 	for _, j := range jobs {
 		var err error
-		if j.rebuilds() {
+		switch {
+		case !j.reshapes():
+			err = r.patch(ctx, j.from, j.changes)
+		case j.widens(whole):
+			err = r.widen(ctx, whole, j)
+		default:
 			err = r.rebuild(ctx, whole, j)
-		} else {
-			err = r.patch(ctx, j)
 		}
 		if err == nil && j.changes != nil {
 			err = r.noteReplaced(ctx, j)
@@ -270,7 +273,7 @@ func (r *refresher) do(ctx context.Context, whole sqlitefile.Whole, jobs []job) 
 }
 
 // prepare comes before any table is written, since tables may pass their names to each other.
-func (r *refresher) prepare(ctx context.Context, j job) error {
+func (r *refresher) prepare(ctx context.Context, whole sqlitefile.Whole, j job) error {
 	if j.from == nil {
 		return nil
 	}
@@ -279,7 +282,7 @@ func (r *refresher) prepare(ctx context.Context, j job) error {
 			return err
 		}
 	}
-	if j.rebuilds() {
+	if j.reshapes() && !j.widens(whole) {
 		return r.setAside(j.from)
 	}
 	return nil
@@ -303,13 +306,13 @@ func (r *refresher) keepWaiting(j job) error {
 	if len(waiting) == 0 {
 		return nil
 	}
-	if j.rebuilds() {
+	if j.reshapes() {
 		return errWaiting
 	}
 	keys := map[string]bool{}
 	for _, row := range waiting {
-		keys[s.nameOf(row.key)] = true
-		key := row.key
+		key := row.key.values()
+		keys[s.nameOf(key)] = true
 		if row.cells != nil {
 			keys[storedKey+string(row.storedKey)] = true
 			spelled, err := s.spell(row.storedKey, row.cells)
@@ -318,7 +321,7 @@ func (r *refresher) keepWaiting(j job) error {
 			}
 			key = pick(spelled, s.key)
 		}
-		cells := slices.Concat(key, row.values)
+		cells := slices.Concat(key, row.values.values())
 		if err := sqlitefile.Run(r.conn, intoLog(s.Layout, opUpdated, len(cells))+"?"+strings.Repeat(", ?", len(cells)-1), cells...); err != nil {
 			return err
 		}

@@ -17,18 +17,18 @@ type typing struct {
 }
 
 // steady returns the cell that a row's value in a column was first given.
-func (s *seals) steady(r *row, column int, t value.Type, cell value.Value) value.Value {
+func (s *seals) steady(r *row, column int, t value.Type, typed, cell value.Value) value.Value {
 	if t.Kind != value.KindPrivate {
 		return cell
 	}
-	at := typing{r, column, r.values[column].String()}
+	at := typing{r, column, typed.String()}
 	if first, isKnown := s.cells[at]; isKnown {
 		return first
 	}
 	if s.cells == nil {
 		s.cells, s.values = map[typing]value.Value{}, map[string]value.Value{}
 	}
-	s.cells[at], s.values[cell.String()] = cell, r.values[column]
+	s.cells[at], s.values[cell.String()] = cell, typed
 	return cell
 }
 

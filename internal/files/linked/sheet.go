@@ -61,7 +61,7 @@ type row struct {
 	// from is its key in the base, or nil if it is new.
 	from []byte
 	// key is as the file last spelled it. values are nil if the row is gone, and last then has those that it had.
-	key, values, last []value.Value
+	key, values, last packed
 	// rowid is set once the row has been found in the table itself.
 	rowid   int64
 	isFound bool
@@ -112,10 +112,9 @@ func (s *sheet) replay(ctx context.Context, records []record) error {
 		if s.fresh = lastIDs(stage); s.fresh == nil {
 			continue
 		}
-		for _, e := range stage {
-			if err := cmp.Or(s.play(ctx, e), ctx.Err()); err != nil {
-				return err
-			}
+		err := s.eachEdit(stage, func(op string, key, values []value.Value) error { return s.play(ctx, op, key, values) })
+		if err != nil {
+			return err
 		}
 		if err := s.settle(ctx, table.DerivedBirth(binary.AppendVarint(nil, stage[0].id))); err != nil {
 			return err
@@ -124,18 +123,18 @@ func (s *sheet) replay(ctx context.Context, records []record) error {
 	return nil
 }
 
-func (s *sheet) play(ctx context.Context, e entry) error {
-	name := s.nameOf(e.key)
-	r, err := s.rowAt(name, e.key)
+func (s *sheet) play(ctx context.Context, op string, was, values []value.Value) error {
+	name := s.nameOf(was)
+	r, err := s.rowAt(name, was)
 	switch {
-	case err != nil || e.op == opAtRisk:
+	case err != nil || op == opAtRisk:
 		return err
-	case e.op == opDeleted:
+	case op == opDeleted:
 		s.set(r, nil)
 		return nil
 	}
 	s.adds = s.adds || r.values == nil
-	key := pick(e.row, s.key)
+	key := pick(values, s.key)
 	to := s.nameOf(key)
 	if to == name && r.values == nil && slices.ContainsFunc(key, value.Value.IsNull) { // a trigger may be about to give it a key
 		return nil
@@ -146,14 +145,14 @@ func (s *sheet) play(ctx context.Context, e entry) error {
 			return err
 		}
 		s.set(other, nil)
-		s.rows[name], s.rows[to] = &row{key: e.key}, r
-	} else if (e.op == opInserted || r.values == nil) && !s.isPasted(ctx, r, e.row) {
+		s.rows[name], s.rows[to] = &row{key: pack(was)}, r
+	} else if (op == opInserted || r.values == nil) && !s.isPasted(ctx, r, values) {
 		s.set(r, nil)
 		r = &row{}
 		s.rows[name] = r
 	}
-	r.key = key
-	s.set(r, e.row)
+	r.key = pack(key)
+	s.set(r, pack(values))
 	return nil
 }
 
@@ -163,11 +162,11 @@ func (s *sheet) isPasted(ctx context.Context, r *row, values []value.Value) bool
 	if s.Keyless() || r.values == nil && r.last == nil {
 		return true
 	}
-	cellsOf := func(values []value.Value) []byte {
+	cellsOf := func(values packed) []byte {
 		_, cells, _ := s.encode(ctx, &row{from: r.from, values: values}) // what can't be read equals nothing
 		return cells
 	}
-	now := cellsOf(values)
+	now := cellsOf(pack(values))
 	base, _, _ := s.finder.Get(r.from) // which rowAt has read before
 	return now != nil && (table.SameCells(now, base) || table.SameCells(now, cellsOf(r.values)) || table.SameCells(now, cellsOf(r.last)))
 }
@@ -177,7 +176,7 @@ func (s *sheet) rowAt(name string, key []value.Value) (*row, error) {
 	if r := s.rows[name]; r != nil {
 		return r, nil
 	}
-	r := &row{key: key}
+	r := &row{key: pack(key)}
 	s.rows[name] = r
 	stored, cells, err := s.inBase(name)
 	if cells == nil {
@@ -187,11 +186,11 @@ func (s *sheet) rowAt(name string, key []value.Value) (*row, error) {
 	r.cells = cells
 	r.id = table.IDOf(stored, cells)
 	spelled, err := s.spell(stored, cells)
-	r.values = kept(spelled)
+	r.values = pack(spelled)
 	return r, err
 }
 
-func (s *sheet) set(r *row, values []value.Value) {
+func (s *sheet) set(r *row, values packed) {
 	if values == nil && r.values != nil {
 		r.last = r.values
 	}

@@ -2,6 +2,7 @@ package linked
 
 import (
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/ncruces/go-sqlite3"
@@ -57,6 +58,20 @@ func query(stmt *sqlite3.Stmt, args []value.Value, visit func([]value.Value) err
 
 // kept returns a copy of a row that shares no memory with it.
 func kept(row []value.Value) []value.Value { return seq.Map(row, value.Value.Clone) }
+
+// A packed row takes a fraction of the memory of its values. Equal values give equal bytes. Nil is no row.
+type packed []byte
+
+func pack(row []value.Value) packed {
+	return slices.Clone(value.AppendCells(make([]byte, 0, 256), row))
+}
+
+func (p packed) values() (row []value.Value) {
+	for len(p) > 0 {
+		row, p = value.DecodeCells(row, p, 1, new([]byte))
+	}
+	return row
+}
 
 // same reports whether SQLite holds two values alike.
 func same(a, b value.Value) bool { return a.Class() == b.Class() && a.Equal(b) }

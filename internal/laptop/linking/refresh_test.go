@@ -38,7 +38,7 @@ func TestARefreshWritesWhatChanged(t *testing.T) {
 	inBoth(t, func(o *office) {
 		o.ana.Commit("INSERT INTO sites (id, name, basin) SELECT value, 'site ' || value, 'Gila' FROM generate_series(10, 20000)")
 		before := must.Get(os.ReadFile(o.path))
-		o.ana.Commit("UPDATE sites SET basin = 'Salt' WHERE id % 5000 = 0")
+		o.ana.Commit("ALTER TABLE sites ADD COLUMN crew TEXT DEFAULT 'A'; UPDATE sites SET basin = 'Salt' WHERE id % 5000 = 0")
 		const pageSize = 4096
 		after, changed := must.Get(os.ReadFile(o.path)), 0
 		for at := 0; at < len(after); at += pageSize {
@@ -47,7 +47,7 @@ func TestARefreshWritesWhatChanged(t *testing.T) {
 			}
 		}
 		o.wantTold("rows written: 4)")
-		if changed > 12 {
+		if changed > 20 {
 			o.Fatalf("%d pages of %d changed", changed, len(after)/pageSize)
 		}
 	})
@@ -163,7 +163,8 @@ func TestTheFileFollowsTheSchema(t *testing.T) {
 		o.edit("CREATE INDEX mine ON visits (seen)")
 		for _, change := range []string{
 			"ALTER TABLE visits ADD COLUMN crew TEXT DEFAULT 'A'",
-			"ALTER TABLE visits ADD COLUMN boat TEXT",
+			"ALTER TABLE visits ADD COLUMN boat TEXT; ALTER TABLE notes ADD COLUMN day DATE DEFAULT '2026-01-01'; UPDATE notes SET day = NULL WHERE n > 1",
+			"ALTER TABLE visits ADD COLUMN code UUID DEFAULT (uuid())",
 			"ALTER TABLE sites RENAME COLUMN id TO number",
 			"ALTER TABLE sites RENAME TO stations",
 			"CREATE TABLE sites (code UUID PRIMARY KEY DEFAULT (uuid()), lon REAL, lat REAL, tag TEXT UNIQUE); INSERT INTO sites (lon, lat) VALUES (1, 2)",

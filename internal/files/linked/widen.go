@@ -1,0 +1,45 @@
+package linked
+
+import (
+	"context"
+	"slices"
+
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/files/sqlitefile"
+	"tabletrail/internal/storage/tree"
+)
+
+// widens reports whether a table has only gained columns, which the file can be given in place.
+func (j job) widens(whole sqlitefile.Whole) bool {
+	s := j.from
+	if j.changes == nil || s.watcher == nil || s.refusal != nil || len(j.to.Columns) <= len(s.Columns) {
+		return false
+	}
+	narrow := j.to.Schema
+	narrow.Columns = narrow.Columns[:len(s.Columns)]
+	isTaken := func(c table.Column) bool { return hasName(s.present, c.Name) }
+	isAsWritten := s.name == s.Name && slices.Equal(s.names, s.layer.Columns)
+	return isAsWritten && sameInFile(s.Schema, narrow) && !slices.ContainsFunc(j.to.Columns[len(s.Columns):], isTaken) && whole.CanWiden(s.layer, j.at)
+}
+
+func (r *refresher) widen(ctx context.Context, whole sqlitefile.Whole, j job) error {
+	err := r.patch(ctx, j.from, tree.Diff(j.to.Rows, j.to.Rows))
+	for i := 0; i < len(events) && err == nil; i++ {
+		err = r.conn.Exec("DROP TRIGGER " + triggerName(j.to.Layout, events[i]))
+	}
+	if err != nil {
+		return err
+	}
+	layer, err := whole.Widen(r.conn, j.from.layer, j.at)
+	if err != nil {
+		return err
+	}
+	wide := &sheet{
+		Table: j.to, place: j.from.place, file: r.File, layer: layer, key: keyColumns(j.to.Layout), speller: newSpeller(j.to, layer),
+		names: layer.Columns, present: j.from.present,
+	}
+	if err := r.patch(ctx, wide, j.changes); err != nil {
+		return err
+	}
+	return watch(r.conn, j.to.Layout, layer)
+}
