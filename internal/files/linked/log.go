@@ -107,18 +107,42 @@ func triggerBodies(l *table.Layout, columns []string) map[string]string {
 	return bodies
 }
 
+// hasLog reports whether the log is there, and no program has written it again without its defaults.
+func (all objects) hasLog() bool {
+	log := all.table(logTable)
+	return log != nil && strings.Contains(log.sql, "random()")
+}
+
+// fitLog gives the log enough columns for a table.
+func fitLog(conn *sqlite3.Conn, l *table.Layout, layer *sqlitefile.Layer) error {
+	present, err := columnsOf(conn, logTable)
+	for _, cell := range cellNames(len(keyColumns(l)) + len(layer.Columns)) {
+		if err == nil && !slices.Contains(present, cell) {
+			err = conn.Exec("ALTER TABLE " + logTable + " ADD COLUMN " + cell)
+		}
+	}
+	return err
+}
+
+// emptyLog also stops the recording.
+func (r *refresher) emptyLog() error {
+	empty := "DELETE FROM " + logTable
+	if !r.objects.hasLog() {
+		empty = "DROP TABLE IF EXISTS " + logTable + ";" + createLog
+	}
+	err := r.conn.Exec(empty + ";" + createReplaced + "; UPDATE " + headerTable + " SET recording = 0")
+	for i := 0; i < len(r.sheets) && err == nil; i++ {
+		err = fitLog(r.conn, r.sheets[i].Layout, r.sheets[i].layer)
+	}
+	return err
+}
+
 // watch gives a table that has just been written its triggers.
 func watch(conn *sqlite3.Conn, l *table.Layout, layer *sqlitefile.Layer) error {
-	present, err := columnsOf(conn, logTable)
-	if err != nil {
+	if err := fitLog(conn, l, layer); err != nil {
 		return err
 	}
 	var statements []string
-	for _, cell := range cellNames(len(keyColumns(l)) + len(layer.Columns)) {
-		if !slices.Contains(present, cell) {
-			statements = append(statements, "ALTER TABLE "+logTable+" ADD COLUMN "+cell)
-		}
-	}
 	bodies := triggerBodies(l, layer.Columns)
 	for _, event := range events {
 		when := event
@@ -146,7 +170,7 @@ type entry struct {
 
 // readLog returns a table's entries, oldest first.
 func (s *sheet) readLog() (entries []entry, err error) {
-	if s.file.objects.table(logTable) == nil {
+	if !s.file.objects.hasLog() {
 		return nil, nil
 	}
 	sql := fmt.Sprintf("SELECT seq, id, at FROM %s WHERE tbl = %s ORDER BY seq", logTable, value.Text(string(s.ID)))

@@ -106,7 +106,7 @@ func (r *refresher) plan(ctx context.Context, db *repo.Repo) (isDue bool, err er
 
 // isIdle reports whether nothing has happened to the file or to the branch.
 func (r *refresher) isIdle(head table.Snapshot) (isIdle bool, err error) {
-	if r.Commit != r.next.Commit || r.Data != r.next.Data || r.Branch != r.next.Branch || r.Reloaded || r.objects.table(logTable) == nil {
+	if r.Commit != r.next.Commit || r.Data != r.next.Data || r.Branch != r.next.Branch || r.Reloaded || !r.objects.hasLog() {
 		return false, nil
 	}
 	for _, t := range Tables(head) {
@@ -163,8 +163,7 @@ func (r *refresher) lock() error {
 var ErrOvertaken = errors.New("another program keeps writing to it")
 
 func (r *refresher) write(ctx context.Context) error {
-	err := r.conn.Exec(createLog + ";" + createReplaced + "; DELETE FROM " + logTable + "; UPDATE " + headerTable + " SET recording = 0")
-	if err != nil {
+	if err := r.emptyLog(); err != nil {
 		return err
 	}
 	held, err := r.tables(func(s *sheet) tree.Tree { return s.held })

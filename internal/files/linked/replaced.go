@@ -24,7 +24,7 @@ import (
 const (
 	replacedTable  = "trail_replaced"
 	replacedIndex  = replacedTable + "_tables"
-	createReplaced = "CREATE TABLE IF NOT EXISTS " + replacedTable + " (id INTEGER PRIMARY KEY, at INTEGER, tbl TEXT, spots BLOB)"
+	createReplaced = "CREATE TABLE IF NOT EXISTS " + replacedTable + " (at INTEGER, tbl TEXT, spots BLOB)"
 	// memory is how long a spot is remembered once no editor has the file open.
 	memory = 30 * 24 * time.Hour
 	// mostSpots is how many go in one row.
@@ -124,7 +124,7 @@ func (s *sheet) recall() (map[int64][]spot, error) {
 	if s.file.objects.table(replacedTable) == nil {
 		return all, nil
 	}
-	return all, sqlitefile.Each(s.file.conn, "SELECT id, spots FROM "+replacedTable+" WHERE tbl = "+value.Text(string(s.ID)).String(), func(stmt *sqlite3.Stmt) error {
+	return all, sqlitefile.Each(s.file.conn, "SELECT _rowid_, spots FROM "+replacedTable+" WHERE tbl = "+value.Text(string(s.ID)).String(), func(stmt *sqlite3.Stmt) error {
 		var spots []spot
 		for packed := stmt.ColumnRawBlob(1); len(packed) >= 8; packed = packed[8:] {
 			spots = append(spots, spot(binary.LittleEndian.Uint64(packed)))
@@ -150,7 +150,7 @@ func (s *sheet) forgetEdited(ctx context.Context) error {
 	all, err := s.recall()
 	for id, spots := range all {
 		if left := slices.DeleteFunc(spots, spotSet(edited).has); len(left) < len(spots) && err == nil {
-			err = sqlitefile.Run(s.file.conn, "UPDATE "+replacedTable+" SET spots = ? WHERE id = ?", packSpots(left), value.Int(id))
+			err = sqlitefile.Run(s.file.conn, "UPDATE "+replacedTable+" SET spots = ? WHERE _rowid_ = ?", packSpots(left), value.Int(id))
 		}
 	}
 	return err

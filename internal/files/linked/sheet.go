@@ -80,7 +80,7 @@ func refuse(format string, args ...any) error { return refusal{fmt.Errorf(format
 
 // read works out the sheet's edits.
 func (s *sheet) read(ctx context.Context, records []record) error {
-	s.isComplete = s.name == "" || s.watcher != nil && s.print == s.file.Tables[s.ID].Print
+	s.isComplete = s.name == "" || s.watcher != nil && s.file.objects.hasLog() && s.print == s.file.Tables[s.ID].Print
 	s.held, s.taken = s.Rows, s.Rows
 	s.unlogged = s.env.Trees.Open(chunk.Hash{}).Edit()
 	err := s.replay(ctx, records)
@@ -266,7 +266,7 @@ func (s *sheet) account(ctx context.Context, logged tree.Tree, records []record)
 	if err != nil {
 		return err
 	}
-	lostLog := s.file.objects.table(logTable) == nil && slices.ContainsFunc(records, func(r record) bool { return r.ids != nil })
+	lostLog := !s.file.objects.hasLog() && slices.ContainsFunc(records, func(r record) bool { return r.ids != nil })
 	for c, err := range tree.Diff(logged, s.held) {
 		if err != nil {
 			return err

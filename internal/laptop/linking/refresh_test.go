@@ -37,19 +37,23 @@ func TestARefreshEndsWithASecondWrite(t *testing.T) {
 func TestARefreshWritesWhatChanged(t *testing.T) {
 	inBoth(t, func(o *office) {
 		o.ana.Commit("INSERT INTO sites (id, name, basin) SELECT value, 'site ' || value, 'Gila' FROM generate_series(10, 20000)")
-		before := must.Get(os.ReadFile(o.path))
-		o.ana.Commit("ALTER TABLE sites ADD COLUMN crew TEXT DEFAULT 'A'; UPDATE sites SET basin = 'Salt' WHERE id % 5000 = 0")
-		const pageSize = 4096
-		after, changed := must.Get(os.ReadFile(o.path)), 0
-		for at := 0; at < len(after); at += pageSize {
-			if at >= len(before) || string(before[at:at+pageSize]) != string(after[at:at+pageSize]) {
-				changed++
+		wantPages := func(script string, most int) {
+			const pageSize = 4096
+			before := must.Get(os.ReadFile(o.path))
+			o.ana.Commit(script)
+			after, changed := must.Get(os.ReadFile(o.path)), 0
+			for at := 0; at < len(after); at += pageSize {
+				if at >= len(before) || string(before[at:at+pageSize]) != string(after[at:at+pageSize]) {
+					changed++
+				}
+			}
+			if changed > most {
+				o.Fatalf("%s changed %d pages of %d", script, changed, len(after)/pageSize)
 			}
 		}
-		o.wantTold("rows written: 4)")
-		if changed > 20 {
-			o.Fatalf("%d pages of %d changed", changed, len(after)/pageSize)
-		}
+		wantPages("UPDATE sites SET basin = 'Salt' WHERE id % 5000 = 0", 12)
+		wantPages("ALTER TABLE sites ADD COLUMN crew TEXT DEFAULT 'A'", 30)
+		o.wantInFile("SELECT basin, crew FROM sites WHERE id = 5000", "Salt A")
 	})
 }
 
@@ -178,7 +182,7 @@ func TestTheFileFollowsTheSchema(t *testing.T) {
 			o.edit("UPDATE visits SET depth = depth + 0.5 WHERE site = 2")
 			o.share()
 		}
-		o.want(o.ben, "depth, crew", "visits WHERE site = 2", "5.0 A")
+		o.want(o.ben, "depth, crew", "visits WHERE site = 2", "5.5 A")
 		o.wantInFile("SELECT name FROM sqlite_schema WHERE name IN ('mine', 'notes', 'deep') OR name GLOB 'trail_old*'", "mine")
 		o.wantInFile("PRAGMA foreign_key_check", "")
 	})

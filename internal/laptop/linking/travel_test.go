@@ -121,3 +121,21 @@ func TestAPartClashesWithWhatItLacks(t *testing.T) {
 		t.Fatal("the file has a trace of a row that has left it")
 	}
 }
+
+func TestEditsThatAreHeldAreNotTakenAgain(t *testing.T) {
+	inBoth(t, func(o *office) {
+		o.edit("UPDATE sites SET basin = 'Verde'; INSERT INTO notes (note) VALUES ('new');" + rewrite("visits", "SELECT site, day, 4 AS depth FROM visits"))
+		away := o.copyOf(o.path)
+		o.ben.Exec("UPDATE sites SET basin = 'Agua' WHERE id = 1; UPDATE visits SET depth = 5 WHERE site = 1")
+		o.ben.Sync()
+		o.ana.WantHeld(2)
+		o.share()
+		if done := o.importAll(o.ben, away); done.Rows+done.Conflicts > 0 {
+			o.Fatalf("%+v", done)
+		}
+		must.Get(o.ana.DB.Review(o.Context(), tabletrail.ReviewOptions{}))
+		o.settle(o.ana, `cell sites [1] basin, cell visits [1,"2026-03-01"] depth`, "theirs")
+		o.share()
+		o.wantInFile("SELECT DISTINCT basin, depth FROM sites JOIN visits ON id = site", "Verde 4.0")
+	})
+}

@@ -84,3 +84,14 @@ func TestTriggersThatWereDroppedAndPutBackAreNoticed(t *testing.T) {
 		o.want(o.ben, "depth", "visits", "7.0, 7.0, 7.0")
 	})
 }
+
+func TestALogThatWasRewrittenIsMadeAgain(t *testing.T) {
+	inBoth(t, func(o *office) {
+		o.edit(rewrite("trail_edits", "SELECT * FROM trail_edits"))
+		for _, depth := range []string{"7.0", "8.0"} {
+			o.edit("UPDATE visits SET depth = " + depth)
+			o.share()
+			o.want(o.ben, "depth", "visits WHERE site = 1", depth)
+		}
+	})
+}
