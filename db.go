@@ -75,7 +75,7 @@ func opened(r *repo.Repo, err error) (*DB, error) {
 
 // Init makes an empty database in dir, which is made too if need be, and opens it.
 func Init(ctx context.Context, dir string) (*DB, error) {
-	if full, err := filepath.Abs(dir); err == nil && dial.Try(ctx, repo.Remote{URL: full}, Key{}) == nil {
+	if full, err := filepath.Abs(dir); err == nil && isHost(ctx, full) {
 		return nil, fmt.Errorf("%s is where a survey is shared, and a database there would stop everybody from joining: choose another folder", dir)
 	}
 	who, err := repo.Sign(nil)
@@ -139,6 +139,11 @@ func (db *DB) sign(w *repo.Work) (repo.Authorship, error) {
 	return who, err
 }
 
+func isHost(ctx context.Context, folder string) bool {
+	err := dial.Visitor{}.Try(ctx, repo.Remote{URL: folder}, Key{})
+	return err == nil || errors.Is(err, ErrNoHostKey)
+}
+
 // CloneOptions say where else a clone can look. The zero value is ready to use.
 type CloneOptions struct {
 	// Endpoint is the URL of an S3 host other than AWS, or several with commas between.
@@ -154,7 +159,7 @@ func Clone(ctx context.Context, url, dir string, o CloneOptions) (*DB, error) {
 	if err != nil {
 		return nil, err
 	}
-	return opened(hosts.Clone(ctx, stored, dir, o.Seed, nil, repoOptions()))
+	return opened(hosts.Clone(ctx, stored, dir, o.Seed, hosts.Newcomer{}, repoOptions()))
 }
 
 // UpgradeNote says what opening the database has changed that its user must know, or is empty. It is among the News too.

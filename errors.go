@@ -15,6 +15,7 @@ import (
 	"tabletrail/internal/laptop/hosts"
 	"tabletrail/internal/members"
 	"tabletrail/internal/remote"
+	"tabletrail/internal/remote/crypt"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/remote/land"
 	"tabletrail/internal/remote/ship"
@@ -84,6 +85,10 @@ var (
 	ErrWhichHome = remote.ErrWhichHome
 	// ErrClosed means that the remote is a copy of the survey's home or a former one, which can only be read.
 	ErrClosed = remote.ErrClosed
+	// ErrNoHostKey means that the host is encrypted with a key that this laptop can't get. Nothing was changed there.
+	ErrNoHostKey = crypt.ErrNoKey
+	// ErrNotEncrypted means that a host was refused, since it is plain and the survey is encrypted.
+	ErrNotEncrypted = crypt.ErrPlain
 	// ErrHostDamaged means that a file on the host is damaged. RecoverRemote mends what it can.
 	ErrHostDamaged = format.ErrDamaged
 	// ErrFileNotSent means that no host has the bytes of a FILE cell yet.

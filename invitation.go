@@ -30,6 +30,8 @@ type Invitation struct {
 	First string `json:"first,omitempty"`
 	// Spare says that [DB.AddReader] wrote it, so that its Pass also reads private columns.
 	Spare bool `json:"spare,omitempty"`
+	// HostKeys open the survey's hosts, if those are encrypted.
+	HostKeys Pass `json:"host_keys,omitempty"`
 }
 
 // A Pass is the secret of an invitation. It is never printed.

@@ -35,6 +35,8 @@ type Remote struct {
 	Rewound bool
 	// Home and Carrier say what it is to the survey. Neither is set until it has been reached.
 	Home, Carrier bool
+	// Encrypted means that it is so, or will be if it turns out to be empty.
+	Encrypted bool
 }
 
 // Remotes returns the remotes in order of name. Unlike State, it also works on a clone that was cut short.
@@ -54,7 +56,7 @@ func remotesOf(notes *repo.Metadata) []Remote {
 		stored := notes.Remotes[name]
 		return Remote{
 			Name: name, URL: stored.URL, Endpoint: stored.Endpoint, HasKey: stored.Key != "", Reached: !stored.Branches.IsZero(),
-			Rewound: stored.Rewound, Home: stored.Role == repo.Home, Carrier: stored.Role == repo.Carrier,
+			Rewound: stored.Rewound, Home: stored.Role == repo.Home, Carrier: stored.Role == repo.Carrier, Encrypted: notes.IsEncrypted(name),
 		}
 	})
 }
@@ -105,7 +107,13 @@ func (db *DB) ChangeRemote(ctx context.Context, name string, change RemoteChange
 // AddRemoteWithKey is AddRemote for a bucket whose key is to be kept in this user's own settings folder. The host must take it,
 // unless it is zero.
 func (db *DB) AddRemoteWithKey(ctx context.Context, name, url, endpoint string, key Key) error {
-	return hosts.AddRemoteWithKey(ctx, db.laptop, name, url, endpoint, key)
+	return hosts.AddRemoteWithKey(ctx, db.laptop, name, url, endpoint, key, false)
+}
+
+// AddEncryptedRemote is AddRemoteWithKey for a host that is to be encrypted, so that only invited laptops can read it. It
+// must be empty, or encrypted already. Every host that the survey gets afterwards is encrypted too.
+func (db *DB) AddEncryptedRemote(ctx context.Context, name, url, endpoint string, key Key) error {
+	return hosts.AddRemoteWithKey(ctx, db.laptop, name, url, endpoint, key, true)
 }
 
 // A survey has one home, the host that applies its rules. Every other remote is a carrier, such as a crew's stick. A

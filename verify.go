@@ -11,6 +11,7 @@ import (
 	"tabletrail/internal/laptop/attached"
 	"tabletrail/internal/laptop/repair"
 	"tabletrail/internal/remote"
+	"tabletrail/internal/remote/crypt"
 	"tabletrail/internal/remote/dial"
 	"tabletrail/internal/remote/ship"
 	"tabletrail/internal/remote/upkeep"
@@ -83,7 +84,12 @@ func (db *DB) VerifyRemote(ctx context.Context, name string, repair bool) (*Remo
 	var found upkeep.Verified
 	err := db.laptop.OnRemoteOrHome(ctx, name, func(client *remote.Client) (err error) {
 		name = client.Name
-		found, err = upkeep.Verify(ctx, client, repair)
+		if found, err = upkeep.Verify(ctx, client, repair); err != nil {
+			return err
+		}
+		damage, repaired, err := crypt.CheckKeyFile(ctx, client, repair)
+		found.Damage = append(found.Damage, damage...)
+		found.Repaired = append(found.Repaired, repaired...)
 		return err
 	})
 	if err != nil {
@@ -192,6 +198,12 @@ func (db *DB) RecoverRemote(ctx context.Context, name string) (*Recovery, error)
 	if err != nil {
 		return nil, err
 	}
+	damage, repaired, err := crypt.CheckKeyFile(ctx, client, true)
+	if err != nil {
+		return nil, err
+	}
+	done.Damage = append(done.Damage, damage...)
+	done.Repaired = append(done.Repaired, repaired...)
 	lost := seq.Map(done.Lost, func(c upkeep.LostCommit) LostCommit {
 		return LostCommit{Hash: hashOf(c.Hash), Record: c.Record, Refs: c.Refs, Gone: c.Gone, Author: c.Author, Time: c.Time, Message: c.Message}
 	})

@@ -65,10 +65,7 @@ func ListsEarly(b Bucket) bool {
 
 // retrierOf returns the bucket from Retry that b is, or that its method Unwrap leads to, or nil.
 func retrierOf(b Bucket) *retrier {
-	if wrapper, ok := b.(interface{ Unwrap() Bucket }); ok {
-		return retrierOf(wrapper.Unwrap())
-	}
-	r, _ := b.(*retrier)
+	r, _ := As[*retrier](b)
 	return r
 }
 

@@ -27,7 +27,7 @@ func (a *app) listRemotes(_ context.Context, db *tabletrail.DB, _ []string) erro
 	if err != nil {
 		return err
 	}
-	var lines []string
+	var lines, encrypted []string
 	var home *string
 	urls := map[string]string{}
 	for _, remote := range remotes {
@@ -39,12 +39,20 @@ func (a *app) listRemotes(_ context.Context, db *tabletrail.DB, _ []string) erro
 		if remote.Carrier {
 			line += "\t(carrier)"
 		}
+		if remote.Encrypted {
+			line += "\t(encrypted)"
+			encrypted = append(encrypted, remote.Name)
+		}
 		lines = append(lines, line)
 	}
 	if len(lines) == 0 {
 		lines = []string{"no remotes"}
 	}
-	return a.report(map[string]any{"remotes": urls, "home": home}, "%s", strings.Join(lines, "\n"))
+	listed := map[string]any{"remotes": urls, "home": home}
+	if len(encrypted) > 0 {
+		listed["encrypted"] = encrypted
+	}
+	return a.report(listed, "%s", strings.Join(lines, "\n"))
 }
 
 func (a *app) remoteHomeCommand() *cobra.Command {
@@ -71,15 +79,20 @@ Once the rules name curators, only they move the home.`,
 func (a *app) remoteAddCommand() *cobra.Command {
 	var endpoint string
 	var key tabletrail.Key
+	var encrypt bool
 	cmd := &cobra.Command{
 		Use:     "add NAME URL",
 		Short:   "Add a host: s3://BUCKET/PREFIX, gs://, az:// or a folder",
 		Example: "  tabletrail remote add origin s3://surveys/rivers --endpoint https://s3.example.org",
 		Args:    cobra.ExactArgs(2),
 		RunE: a.inDB(func(ctx context.Context, db *tabletrail.DB, args []string) error {
+			add := db.AddRemoteWithKey
+			if encrypt {
+				add = db.AddEncryptedRemote
+			}
 			key, err := a.readKey(ctx, key)
 			if err == nil {
-				err = db.AddRemoteWithKey(ctx, args[0], args[1], endpoint, key)
+				err = add(ctx, args[0], args[1], endpoint, key)
 			}
 			if err != nil {
 				return err
@@ -88,6 +101,7 @@ func (a *app) remoteAddCommand() *cobra.Command {
 		}),
 	}
 	cmd.Flags().StringVar(&endpoint, "endpoint", "", "the `URL` of an S3 host other than AWS, or several with commas between")
+	cmd.Flags().BoolVar(&encrypt, "encrypt", false, "encrypt this empty host and every later one, so that only invited laptops can read them")
 	addKeyFlags(cmd, &key)
 	return cmd
 }

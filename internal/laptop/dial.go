@@ -101,7 +101,7 @@ func (l *Laptop) answersInPlaceOf(ctx context.Context, one, other repo.Remote) (
 	var m *format.Manifest
 	key, err := dial.KeyOf(other)
 	if err == nil {
-		m, err = dial.PeekAgain(ctx, other, key)
+		m, err = dial.Visitor{Repo: l.Repo}.PeekAgain(ctx, other, key)
 	}
 	return err == nil && m.Holds(wanted) && !m.Holds(own), ctx.Err() // the command itself meets any other error
 }

@@ -48,7 +48,8 @@ type Row struct {
 	Name    string
 	Kind    Kind
 	Revoked bool
-	// Invitation is the one that the laptop used up, and Proof is that key's signature of this row.
+	// Invitation is the one that the laptop used up, and Proof is that key's signature of this row. An invitation's own
+	// row has in Proof the id of the host key that it carries, if any.
 	Invitation signature.Key
 	Proof      []byte
 }
@@ -91,6 +92,8 @@ func (row Row) values() []value.Value {
 	}
 	if row.Invitation != "" {
 		values[5] = value.Text(string(row.Invitation))
+	}
+	if row.Invitation != "" || len(row.Proof) > 0 {
 		values[6] = value.Blob(row.Proof)
 	}
 	return values

@@ -18,7 +18,7 @@ func (client *Client) forward(ctx context.Context, m *format.Manifest, home form
 		return nil
 	}
 	data := home.Encode()
-	return client.Bucket.Put(ctx, format.NamingName(data), data)
+	return client.Bucket.Put(bucket.Public(ctx), format.NamingName(data), data)
 }
 
 func wasHomeBefore(m *format.Manifest, home format.Home) bool {

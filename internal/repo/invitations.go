@@ -139,6 +139,15 @@ func (w *Work) mayUseUp(ctx context.Context, row members.Row, isUnknown bool) (b
 	return err == nil && !isRevoked && (!isUnknown || person.CheckJoin(row) == nil), err
 }
 
+// FirstCommit returns the commit with which the current branch began.
+func (w *Work) FirstCommit() (c *history.Commit, err error) {
+	c = w.Head
+	for err == nil && len(c.Parents) > 0 {
+		c, err = w.Repo.Graph.Load(c.Parents[0])
+	}
+	return c, err
+}
+
 // sharedHeads is the graph's SharedHeads.
 func (r *Repo) sharedHeads() (*history.Commit, []*history.Commit, error) {
 	n, err := r.Metadata()

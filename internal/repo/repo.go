@@ -274,6 +274,12 @@ func (r *Repo) CacheMetadata(change func(*Metadata) error) error {
 	return r.updateCache(func(s *State) error { return change(&s.Metadata) })
 }
 
+// IsUnfinished reports whether the database is a clone that has no branch yet.
+func (r *Repo) IsUnfinished() bool {
+	s, err := r.state()
+	return err == nil && s.Branch == ""
+}
+
 // IsEarlierFormat reports whether the next change will convert the database.
 func (r *Repo) IsEarlierFormat() bool {
 	s, err := r.state()

@@ -63,6 +63,8 @@ type Metadata struct {
 	Signers []string `json:"signers,omitempty"`
 	// Owed is the tree of the files that this laptop must send: see Debt.
 	Owed chunk.Hash `json:"owed,omitzero"`
+	// Encrypted is set for good once the survey's home is known to be encrypted.
+	Encrypted bool `json:"encrypted,omitempty"`
 
 	store chunk.Store
 }
@@ -75,6 +77,8 @@ type Remote struct {
 	Key string `json:"key,omitempty"`
 	// Unchosen says that an invitation named the endpoint, so that no token of the user's own goes there.
 	Unchosen bool `json:"unchosen,omitempty"`
+	// Encrypted says that it was asked or found to be so. The laptop then takes no plain manifest from it.
+	Encrypted bool `json:"encrypted,omitempty"`
 	// Branches and Tags are the history.Refs that the host had when it was last fetched from.
 	Branches chunk.Hash `json:"branches,omitzero"`
 	Tags     chunk.Hash `json:"tags,omitzero"`
@@ -143,6 +147,7 @@ func loadState(store chunk.Store, root chunk.Hash) (*State, error) {
 
 func (s *State) save() (chunk.Hash, error) {
 	s.Format = stateFormat
+	s.Encrypted = s.Encrypted || s.HasEncryptedHome()
 	refs := []chunk.Hash{s.Committed, s.Working, s.Merge, s.Facts, s.FactsBeforeMerge, s.Branches, s.Tags, s.Unsent.Newest, s.History, s.Signatures, s.Heard, s.Owed}
 	for _, stamp := range s.Indexes {
 		refs = append(refs, stamp.Roots()...)

@@ -70,7 +70,7 @@ interface PageStatus {
   by_itself: boolean; watch_problem: string; emptied: boolean; reasons: string;
   start?: { surveys: Survey[]; copying: string; problem: string };
 }
-interface Place { name: string; url: string; endpoint: string; home: boolean; carrier: boolean; reached: boolean; has_key: boolean }
+interface Place { name: string; url: string; endpoint: string; home: boolean; carrier: boolean; reached: boolean; has_key: boolean; encrypted: boolean }
 interface HostAddress { remote: string; endpoint: string; keyID: string; secret: string }
 interface RowCounts { added: number; changed: number; deleted: number }
 interface Survey { name: string; folder: string }
@@ -139,7 +139,7 @@ interface Calls {
   "await-end": [{}, {}];
   "laptop-key": [{}, string];
   sign: [{ name: string; email: string }, {}];
-  connect: [HostAddress, {}];
+  connect: [HostAddress & { encrypt: boolean }, {}];
   "add-place": [HostAddress & { name: string }, {}];
   "forget-place": [{ name: string }, {}];
   "name-home": [{ name: string }, {}];

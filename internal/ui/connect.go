@@ -30,7 +30,11 @@ func acceptInvitation(ctx context.Context, db *tabletrail.DB, in struct{ Invitat
 }
 
 // An address is where a host is, with a key to it if one was typed.
-type address struct{ Remote, Endpoint, KeyID, Secret string }
+type address struct {
+	Remote, Endpoint, KeyID, Secret string
+	// Encrypt is for a new host.
+	Encrypt bool
+}
 
 func (a address) key() tabletrail.Key {
 	return tabletrail.Key{ID: strings.TrimSpace(a.KeyID), Secret: strings.TrimSpace(a.Secret)}
@@ -40,6 +44,9 @@ func (a address) addAs(ctx context.Context, db *tabletrail.DB, name string) erro
 	url := unquoted(a.Remote)
 	if err := tabletrail.RequireAbsolute(url); err != nil {
 		return err
+	}
+	if a.Encrypt {
+		return db.AddEncryptedRemote(ctx, name, url, a.Endpoint, a.key())
 	}
 	if a.key() == (tabletrail.Key{}) {
 		return db.AddRemote(ctx, name, url, a.Endpoint)

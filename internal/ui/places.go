@@ -13,19 +13,22 @@ import (
 
 // A place is a remote: the survey's home, or a carrier such as a crew's stick. It is neither until it has been reached.
 type place struct {
-	Name     string `json:"name"`
-	URL      string `json:"url"`
-	Endpoint string `json:"endpoint"`
-	Home     bool   `json:"home"`
-	Carrier  bool   `json:"carrier"`
-	Reached  bool   `json:"reached"`
-	HasKey   bool   `json:"has_key"`
+	Name      string `json:"name"`
+	URL       string `json:"url"`
+	Endpoint  string `json:"endpoint"`
+	Home      bool   `json:"home"`
+	Carrier   bool   `json:"carrier"`
+	Reached   bool   `json:"reached"`
+	HasKey    bool   `json:"has_key"`
+	Encrypted bool   `json:"encrypted"`
 }
 
 func placesOf(state *tabletrail.State) []place {
 	places := []place{}
 	for _, r := range state.Remotes() {
-		places = append(places, place{Name: r.Name, URL: r.URL, Endpoint: r.Endpoint, Home: r.Home, Carrier: r.Carrier, Reached: r.Reached, HasKey: r.HasKey})
+		places = append(places, place{
+			Name: r.Name, URL: r.URL, Endpoint: r.Endpoint, Home: r.Home, Carrier: r.Carrier, Reached: r.Reached, HasKey: r.HasKey, Encrypted: r.Encrypted,
+		})
 	}
 	return places
 }

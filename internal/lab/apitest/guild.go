@@ -1,6 +1,7 @@
 package apitest
 
 import (
+	"context"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -53,10 +54,21 @@ type Guild struct {
 
 // NewGuild starts one, with some further rules.
 func NewGuild(t *testing.T, rules map[string]string) *Guild {
+	return newGuild(t, rules, (*tabletrail.DB).AddRemoteWithKey)
+}
+
+// NewEncryptedGuild starts one whose host is encrypted.
+func NewEncryptedGuild(t *testing.T, rules map[string]string) *Guild {
+	return newGuild(t, rules, (*tabletrail.DB).AddEncryptedRemote)
+}
+
+type remoteAdder func(db *tabletrail.DB, ctx context.Context, name, url, endpoint string, key tabletrail.Key) error
+
+func newGuild(t *testing.T, rules map[string]string, add remoteAdder) *Guild {
 	g := &Guild{T: t, Host: filepath.Join(t.TempDir(), "host")}
 	g.Carla = must.Get(NewLaptop(t, func(dir string) (*tabletrail.DB, error) { return tabletrail.Init(t.Context(), dir) }))
 	g.Carla.DB.Author = CarlaName
-	must.Do(g.Carla.DB.AddRemote(t.Context(), "origin", g.Host, ""))
+	must.Do(add(g.Carla.DB, t.Context(), "origin", g.Host, "", tabletrail.Key{}))
 	g.Carla.Exec("CREATE TABLE sites (k TEXT PRIMARY KEY, v TEXT); CREATE TABLE notes (k TEXT PRIMARY KEY, v TEXT); INSERT INTO sites VALUES ('weir', 'Avon'); INSERT INTO notes VALUES ('n', '')")
 	must.Do(g.Carla.DB.SetRules(t.Context(), map[string]string{"curators": "carla@example.org", "locked": "sites"}))
 	must.Do(g.Carla.DB.SetRules(t.Context(), rules))

@@ -11,6 +11,7 @@ import (
 	"tabletrail/internal/bucket/open"
 	"tabletrail/internal/laptop"
 	"tabletrail/internal/remote"
+	"tabletrail/internal/remote/crypt"
 	"tabletrail/internal/remote/dial"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
@@ -76,10 +77,10 @@ func lookAtNewAddress(ctx context.Context, l *laptop.Laptop, name string) error 
 func readyToMove(ctx context.Context, l *laptop.Laptop, name string, old, stored repo.Remote, key dial.Key) error {
 	mistaken, err := isAnotherSurveys(l, name)
 	if mistaken {
-		old = repo.Remote{URL: old.URL, Endpoint: old.Endpoint, Key: old.Key}
+		old = repo.Remote{URL: old.URL, Endpoint: old.Endpoint, Key: old.Key, Encrypted: old.Encrypted}
 	}
 	if err == nil {
-		err = TrySameSurvey(ctx, l, old, stored, key)
+		err = TrySameSurvey(ctx, l, old, stored, key, crypt.Invited{})
 	}
 	if errors.Is(err, ErrHomeForCarrier) {
 		err = KeepCarrier(l, name)
@@ -108,11 +109,13 @@ func isAnotherSurveys(l *laptop.Laptop, name string) (bool, error) {
 	return err == nil && len(bases) == 0, err
 }
 
-// AddRemoteWithKey is AddRemote for a bucket whose key is to be kept in this user's own settings folder.
-func AddRemoteWithKey(ctx context.Context, l *laptop.Laptop, name, url, endpoint string, key dial.Key) error {
+// AddRemoteWithKey is AddRemote for a bucket whose key is to be kept in this user's own settings folder. With encrypt,
+// the host must be empty or encrypted.
+func AddRemoteWithKey(ctx context.Context, l *laptop.Laptop, name, url, endpoint string, key dial.Key, encrypt bool) error {
 	stored, err := dial.Address(ctx, url, endpoint, key, l.Repo.Dir)
+	stored.Encrypted = encrypt
 	if err == nil {
-		err = TrySameSurvey(ctx, l, repo.Remote{}, stored, key)
+		err = TrySameSurvey(ctx, l, repo.Remote{}, stored, key, crypt.Invited{})
 	}
 	if err == nil {
 		err = storeRemote(l, name, stored, refuseReplacing(name))
@@ -142,8 +145,9 @@ func (c RemoteChange) applyTo(old repo.Remote) (url, endpoint string, key dial.K
 	return url, *cmp.Or(c.Endpoint, &old.Endpoint), key, err
 }
 
-// TrySameSurvey asks a host whether it can take the place of a remote.
-func TrySameSurvey(ctx context.Context, l *laptop.Laptop, old, stored repo.Remote, key dial.Key) error {
+// TrySameSurvey asks a host whether it can take the place of a remote. invited may be zero.
+func TrySameSurvey(ctx context.Context, l *laptop.Laptop, old, stored repo.Remote, key dial.Key, invited crypt.Invited) error {
+	visitor := dial.Visitor{Repo: l.Repo, Invited: invited}
 	own, err := remote.KnownIdentity(l.Repo, old)
 	switch {
 	case err != nil:
@@ -151,15 +155,15 @@ func TrySameSurvey(ctx context.Context, l *laptop.Laptop, old, stored repo.Remot
 	case own == format.ID{} && key == dial.Key{}: // the first sync will say what is wrong
 		return nil
 	case own == format.ID{}:
-		if err = dial.Try(ctx, stored, key); errors.Is(err, remote.ErrEmpty) {
+		if err = visitor.Try(ctx, stored, key); errors.Is(err, remote.ErrEmpty) {
 			return nil
 		}
 		return err
 	}
-	m, err := dial.Peek(ctx, stored, key)
+	m, err := visitor.Peek(ctx, stored, key)
 	isHome := false
 	if err == nil && old.Role == repo.Carrier && old.URL != stored.URL {
-		isHome, err = dial.IsHome(ctx, stored, key, m)
+		isHome, err = visitor.IsHome(ctx, stored, key, m)
 	}
 	switch {
 	case errors.Is(err, remote.ErrEmpty):
@@ -183,7 +187,7 @@ func checkOtherHost(ctx context.Context, l *laptop.Laptop, m *format.Manifest, o
 	case err != nil:
 		return err
 	case old.Role == repo.Home && m.IsFromBefore(home): // a backup
-		return requireHomeGone(ctx, old, stored, home)
+		return requireHomeGone(ctx, l, old, stored, home)
 	case !m.KnowsAsHome(home.Host) && m.NamesItself() && slices.ContainsFunc(home.Earlier, m.KnowsAsHome):
 		return fmt.Errorf("%s was named this survey's home by somebody who had missed a move: if it is the right one, add it as a remote of its own, and name that as the home", stored.URL)
 	case !home.IsNamed() || !m.KnowsAsHome(home.Host):
@@ -195,11 +199,11 @@ func checkOtherHost(ctx context.Context, l *laptop.Laptop, m *format.Manifest, o
 }
 
 // requireHomeGone refuses a backup from before a move while the home still answers at a remote's old address.
-func requireHomeGone(ctx context.Context, old, backup repo.Remote, home format.Home) error {
+func requireHomeGone(ctx context.Context, l *laptop.Laptop, old, backup repo.Remote, home format.Home) error {
 	var m *format.Manifest
 	key, err := dial.KeyOf(old)
 	if err == nil {
-		m, err = dial.PeekAgain(ctx, old, key)
+		m, err = dial.Visitor{Repo: l.Repo}.PeekAgain(ctx, old, key)
 	}
 	if err == nil && m.Identity.IsAlike(home.Host) {
 		return fmt.Errorf("%s is a copy from before the home moved, and the home still answers at %s: keep that address, or take the home offline before you restore this copy", backup.URL, old.URL)
@@ -241,6 +245,7 @@ func MoveRemote(l *laptop.Laptop, name string, to repo.Remote, key dial.Key, set
 		moved.Endpoint = to.Endpoint
 		moved.Key = to.Key
 		moved.Unchosen = to.Unchosen
+		moved.Encrypted = old.Encrypted || to.Encrypted
 		n.Remotes[name] = moved
 		laptop.ApplySettings(n, settings)
 		return nil

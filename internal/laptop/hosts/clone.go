@@ -11,13 +11,20 @@ import (
 	"tabletrail/internal/laptop"
 	"tabletrail/internal/members/audit"
 	"tabletrail/internal/remote"
+	"tabletrail/internal/remote/crypt"
 	"tabletrail/internal/remote/dial"
 	"tabletrail/internal/repo"
 )
 
-// Clone copies a remote into dir, and gives the copy some settings before it is finished. If it is cut short, the same
+// A Newcomer is what a copy gets from an invitation.
+type Newcomer struct {
+	Settings map[string]string
+	Invited  crypt.Invited
+}
+
+// Clone copies a remote into dir, and gives the copy what a newcomer has before it is finished. If it is cut short, the same
 // call goes on from where it was.
-func Clone(ctx context.Context, stored repo.Remote, dir, seed string, settings map[string]string, o repo.Options) (_ *repo.Repo, err error) {
+func Clone(ctx context.Context, stored repo.Remote, dir, seed string, newcomer Newcomer, o repo.Options) (_ *repo.Repo, err error) {
 	made := FirstMissing(dir, filepath.Join(dir, repo.Folder))
 	var r *repo.Repo
 	if seed == "" {
@@ -28,7 +35,7 @@ func Clone(ctx context.Context, stored repo.Remote, dir, seed string, settings m
 	if err != nil {
 		return nil, err
 	}
-	if err := cloneInto(ctx, r, stored, settings); err != nil {
+	if err := cloneInto(ctx, r, stored, newcomer); err != nil {
 		notes, unread := r.Metadata()
 		barren := errors.Is(err, remote.ErrEmpty) || unread == nil && notes.Remotes[repo.Origin].Seen == stored.Seen
 		err = errors.Join(fmt.Errorf("cloning %s: %w", stored.URL, err), r.Close())
@@ -51,9 +58,10 @@ func FirstMissing(paths ...string) string {
 	return ""
 }
 
-func cloneInto(ctx context.Context, r *repo.Repo, stored repo.Remote, settings map[string]string) error {
+func cloneInto(ctx context.Context, r *repo.Repo, stored repo.Remote, newcomer Newcomer) error {
 	err := r.ChangeMetadata(func(n *repo.Metadata) error {
 		if earlier := n.Remotes[repo.Origin]; earlier.URL == stored.URL {
+			stored.Encrypted = stored.Encrypted || earlier.Encrypted
 			stored.Branches = earlier.Branches
 			stored.Tags = earlier.Tags
 			stored.Seen = earlier.Seen
@@ -63,9 +71,12 @@ func cloneInto(ctx context.Context, r *repo.Repo, stored repo.Remote, settings m
 			stored.LostShipments = earlier.LostShipments
 		}
 		n.Remotes[repo.Origin] = stored
-		laptop.ApplySettings(n, settings)
+		laptop.ApplySettings(n, newcomer.Settings)
 		return nil
 	})
+	if err == nil {
+		err = crypt.Keep(r, newcomer.Invited)
+	}
 	if err != nil {
 		return err
 	}

@@ -106,7 +106,13 @@ func nameHome(ctx context.Context, l *laptop.Laptop, name string, force bool) er
 	if err != nil || !chosen.AtHome() { // it was named from afar
 		return err
 	}
-	return copyFilesHome(ctx, l, name, reached)
+	if err := copyFilesHome(ctx, l, name, reached); err != nil {
+		return err
+	}
+	if err := l.RenewHostKey(ctx); err != nil {
+		return fmt.Errorf("%w: %s is the home now. Sync with it, since %s", ErrUnfinished, name, err.Error())
+	}
+	return nil
 }
 
 // copyFilesHome gives a new home the files of the remotes that could be reached, and those that this copy has.

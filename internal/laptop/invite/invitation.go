@@ -18,12 +18,14 @@ import (
 	"tabletrail/internal/base/userdir"
 	"tabletrail/internal/data/filestore"
 	"tabletrail/internal/members"
+	"tabletrail/internal/remote/crypt"
 	"tabletrail/internal/remote/dial"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
 )
 
-const invitationFormat = 3
+// invitationFormat is that of one with host keys. Any other is written in the one before, which earlier releases read.
+const invitationFormat = 4
 
 // An Invitation is all that one person needs to join a survey.
 type Invitation struct {
@@ -36,6 +38,7 @@ type Invitation struct {
 	Pass     members.Secret `json:"pass,omitempty"`
 	First    string         `json:"first,omitempty"`
 	Spare    bool           `json:"spare,omitempty"`
+	HostKeys members.Secret `json:"host_keys,omitempty"`
 }
 
 // invitationFile is an Invitation as it is written. Check shows whether it has been changed by accident.
@@ -54,7 +57,21 @@ func (inv Invitation) check() string {
 	if inv.First != "" {
 		fields = append(fields, inv.First)
 	}
+	if inv.HostKeys != "" {
+		fields = append(fields, string(inv.HostKeys))
+	}
 	return chunk.Sum([]byte(strings.Join(fields, "\x00"))).Short()
+}
+
+func (inv Invitation) format() int {
+	if inv.HostKeys == "" {
+		return invitationFormat - 1
+	}
+	return invitationFormat
+}
+
+func (inv Invitation) invited() crypt.Invited {
+	return crypt.Invited{Keys: inv.HostKeys, Pass: inv.Pass}
 }
 
 // author returns the person as their commits name them.
@@ -120,7 +137,7 @@ func (inv Invitation) Text() []byte {
 	if inv.Spare {
 		note = spareNote
 	}
-	_ = out.Encode(invitationFile{invitationFormat, note, inv, inv.check()}) // it has only plain values
+	_ = out.Encode(invitationFile{inv.format(), note, inv, inv.check()}) // it has only plain values
 	return text.Bytes()
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 
 	"tabletrail/internal/base/seq"
 	"tabletrail/internal/bucket/open"
@@ -18,6 +19,7 @@ import (
 	"tabletrail/internal/members"
 	"tabletrail/internal/members/signature"
 	"tabletrail/internal/remote"
+	"tabletrail/internal/remote/crypt"
 	"tabletrail/internal/remote/dial"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
@@ -38,8 +40,9 @@ type Options struct {
 func All(ctx context.Context, l *laptop.Laptop, people []Options, keep func(Invitation) error) error {
 	invitations := make([]Invitation, len(people))
 	addresses := map[string]bool{}
+	hostKeys := hostKeysOf(l)
 	for i, o := range people {
-		inv, err := invitationFor(ctx, l, o)
+		inv, err := invitationFor(ctx, l, o, hostKeys)
 		if address := members.Address(inv.author()); addresses[address] && err == nil {
 			err = fmt.Errorf("%s is in the list twice", address)
 		} else {
@@ -54,7 +57,7 @@ func All(ctx context.Context, l *laptop.Laptop, people []Options, keep func(Invi
 		invitations[i] = inv
 	}
 	return l.Edit(ctx, func(w *repo.Work, who repo.Authorship) error {
-		first, err := firstCommit(w)
+		first, err := w.FirstCommit()
 		if err != nil {
 			return err
 		}
@@ -67,15 +70,6 @@ func All(ctx context.Context, l *laptop.Laptop, people []Options, keep func(Invi
 		}
 		return err
 	})
-}
-
-// firstCommit returns the commit with which the current branch began.
-func firstCommit(w *repo.Work) (c *history.Commit, err error) {
-	c = w.Head
-	for err == nil && len(c.Parents) > 0 {
-		c, err = w.Repo.Graph.Load(c.Parents[0])
-	}
-	return c, err
 }
 
 // listInvited gives each invitation a pass, and commits the rows that list those.
@@ -103,7 +97,9 @@ func listInvited(ctx context.Context, l *laptop.Laptop, w *repo.Work, who repo.A
 	for i, inv := range invitations {
 		invitations[i].Pass = members.NewSecret()
 		key, _ := invitations[i].Pass.Key() // a new one is sound
-		rows = append(rows, members.Row{Address: members.Address(inv.author()), Key: signature.KeyOf(key), Name: inv.Name, Kind: members.Invitation})
+		rows = append(rows, members.Row{
+			Address: members.Address(inv.author()), Key: signature.KeyOf(key), Name: inv.Name, Kind: members.Invitation, Proof: inv.invited().KeyID(),
+		})
 	}
 	list := func(data table.Snapshot) (_ table.Snapshot, err error) {
 		if data, err = members.Put(ctx, data, rows...); !proves || err != nil {
@@ -140,8 +136,13 @@ func remoteToJoin(l *laptop.Laptop, o Options) (repo.Remote, error) {
 	return stored, err
 }
 
+// hostKeysOf returns what reads a laptop's, once for any number of invitations.
+func hostKeysOf(l *laptop.Laptop) func() (members.Secret, error) {
+	return sync.OnceValues(func() (members.Secret, error) { return crypt.ForInvitation(l.Repo) })
+}
+
 // invitationFor returns all of an invitation but its pass.
-func invitationFor(ctx context.Context, l *laptop.Laptop, o Options) (inv Invitation, err error) {
+func invitationFor(ctx context.Context, l *laptop.Laptop, o Options, hostKeys func() (members.Secret, error)) (inv Invitation, err error) {
 	if inv.Name, inv.Email, err = splitPerson(o.Person); err != nil {
 		return inv, err
 	}
@@ -154,6 +155,16 @@ func invitationFor(ctx context.Context, l *laptop.Laptop, o Options) (inv Invita
 		return inv, cmp.Or(err, fmt.Errorf("there is nothing to join at %s yet: sync first", stored.URL))
 	}
 	inv.Survey = survey.String()
+	if stored.Encrypted {
+		if inv.HostKeys, err = hostKeys(); err != nil {
+			return inv, err
+		}
+	}
+	return inv.withAddress(ctx, l, stored, o)
+}
+
+// withAddress returns the invitation with the address of a remote, and the person's key to that.
+func (inv Invitation) withAddress(ctx context.Context, l *laptop.Laptop, stored repo.Remote, o Options) (_ Invitation, err error) {
 	inv.URL = cmp.Or(o.URL, stored.URL)
 	found, unusable := open.KeyInEnvironment(inv.URL)
 	if open.IsFolder(inv.URL) {

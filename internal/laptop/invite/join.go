@@ -14,6 +14,7 @@ import (
 	"tabletrail/internal/laptop/hosts"
 	"tabletrail/internal/members"
 	"tabletrail/internal/remote"
+	"tabletrail/internal/remote/crypt"
 	"tabletrail/internal/remote/dial"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
@@ -40,7 +41,7 @@ func Join(ctx context.Context, inv Invitation, dir string, o JoinOptions, openin
 		return nil, fmt.Errorf("can't keep the key: %w", err)
 	}
 	made := hosts.FirstMissing(dir)
-	r, err := hosts.Clone(ctx, stored, dir, o.Seed, personSettings(inv.Name, inv.Email), opening)
+	r, err := hosts.Clone(ctx, stored, dir, o.Seed, hosts.Newcomer{Settings: personSettings(inv.Name, inv.Email), Invited: inv.invited()}, opening)
 	if err != nil {
 		undo() // the next try brings it again
 		return nil, err
@@ -49,7 +50,7 @@ func Join(ctx context.Context, inv Invitation, dir string, o JoinOptions, openin
 		err = requireFirstCommit(r, inv, o.From)
 	}
 	if err == nil {
-		err = keepPass(ctx, r, inv)
+		err = keepPass(ctx, r, inv, true)
 	}
 	if err != nil {
 		undo()
@@ -65,7 +66,7 @@ func Join(ctx context.Context, inv Invitation, dir string, o JoinOptions, openin
 // source returns the remote that a new copy in dir is cloned from.
 func (inv Invitation) source(ctx context.Context, dir, carrier string) (repo.Remote, error) {
 	if carrier == "" {
-		return inv.try(ctx, dir, repo.Remote{})
+		return inv.try(ctx, nil, dir, repo.Remote{})
 	}
 	if err := laptop.CheckSettings(personSettings(inv.Name, inv.Email)); err != nil {
 		return repo.Remote{}, err
@@ -74,7 +75,7 @@ func (inv Invitation) source(ctx context.Context, dir, carrier string) (repo.Rem
 	if err != nil {
 		return stored, err
 	}
-	m, err := dial.Peek(ctx, stored, dial.Key{})
+	m, err := dial.Visitor{Invited: inv.invited()}.Peek(ctx, stored, dial.Key{})
 	if err != nil {
 		return stored, fmt.Errorf("%s: %w", carrier, err)
 	}
@@ -93,10 +94,11 @@ func requireFirstCommit(r *repo.Repo, inv Invitation, carrier string) error {
 }
 
 // keepPass has an invitation vouch for this laptop's key, and keeps that for the person's first commit. If names are
-// proved, it refuses one that the survey is known to have no use for.
-func keepPass(ctx context.Context, r *repo.Repo, inv Invitation) error {
+// proved, it refuses one that the survey is known to have no use for. A laptop that has not just fetched may be wrong to
+// think that it is admitted.
+func keepPass(ctx context.Context, r *repo.Repo, inv Invitation, hasFetched bool) error {
 	if inv.Pass == "" {
-		return nil
+		return crypt.Keep(r, inv.invited())
 	}
 	pass, err := inv.Pass.Key()
 	if err != nil {
@@ -108,6 +110,12 @@ func keepPass(ctx context.Context, r *repo.Repo, inv Invitation) error {
 	}
 	row := members.Join(pass, inv.author(), key)
 	isAdmitted, err := checkJoin(ctx, r, row)
+	if err == nil {
+		err = crypt.Keep(r, inv.invited())
+	}
+	if err == nil && isAdmitted && hasFetched {
+		err = crypt.DropPass(r, inv.Pass)
+	}
 	if err != nil {
 		return err
 	}
@@ -152,17 +160,17 @@ func Accept(ctx context.Context, l *laptop.Laptop, inv Invitation) error {
 	if own == (format.ID{}) {
 		return another
 	}
-	stored, err := inv.try(ctx, l.Repo.Dir, notes.Remotes[repo.Origin])
+	stored, err := inv.try(ctx, l.Repo, l.Repo.Dir, notes.Remotes[repo.Origin])
 	if err != nil {
 		return err
 	}
-	err = hosts.TrySameSurvey(ctx, l, notes.Remotes[repo.Origin], stored, inv.Key)
+	err = hosts.TrySameSurvey(ctx, l, notes.Remotes[repo.Origin], stored, inv.Key, inv.invited())
 	wasCarrier := errors.Is(err, hosts.ErrHomeForCarrier)
 	if errors.Is(err, remote.ErrOtherDatabase) {
 		return another
 	}
 	if err == nil || wasCarrier {
-		err = keepPass(ctx, l.Repo, inv)
+		err = keepPass(ctx, l.Repo, inv, false)
 	}
 	if err == nil && wasCarrier {
 		err = hosts.KeepCarrier(l, repo.Origin)
@@ -177,17 +185,17 @@ func Accept(ctx context.Context, l *laptop.Laptop, inv Invitation) error {
 	if _, err := l.Fetch(ctx, repo.Origin); errors.Is(err, remote.ErrUnreachable) || ctx.Err() != nil { // a sync tells of any other failure
 		return fmt.Errorf("this copy has the invitation's key and address, but can't tell whether it is admitted. Take the invitation again: %w", cmp.Or(err, ctx.Err()))
 	}
-	return keepPass(ctx, l.Repo, inv)
+	return keepPass(ctx, l.Repo, inv, true)
 }
 
 // Try asks the host whether it takes the invitation's key, and holds its survey.
 func (inv Invitation) Try(ctx context.Context) error {
-	_, err := inv.try(ctx, "", repo.Remote{})
+	_, err := inv.try(ctx, nil, "", repo.Remote{})
 	return err
 }
 
-// try is Try for a copy in dir. It returns the remote that this would have in place of its present one.
-func (inv Invitation) try(ctx context.Context, dir string, present repo.Remote) (repo.Remote, error) {
+// try is Try for a copy in dir, which is nil if it is new. It returns the remote that this would have in place of its present one.
+func (inv Invitation) try(ctx context.Context, r *repo.Repo, dir string, present repo.Remote) (repo.Remote, error) {
 	if inv.Spare && inv.URL == "" {
 		return repo.Remote{}, errors.New("this spare was made before the survey was shared, so it lacks the address: say where to join from, or clone the survey and recover the keys there")
 	}
@@ -196,8 +204,9 @@ func (inv Invitation) try(ctx context.Context, dir string, present repo.Remote) 
 	}
 	stored, err := dial.Address(ctx, inv.URL, inv.Endpoint, inv.Key, dir)
 	stored.Unchosen = stored.Endpoint != "" && (stored.Endpoint != present.Endpoint || present.Unchosen)
+	stored.Encrypted = inv.HostKeys != ""
 	if err == nil {
-		err = dial.Try(ctx, stored, inv.Key, format.ParseID(inv.Survey))
+		err = dial.Visitor{Repo: r, Invited: inv.invited()}.Try(ctx, stored, inv.Key, format.ParseID(inv.Survey))
 	}
 	switch {
 	case errors.Is(err, remote.ErrEmpty):

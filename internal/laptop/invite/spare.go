@@ -19,12 +19,12 @@ func Spare(ctx context.Context, l *laptop.Laptop, w *repo.Work, who repo.Authors
 	case shared == nil || w.Metadata.Remotes[w.Metadata.HomeRemote()].Role == repo.Carrier:
 		inv.Name, inv.Email, err = splitPerson(who.Author)
 	default:
-		inv, err = invitationFor(ctx, l, Options{Person: who.Author, NoKey: true})
+		inv, err = invitationFor(ctx, l, Options{Person: who.Author, NoKey: true}, hostKeysOf(l))
 	}
 	if err != nil {
 		return inv, err
 	}
-	first, err := firstCommit(w)
+	first, err := w.FirstCommit()
 	if err != nil {
 		return inv, err
 	}

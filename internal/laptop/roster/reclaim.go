@@ -19,7 +19,8 @@ import (
 	"tabletrail/internal/repo"
 )
 
-// Vouch returns this copy's author's word that the laptop with a key is a curator's.
+// Vouch returns this copy's author's word that the laptop with a key is a curator's. It also lets that laptop read an
+// encrypted home.
 func Vouch(ctx context.Context, l *laptop.Laptop, curator, key string) (code string, err error) {
 	claim := members.Claim{Address: members.Address(curator), Key: signature.Key(strings.ToLower(key))}
 	if !claim.Key.IsWhole() {
@@ -44,7 +45,13 @@ func Vouch(ctx context.Context, l *laptop.Laptop, curator, key string) (code str
 		code = string(vouch)
 		return err
 	})
-	return code, err
+	if err != nil {
+		return "", err
+	}
+	if err := l.ShareHostKey(ctx, claim.Key); err != nil {
+		return "", fmt.Errorf("the new laptop needs the key of the encrypted home, which could not be given to it: %w", err)
+	}
+	return code, nil
 }
 
 // requireMember returns an error unless this laptop is admitted under its author's address, once it has joined.
@@ -90,6 +97,9 @@ func Reclaim(ctx context.Context, l *laptop.Laptop, codes ...string) (err error)
 	}
 	if err == nil {
 		_, err = l.Fetch(ctx, home)
+	}
+	if err == nil {
+		err = l.RenewHostKey(ctx)
 	}
 	return err
 }

@@ -21,8 +21,16 @@ import (
 	"tabletrail/internal/repo/inspect"
 )
 
-// ShareMembers lands this copy's changes to the members on the survey's home, so that they count at once.
+// ShareMembers lands this copy's changes to the members on the survey's home, so that they count at once. An encrypted home
+// then gets a new key, if that is due.
 func ShareMembers(ctx context.Context, l *laptop.Laptop) (shared bool, err error) {
+	if shared, err = landMembers(ctx, l); err == nil {
+		err = l.RenewHostKey(ctx)
+	}
+	return shared && err == nil, err
+}
+
+func landMembers(ctx context.Context, l *laptop.Laptop) (shared bool, err error) {
 	if _, err := roster.LandMembersApart(ctx, l); err != nil {
 		return false, err
 	}
@@ -56,11 +64,12 @@ type membersSent struct {
 	mayHaveLanded bool
 }
 
-func sendMembersFirst(ctx context.Context, l *laptop.Laptop, w *repo.Work, remoteName string) (sent membersSent) {
-	if remoteName == w.Metadata.HomeRemote() {
-		sent.mayHaveLanded, _ = roster.LandMembersApart(ctx, l) // or else they go with the rest
+func sendMembersFirst(ctx context.Context, l *laptop.Laptop, w *repo.Work, remoteName string) (sent membersSent, err error) {
+	if remoteName != w.Metadata.HomeRemote() {
+		return sent, nil
 	}
-	return sent
+	sent.mayHaveLanded, _ = roster.LandMembersApart(ctx, l) // or else they go with the rest
+	return sent, l.RenewHostKey(ctx)
 }
 
 // explain words the failure of the rest of the sync, which can't say that nothing was saved if the members were.

@@ -54,6 +54,9 @@ func Push(ctx context.Context, l *laptop.Laptop, remoteName, name string) (PushR
 		}
 		return err
 	})
+	if err == nil && result.Remote == w.Metadata.HomeRemote() {
+		_ = l.RenewHostKey(ctx) // the push is done, and the next sync does this first
+	}
 	return result, err
 }
 

@@ -56,7 +56,10 @@ func Sync(ctx context.Context, l *laptop.Laptop, o Options) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	first := sendMembersFirst(ctx, l, before, host.Name)
+	first, err := sendMembersFirst(ctx, l, before, host.Name)
+	if err != nil {
+		return Report{}, first.explain(err)
+	}
 	who, err := l.Sign(before)
 	if err != nil {
 		return Report{}, err

@@ -71,6 +71,12 @@ func Findings(n *repo.Metadata) ([]Finding, error) {
 	return rec.Findings, err
 }
 
+// Checked returns the last commit of main that the laptop has checked, or zero.
+func Checked(n *repo.Metadata) (chunk.Hash, error) {
+	rec, err := load(n)
+	return rec.Head, err
+}
+
 // An auditor is one run of the audit.
 type auditor struct {
 	record

@@ -19,6 +19,7 @@ import (
 	folders "tabletrail/internal/bucket/folder"
 	"tabletrail/internal/bucket/open"
 	"tabletrail/internal/remote"
+	"tabletrail/internal/remote/crypt"
 	"tabletrail/internal/repo"
 )
 
@@ -47,7 +48,11 @@ func host(ctx context.Context, r *repo.Repo, name string, stats *bucket.Stats, m
 		_, err := os.Stat(stored.URL)
 		isFilled = isFilled && err != nil
 	}
-	b, err := openStored(ctx, stored, stats, isFilled)
+	files, err := openStored(ctx, stored, stats, isFilled)
+	if err != nil {
+		return nil, err
+	}
+	b, err := crypt.Wrap(files, r, name, nil)
 	if err != nil {
 		return nil, err
 	}

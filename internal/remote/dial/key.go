@@ -9,6 +9,7 @@ import (
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/bucket/open"
 	"tabletrail/internal/remote"
+	"tabletrail/internal/remote/crypt"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
@@ -83,12 +84,24 @@ func openStored(ctx context.Context, stored repo.Remote, stats *bucket.Stats, is
 	return open.Open(ctx, stored.URL, open.Options{Endpoint: stored.Endpoint, Key: key, Stats: stats, Existing: isFilled})
 }
 
+// A Visitor looks at hosts, and keeps nothing. It reads an encrypted one with the keys of a copy and of an invitation,
+// either of which may be missing.
+type Visitor struct {
+	Repo    *repo.Repo
+	Invited crypt.Invited
+}
+
+func (v Visitor) open(ctx context.Context, stored repo.Remote, key Key) (bucket.Bucket, error) {
+	files, err := open.Open(ctx, stored.URL, open.Options{Endpoint: stored.Endpoint, Key: key})
+	return crypt.Peek(files, v.Repo, v.Invited), err
+}
+
 // Try is remote.Holds for a remote that need not be stored, and a key that need not be kept.
-func Try(ctx context.Context, stored repo.Remote, key Key, identities ...format.ID) error {
+func (v Visitor) Try(ctx context.Context, stored repo.Remote, key Key, identities ...format.ID) error {
 	if err := checkChosen(ctx, stored, key); err != nil {
 		return err
 	}
-	b, err := open.Open(ctx, stored.URL, open.Options{Endpoint: stored.Endpoint, Key: key})
+	b, err := v.open(ctx, stored, key)
 	if err != nil {
 		return err
 	}
@@ -96,8 +109,8 @@ func Try(ctx context.Context, stored repo.Remote, key Key, identities ...format.
 }
 
 // Peek is remote.Peek for such a remote.
-func Peek(ctx context.Context, stored repo.Remote, key Key) (*format.Manifest, error) {
-	b, err := open.Open(ctx, stored.URL, open.Options{Endpoint: stored.Endpoint, Key: key})
+func (v Visitor) Peek(ctx context.Context, stored repo.Remote, key Key) (*format.Manifest, error) {
+	b, err := v.open(ctx, stored, key)
 	if err != nil {
 		return nil, err
 	}
@@ -105,8 +118,8 @@ func Peek(ctx context.Context, stored repo.Remote, key Key) (*format.Manifest, e
 }
 
 // IsHome reports whether a host, whose manifest Peek has returned, is its survey's home.
-func IsHome(ctx context.Context, stored repo.Remote, key Key, m *format.Manifest) (bool, error) {
-	b, err := open.Open(ctx, stored.URL, open.Options{Endpoint: stored.Endpoint, Key: key})
+func (v Visitor) IsHome(ctx context.Context, stored repo.Remote, key Key, m *format.Manifest) (bool, error) {
+	b, err := v.open(ctx, stored, key)
 	if !m.NamesItself() || err != nil {
 		return false, err
 	}
@@ -114,11 +127,11 @@ func IsHome(ctx context.Context, stored repo.Remote, key Key, m *format.Manifest
 }
 
 // PeekAgain is Peek at the address that a remote already has, whose endpoint an invitation may have named.
-func PeekAgain(ctx context.Context, stored repo.Remote, key Key) (*format.Manifest, error) {
+func (v Visitor) PeekAgain(ctx context.Context, stored repo.Remote, key Key) (*format.Manifest, error) {
 	if err := checkChosen(ctx, stored, key); err != nil {
 		return nil, err
 	}
-	return Peek(ctx, stored, key)
+	return v.Peek(ctx, stored, key)
 }
 
 // checkChosen refuses to show the user's own token to an endpoint that somebody else has named.

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"tabletrail/internal/base/async"
+	"tabletrail/internal/bucket"
 )
 
 const (
@@ -42,6 +43,7 @@ func firstDownload(latency time.Duration) int64 {
 
 // A gauge measures one direction of the link, and admits as many bytes as that carries in a few seconds.
 type gauge struct {
+	bucket     bucket.Bucket
 	conditions Conditions
 	first      func(latency time.Duration) int64
 	largest    int64
@@ -57,8 +59,8 @@ type gauge struct {
 	measured, parts, bytes int64
 }
 
-func newGauge(c Conditions, first func(time.Duration) int64) *gauge {
-	return &gauge{conditions: c, first: first, turn: semaphore.NewWeighted(1), freed: make(chan struct{}, 1)}
+func newGauge(b bucket.Bucket, c Conditions, first func(time.Duration) int64) *gauge {
+	return &gauge{bucket: b, conditions: c, first: first, turn: semaphore.NewWeighted(1), freed: make(chan struct{}, 1)}
 }
 
 // atStake returns how much of the link's time may be on its way. That must be well over the time of any answer, or a
@@ -107,7 +109,7 @@ type flight struct {
 
 // admit waits for room, and returns the flight for as many of the wanted bytes as should go in one request. The caller
 // has the turn.
-func (g *gauge) admit(ctx context.Context, wanted int64) (flight, error) {
+func (g *gauge) admit(ctx context.Context, wanted Extent) (flight, error) {
 	if err := async.Sleep(ctx, time.Until(g.nextAt)); err != nil {
 		return flight{}, err
 	}
@@ -124,26 +126,41 @@ func (g *gauge) admit(ctx context.Context, wanted int64) (flight, error) {
 }
 
 // take is admit without the wait. The flight is empty if there is no room.
-func (g *gauge) take(wanted int64) flight {
+func (g *gauge) take(wanted Extent) flight {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	window := g.window()
 	if g.bytes >= window || g.parts >= mostParts {
 		return flight{}
 	}
-	size := wanted
-	if wanted > window || wanted > window/2 && !g.isUplink { // a file in slices costs each of its readers a listing
-		size = min(wanted, max(window/partsAtOnce, leastPart))
+	size := wanted.Size
+	if size > window || size > window/2 && !g.isUplink { // a file in slices costs each of its readers a listing
+		size = min(size, max(window/partsAtOnce, leastPart))
 	}
 	if g.largest > 0 {
 		size = min(size, g.largest)
 	}
+	size = g.withTheGrain(wanted, size)
 	if size >= window/partsAtOnce { // parts that start together end together, and the link then idles for a round trip
 		g.nextAt = time.Now().Add(g.conditions.Latency() / 2)
 	}
 	g.parts++
 	g.bytes += size + requestBytes
 	return flight{size: size, began: time.Now(), shared: g.sharedWith(size)}
+}
+
+// withTheGrain shortens the first part of a range so that it ends with one of the bucket's blocks, which two requests would
+// otherwise fetch. It also leaves a file room for what its blocks add.
+func (g *gauge) withTheGrain(wanted Extent, size int64) int64 {
+	grain := bucket.Grain(g.bucket)
+	if grain == 0 || size < grain {
+		return size
+	}
+	size = min(size, bucket.MaxFileSize/2)
+	if size == wanted.Size {
+		return size
+	}
+	return size - (wanted.Offset+size)%grain
 }
 
 // sharedWith needs the lock.

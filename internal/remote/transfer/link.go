@@ -45,11 +45,11 @@ type Conditions struct {
 
 // New returns the link to b. It makes no request.
 func New(b bucket.Bucket, c Conditions) *Link {
-	up := newGauge(c, firstUpload)
+	up := newGauge(b, c, firstUpload)
 	up.isUplink = true
 	up.largest = c.LargestSlice
 	met := make(chan struct{})
-	return &Link{bucket: b, up: up, down: newGauge(c, firstDownload), metSlices: met, meetSlices: sync.OnceFunc(func() { close(met) })}
+	return &Link{bucket: b, up: up, down: newGauge(b, c, firstDownload), metSlices: met, meetSlices: sync.OnceFunc(func() { close(met) })}
 }
 
 // Distrust has transfers start small, since an earlier command was cut short in one.

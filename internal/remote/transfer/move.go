@@ -49,7 +49,7 @@ func (g *gauge) cutUp(ctx context.Context, ranges []Extent, start func(Extent, f
 	defer g.turn.Release(1)
 	for _, rest := range ranges {
 		for rest.Size > 0 {
-			f, err := g.admit(ctx, rest.Size)
+			f, err := g.admit(ctx, rest)
 			if err != nil {
 				return err
 			}

@@ -40,6 +40,7 @@ test("a survey goes from a spreadsheet to two laptops, through a clash, to a set
   await commitAndSync(ana, "Spring samples", "Ana");
   await ana.safety("Only on this laptop");
   await ana.page.getByLabel("Shared address").fill(host);
+  await ana.page.getByLabel("Encrypt it").uncheck();
   await ana.confirm("Connect");
   await ana.safety("Saved");
 

@@ -60,7 +60,7 @@ export function showPlaces() {
     return next();
   };
   const lines = now.places.map((place) => h("li", "row",
-    h("span", {}, h("b", {}, visible(place.name)), h("small", "schema-line", visible(place.url)), h("small", "schema-line", roleOf(place))),
+    h("span", {}, h("b", {}, visible(place.name)), h("small", "schema-line", visible(place.url)), h("small", "schema-line", roleOf(place), place.encrypted && ". Encrypted")),
     place.name !== now.main_place && button("Forget…", thenDo(() => askForget(place)), "small quiet"),
     button(`Sync with ${visible(place.name)}`, thenDo(() => sync(place.name)), "small")));
   const close = tell("Sticks and crew", [

@@ -64,10 +64,12 @@ export function keyFields(hasKey) {
 export function askRemote(late = false) {
   const place = mainPlace();
   const [fields, key] = [remoteFields(), keyFields(Boolean(place?.has_key))];
-  const connect = () => changing(call("connect", { ...fields.value(), ...key.value() }));
+  const encrypt = h("input", { type: "checkbox", checked: !place });
+  const connect = () => changing(call("connect", { ...fields.value(), ...key.value(), encrypt: encrypt.checked }));
   if (!place?.reached) {
-    const about = h("p", "muted", "Sync saves your work there, and colleagues join from the same address. Choose a place that is empty.");
-    return ask({ title: "Share this survey", body: [about, fields.element, key.element], confirm: "Connect", action: connect, stop: stopWaiting, late });
+    const about = h("p", "muted", "Sync saves your work there, and colleagues get it from there. Choose a place that is empty.");
+    const choice = !place && h("label", "row", encrypt, "Encrypt it, so that only the people whom you invite can read it");
+    return ask({ title: "Share this survey", body: [about, fields.element, key.element, choice], confirm: "Connect", action: connect, stop: stopWaiting, late });
   }
   let invitation = "";
   const byHand = h("details", {}, h("summary", {}, "Or type them"), h("div", "fields", fields.element, key.element));

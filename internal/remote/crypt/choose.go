@@ -1,0 +1,137 @@
+package crypt
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tabletrail/internal/bucket"
+	"tabletrail/internal/remote/format"
+	"tabletrail/internal/repo"
+)
+
+// keyToWrite returns the key to write with, once the host has its file. It is nil for a plain host.
+func (b *Bucket) keyToWrite(ctx context.Context) (key *hostKey, err error) {
+	if b.peeks {
+		return nil, fmt.Errorf("%w: the host was opened only to be read", bucket.ErrInvalid)
+	}
+	if known := b.known(); known.isEncrypted && !known.isSeen {
+		if _, err := b.getManifest(ctx, bucket.GetOptions{Length: format.MaxManifest}); err != nil && !errors.Is(err, bucket.ErrNotFound) {
+			return nil, err
+		}
+	}
+	if !b.known().isEncrypted {
+		return nil, b.mayWritePlain(ctx)
+	}
+	if key = b.chosen(); key != nil {
+		return key, nil
+	}
+	if err := b.turn.Acquire(ctx, 1); err != nil {
+		return nil, context.Cause(ctx)
+	}
+	defer b.turn.Release(1)
+	if key = b.chosen(); key != nil {
+		return key, nil
+	}
+	if key, err = b.choose(ctx); err == nil {
+		err = b.mark()
+	}
+	if err == nil {
+		err = b.supply(ctx, *key)
+	}
+	if err == nil {
+		b.locked(func() { b.writing = key })
+	}
+	return key, err
+}
+
+func (b *Bucket) chosen() *hostKey {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.writing
+}
+
+// choose returns the key to write with. It keeps to the last one, unless only another is sound.
+func (b *Bucket) choose(ctx context.Context) (*hostKey, error) {
+	held, notes, err := b.ring()
+	switch {
+	case err != nil:
+		return nil, err
+	case len(held.Newest) == 0:
+		return b.found(ctx, held, notes)
+	case len(held.Newest) == 1:
+		return &held.Newest[0], nil
+	}
+	rivals, err := held.grants(notes)
+	if err != nil {
+		return nil, err
+	}
+	people, err := rollOf(ctx, b.repo)
+	if err != nil {
+		return nil, err
+	}
+	at := slices.IndexFunc(rivals, func(g *grant) bool { return people.isSound(g, rivals) })
+	if at <= 0 {
+		return &held.Newest[0], nil
+	}
+	better := rivals[at].key
+	_, err = changeRing(b.repo, func(held *ring, _ *repo.Metadata) error {
+		if at := slices.Index(held.Newest, better); at > 0 {
+			held.Newest[0], held.Newest[at] = better, held.Newest[0]
+		}
+		return nil
+	})
+	return &better, err
+}
+
+// found makes the survey's first key. Only a new host that was asked to be encrypted gets one: on any other, it would
+// shut out the laptops that have the true keys.
+func (b *Bucket) found(ctx context.Context, held *ring, notes *repo.Metadata) (*hostKey, error) {
+	if stored := notes.Remotes[b.remote]; !stored.Branches.IsZero() || notes.Encrypted && !stored.Encrypted {
+		return nil, fmt.Errorf("%w: sync with the survey's home first, or take an invitation", ErrNoKey)
+	}
+	w, err := b.repo.View()
+	if err != nil {
+		return nil, err
+	}
+	first, err := w.FirstCommit()
+	if err != nil {
+		return nil, err
+	}
+	people, err := rollOf(ctx, b.repo)
+	if err != nil {
+		return nil, err
+	}
+	wanted, err := people.wish(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	held.Survey = first.Hash
+	g, err := b.newGrant(held, wanted)
+	if err != nil {
+		return nil, err
+	}
+	return &g.key, b.keep(g)
+}
+
+// supply gives the host the file of one of the newest keys, unless its manifest has that key.
+func (b *Bucket) supply(ctx context.Context, key hostKey) error {
+	if b.sent[key.id()] || b.known().manifestKey == key.id() {
+		return nil
+	}
+	notes, err := b.repo.Metadata()
+	if err != nil {
+		return err
+	}
+	g, err := grantOf(notes, key)
+	if err != nil {
+		return err
+	}
+	if g == nil {
+		return fmt.Errorf("%w: its copy of %s is gone. Check the survey's home, which brings that back", ErrNoKey, key.id().fileName())
+	}
+	err = b.inner.Put(ctx, key.id().fileName(), g.file)
+	b.sent[key.id()] = err == nil
+	return err
+}
