@@ -44,6 +44,8 @@ func raceFlags(cmd *cobra.Command, sc *fleet.Scenario) {
 	f.BoolVar(&sc.Stale, "stale", false, "put each laptop a different number of syncs behind, up to --behind")
 	f.BoolVar(&sc.HoldBacklog, "hold-backlog", false, "set the rule under which a clash holds all of a sync")
 	f.BoolVar(&sc.NamesProved, "names-proved", sc.NamesProved, "give each laptop a key of its own, list 1,200 members or more, and have names proved")
+	f.BoolVar(&sc.Encrypted, "encrypted", sc.Encrypted, "encrypt the host; needs --names-proved")
+	f.BoolVar(&sc.NewKey, "new-key", sc.NewKey, "revoke a member while the laptops are away, so that each must get the host's new key; needs --encrypted")
 	f.IntVar(&sc.Markers, "markers", sc.Markers, "tickets that were deleted before the run, each of which slows listings of its folder")
 	f.BoolVar(&sc.Returner, "returner", sc.Returner, "make one laptop the absent one of the old survey that --reuse names")
 	f.Float64Var(&sc.Lids, "lids", sc.Lids, "share of laptops that are switched off for good once they are saved")

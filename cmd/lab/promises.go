@@ -33,6 +33,7 @@ func promisesCommand() *cobra.Command {
 	flags.Uint64Var(&s.Seed, "seed", 1, "fixes each actor's choices")
 	flags.BoolVar(&s.HoldBacklog, "hold-backlog", false, "set the rule under which a clash holds all of a sync")
 	flags.BoolVar(&s.Proved, "proved", false, "have everybody join by invitation, with an impostor and a member who is revoked; needs the part rules")
+	flags.BoolVar(&s.Encrypted, "encrypted", false, "encrypt the hosts, whose key changes when the member is revoked; implies --proved")
 	flags.BoolVar(&s.Throttled, "throttled", false, "have the home list slowly, and answer 503 beyond a few requests a second")
 	flags.StringSliceVar(&s.Plays, "plays", promises.Parts(), "the parts to play")
 	keep := flags.Bool("keep", false, "keep the record, logs and folders of a run that passes too")
@@ -55,6 +56,7 @@ func checkPromises(cmd *cobra.Command, s promises.Settings, keep bool) (err erro
 			return fmt.Errorf("there is no part %s, only %s", part, strings.Join(promises.Parts(), ", "))
 		}
 	}
+	s.Proved = s.Proved || s.Encrypted
 	if s.Proved && !slices.Contains(s.Plays, promises.Rules) {
 		return errors.New("--proved needs the part rules, which names the curators")
 	}
@@ -68,7 +70,7 @@ func checkPromises(cmd *cobra.Command, s promises.Settings, keep bool) (err erro
 	}
 	record, err := promises.Run(ctx, s)
 	stop()
-	fmt.Printf("seed %d, %d nodes, %d field laptops, %v, playing %v, proved %v, throttled %v\n", s.Seed, s.Nodes, s.Laptops, s.For, s.Plays, s.Proved, s.Throttled)
+	fmt.Printf("seed %d, %d nodes, %d field laptops, %v, playing %v, proved %v, encrypted %v, throttled %v\n", s.Seed, s.Nodes, s.Laptops, s.For, s.Plays, s.Proved, s.Encrypted, s.Throttled)
 	if err == nil {
 		err = report(record)
 	}

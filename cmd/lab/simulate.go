@@ -17,6 +17,7 @@ func simulateCommand() *cobra.Command {
 	flags.IntVar(&o.Jobs, "jobs", runtime.NumCPU(), "how many processes to run at once")
 	flags.StringVar(&o.Program, "program", "", "a test program from the build command")
 	flags.StringVar(&o.Without, "without", "", "take this rule out first")
+	flags.BoolVar(&o.Encrypted, "encrypted", false, "play each seed just once, on encrypted hosts whose key changes")
 
 	add := func(use, about string, args cobra.PositionalArgs, run func(simulate.Options, []string) error) {
 		root.AddCommand(&cobra.Command{

@@ -32,7 +32,7 @@ func (r *run) firstDay(ctx context.Context, settings link.Settings) (Result, err
 	steps := []step{
 		{"import", office, func() error { return r.importSurvey(ctx, office, data) }},
 		{"commit", office, func() error { return office.Do(ctx, "commit", "-m", "Import the survey") }},
-		{"push", office, func() error { return firstPush(ctx, office, s.url) }},
+		{"push", office, func() error { return r.firstPush(ctx, office, s.url) }},
 		{"clone", clone, func() error { return clone.Clone(ctx, s.url, "") }},
 	}
 	if err := r.measureAll(ctx, s, settings, steps, &result); err != nil {
@@ -83,8 +83,12 @@ func (r *run) cacheFirstDay(ctx context.Context, s *site, clone *proc.Laptop) er
 	})
 }
 
-func firstPush(ctx context.Context, office *proc.Laptop, url string) error {
-	if err := office.Do(ctx, "remote", "add", "origin", url); err != nil {
+func (r *run) firstPush(ctx context.Context, office *proc.Laptop, url string) error {
+	add := []string{"remote", "add", "origin", url}
+	if r.Encrypted {
+		add = append(add, "--encrypt")
+	}
+	if err := office.Do(ctx, add...); err != nil {
 		return err
 	}
 	return office.Do(ctx, "push", "origin", "main")

@@ -47,13 +47,19 @@ func (r *run) cacheSuffix() string {
 	if !r.NamesProved {
 		return ""
 	}
-	return fmt.Sprintf("-members-%.4x", sha256.Sum256([]byte(strings.Join(r.admitted, " "))))
+	suffix := fmt.Sprintf("-members-%.4x", sha256.Sum256([]byte(strings.Join(r.admitted, " "))))
+	if r.Encrypted {
+		suffix += "-encrypted"
+	}
+	return suffix
 }
 
 func seedOf(name string) []byte {
 	seed := sha256.Sum256([]byte(name))
 	return seed[:]
 }
+
+func keyOf(name string) ed25519.PrivateKey { return ed25519.NewKeyFromSeed(seedOf(name)) }
 
 // giveKey gives a laptop a settings folder of its own, with its signing key.
 func (r *run) giveKey(l *proc.Laptop) {
@@ -75,7 +81,7 @@ func (r *run) proveNames(ctx context.Context, office *proc.Laptop) error {
 	}
 	var rows []string
 	for _, name := range r.admitted {
-		key := ed25519.NewKeyFromSeed(seedOf(name)).Public()
+		key := keyOf(name).Public()
 		rows = append(rows, fmt.Sprintf("('%s@example.invalid', '%x', '%[1]s', 'admitted', 0)", name, key))
 	}
 	return office.Exec(ctx, "INSERT INTO trail_keys (email, key, name, kind, revoked) VALUES "+strings.Join(rows, ", "))

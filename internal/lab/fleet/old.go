@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -34,6 +35,9 @@ func (r *run) isOld() bool { return exists(r.plainCache().absent()) }
 
 // adaptOld makes the run's cache from the old survey. Its office adds the table for photos, and admits the members.
 func (r *run) adaptOld(ctx context.Context) error {
+	if r.Encrypted {
+		return errors.New("an old survey has only a plain host")
+	}
 	r.logf("adapting %s", r.plainCache())
 	s, err := r.newSite(ctx)
 	if err != nil {

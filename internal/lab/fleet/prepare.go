@@ -126,17 +126,22 @@ func commitBacklog(ctx context.Context, laptop *proc.Laptop, b *survey.Backlog) 
 	return nil
 }
 
-// addEarlier puts the earlier syncs on the host, once every laptop is made, and then any markers and rule.
+// addEarlier puts the earlier syncs on the host, once every laptop is made, and then any markers, new key and rule.
 func (c crew) addEarlier(ctx context.Context, seed string) error {
 	if err := c.addEarlierSyncs(ctx, seed); err != nil {
 		return err
 	}
-	if err := c.leaveMarkers(ctx); err != nil || !c.HoldBacklog {
+	if err := c.leaveMarkers(ctx); err != nil || !c.HoldBacklog && !c.NewKey {
 		return err
 	}
 	office := c.laptop("office")
 	if err := office.Clone(ctx, c.site.url, seed); err != nil {
 		return err
+	}
+	if c.NewKey {
+		if err := office.Do(ctx, "members", "revoke", writerName(0)+"@example.invalid"); err != nil || !c.HoldBacklog {
+			return err
+		}
 	}
 	if err := office.Do(ctx, "rule", "hold", "backlog"); err != nil {
 		return err

@@ -33,6 +33,9 @@ type Scenario struct {
 	Photos      Photos `json:"photos,omitzero"`
 	// NamesProved gives each laptop a key of its own, and has names proved.
 	NamesProved bool `json:"names_proved,omitempty"`
+	// Encrypted encrypts the host, and needs NamesProved. NewKey has a member revoked while all the laptops are away.
+	Encrypted bool `json:"encrypted,omitempty"`
+	NewKey    bool `json:"new_key,omitempty"`
 
 	// Markers is how many tickets were deleted from the inbox before the run.
 	Markers int `json:"markers,omitempty"`
@@ -191,7 +194,19 @@ func (sc Scenario) newSurvey() (*survey.Survey, error) {
 	case sc.Deadline <= 0:
 		return nil, fmt.Errorf("the deadline %v is not in the future", sc.Deadline)
 	}
-	return s, errors.Join(sc.checkAbsences(), s.Check(sc.Shape), sc.Link.Validate(), sc.Rates.Validate())
+	return s, errors.Join(sc.checkAbsences(), sc.checkEncryption(), s.Check(sc.Shape), sc.Link.Validate(), sc.Rates.Validate())
+}
+
+func (sc Scenario) checkEncryption() error {
+	switch {
+	case sc.NewKey && !sc.Encrypted:
+		return errors.New("only an encrypted host gets a new key: add --encrypted")
+	case sc.Encrypted && !sc.NamesProved:
+		return errors.New("laptops can read an encrypted host only as members: add --names-proved")
+	case sc.Encrypted && sc.Run == Queue:
+		return errors.New("the queue's clerk writes only to a plain host")
+	}
+	return nil
 }
 
 func (sc Scenario) checkAbsences() error {

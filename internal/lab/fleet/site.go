@@ -21,11 +21,12 @@ import (
 
 // A site is one remote on a running host.
 type site struct {
-	url    string
-	addrs  []string
-	key    proc.Key
-	direct string        // the endpoint for what is neither slowed nor counted
-	files  bucket.Bucket // the remote's files, to fill it from a cache and back
+	encrypted bool
+	url       string
+	addrs     []string
+	key       proc.Key
+	direct    string        // the endpoint for what is neither slowed nor counted
+	files     bucket.Bucket // the remote's files, to fill it from a cache and back
 
 	host      *proc.Host // if the run started it
 	hostDir   string
@@ -36,7 +37,7 @@ type site struct {
 // newSite returns an empty remote that lasts until it is closed.
 func (r *run) newSite(ctx context.Context) (*site, error) {
 	if len(r.Endpoints) > 0 {
-		s := &site{url: r.URL + "/run-" + rand.Text()[:6], addrs: r.Endpoints, key: r.Key, temporary: true}
+		s := &site{encrypted: r.Encrypted, url: r.URL + "/run-" + rand.Text()[:6], addrs: r.Endpoints, key: r.Key, temporary: true}
 		return s, s.connect(ctx)
 	}
 	dir, err := os.MkdirTemp(r.scratch, "host-")
@@ -122,6 +123,9 @@ func (s *site) upload(ctx context.Context, dir string) error {
 		return err
 	}
 	manifest, err := os.ReadFile(filepath.Join(dir, format.ManifestName))
+	if err == nil && s.encrypted {
+		return s.rehomeEncrypted(ctx, manifest)
+	}
 	if err == nil {
 		manifest, err = s.rehome(ctx, manifest)
 	}

@@ -80,6 +80,13 @@ func (l *laptop) takeOver(lost *laptop) {
 // forge is one round of the impostor's or the leaver's. The leaver's work is honest until she is revoked, and she keeps a
 // commit back while that happens.
 func (l *laptop) forge() {
+	if l.Encrypted && l.hasLanded.Load() {
+		if l.shutOut.Load() {
+			l.tryToRead()
+		}
+		l.idle(2 * time.Second)
+		return
+	}
 	d := &draft{Work: l.newWork()}
 	d.Writes = map[ledger.Place]ledger.Write{{Table: judge.Samples, Row: d.Name}: {Value: present}}
 	d.Rows, d.Sum = 1, l.rng.Int64N(1<<36)
@@ -114,7 +121,7 @@ func (l *laptop) revoke(member *laptop) {
 		}
 		const revoked = "SELECT state FROM trail_members WHERE state = 'revoked'"
 		if len(query[struct{}](l, revoked, "--at", "origin/main")) > 0 {
-			return true
+			return !l.Encrypted || l.sync().Report.UpToDate // which fails unless the host has its new key
 		}
 		l.exitOf("members", "revoke", address(member.person))
 		l.look()

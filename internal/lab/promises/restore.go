@@ -40,7 +40,7 @@ func (r *run) restore(staff []*laptop) {
 	for _, l := range staff {
 		upshot.After = append(upshot.After, l.exitOf("sync"))
 	}
-	last := r.newLaptop("restored")
+	last := r.newReader("restored", staff[0])
 	upshot.After = append(upshot.After, last.exitOf("clone", remoteURL, last.machine.Dir))
 	upshot.Damage = last.avoidableDamage(kept)
 	last.look()

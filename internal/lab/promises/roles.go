@@ -47,8 +47,10 @@ func (r *run) hire() (staff []*laptop) {
 	add(3, pusher, judge.Main, nil)
 	add(3, cleaner, judge.Main, nil)
 	add(1, verifier, judge.Main, nil)
-	if r.Proved {
+	if r.Proved && !r.Encrypted {
 		add(1, impostor, judge.Main, nil)
+	}
+	if r.Proved {
 		add(1, leaver, judge.Main, nil)
 	}
 	return staff

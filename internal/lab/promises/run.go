@@ -56,6 +56,8 @@ type Settings struct {
 	HoldBacklog bool
 	// Proved has everybody join by invitation, so that names are proved. Two people then send work that must never land.
 	Proved bool
+	// Encrypted has the hosts encrypted. It needs Proved. Nobody can then be an impostor, and the leaver must be refused.
+	Encrypted bool
 	// Throttled has the home list slowly, and answer 503 beyond a few requests a second, for as long as the storm lasts.
 	Throttled bool
 	For       time.Duration
@@ -142,9 +144,15 @@ func (r *run) play() {
 		acting = append(acting, func() { founder.revoke(withRole(staff, leaver)[0]) })
 	}
 	r.together(acting...)
+	if r.Encrypted {
+		staff = r.withoutLeaver(staff)
+	}
 	r.settle(staff)
 	if r.host.backup != "" {
 		r.restore(staff)
+	}
+	if r.Encrypted {
+		r.searchHosts()
 	}
 }
 

@@ -39,7 +39,7 @@ func (r *run) settle(staff []*laptop) {
 	})
 	staff[0].clean()
 
-	last := r.newLaptop("final")
+	last := r.newReader("final", staff[0])
 	last.clone()
 	r.note(func(rec *judge.Record) { rec.Final = last.branches.Remote })
 	last.openAll()

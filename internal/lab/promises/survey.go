@@ -51,7 +51,11 @@ func (l *laptop) found(staff []*laptop) {
 	}
 	l.setRules(withRole(staff, curator))
 	l.ask(nil, "commit", "-m", "Begin the survey")
-	l.ask(nil, "remote", "add", "origin", remoteURL)
+	add := []string{"remote", "add", "origin", remoteURL}
+	if l.Encrypted {
+		add = append(add, "--encrypt")
+	}
+	l.ask(nil, add...)
 	l.look()
 	l.eventually("the first push", func() bool { return l.push(judge.Main).Exit == judge.Done })
 	if l.Proved {

@@ -14,6 +14,9 @@ import (
 // joinCrew gives the laptop the stick as a second remote.
 func (l *Laptop) joinCrew() error {
 	l.inCrew = true
+	if l.world.Encrypted { // its folder was copied, and has no key yet
+		l.world.Check(l.withoutFaults(l.Fetch))
+	}
 	return l.run("remote add", func(_ context.Context, p *process) error { return addRemote(p.repo, l.world.stick.name) })
 }
 

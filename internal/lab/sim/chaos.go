@@ -68,6 +68,8 @@ type Variant struct {
 	LargeEntries bool
 	// Proved has names proved, beside any of those.
 	Proved bool
+	// Encrypted has the hosts encrypted, and their key changed. It needs Proved.
+	Encrypted bool
 	// Only, if set, names the parts that such a seed may have.
 	Only string
 }
@@ -82,6 +84,7 @@ func Chaos(t *testing.T, seed uint64, variant Variant, log io.Writer) Result {
 		JoinAfter:   variant.JoinAfter,
 		Photos:      variant.Photos,
 		Proved:      variant.Proved,
+		Encrypted:   variant.Encrypted,
 		Sites:       1 + r.IntN(4),
 		SwapGap:     pick(r, 0, 0, 0, time.Second),
 		MergeCost:   pick(r, 0, 15*time.Millisecond, 500*time.Millisecond),
@@ -137,6 +140,9 @@ func Chaos(t *testing.T, seed uint64, variant Variant, log io.Writer) Result {
 		if variant.Dropping {
 			c.addDrops()
 		}
+		if variant.Encrypted {
+			c.deeds = append(c.deeds, slices.Repeat([]deed{(*chaos).revokeThief}, 1+len(c.deeds)/3)...)
+		}
 		c.start(r)
 		calm := time.AfterFunc(longestChaos, w.Calm)
 		w.actors.Wait()
@@ -161,11 +167,7 @@ func (c *chaos) start(r *rand.Rand) {
 	first := c.Init("a")
 	c.home.skew = pick(r, 0, -48*time.Hour, 20*time.Minute)
 	first.curates = c.Rules
-	if r.IntN(10) > 0 || c.TakesSides || c.parts.stick {
-		first.Sabotage = func(string, string) (Fault, bool) { return none, false }
-		c.Check(first.Push(repo.MainBranch))
-		first.Sabotage = nil
-	}
+	c.fillHome(first, r)
 	if c.JoinAfter > 0 {
 		c.addJoining(first)
 	}
@@ -208,6 +210,22 @@ func (c *chaos) start(r *rand.Rand) {
 			}
 		})
 	}
+}
+
+// fillHome has the first laptop push, unless all are to race for that.
+func (c *chaos) fillHome(first *Laptop, r *rand.Rand) {
+	if c.Encrypted {
+		c.Check(first.encryptHome())
+	}
+	if r.IntN(10) > 0 || c.TakesSides || c.parts.stick || c.Encrypted {
+		c.Check(first.withoutFaults(func() error { return first.Push(repo.MainBranch) }))
+	}
+}
+
+func (l *Laptop) withoutFaults(command func() error) error {
+	l.Sabotage = func(string, string) (Fault, bool) { return none, false }
+	defer func() { l.Sabotage = nil }()
+	return command()
 }
 
 func (c *chaos) wait(r *rand.Rand) time.Duration { return 1 + time.Duration(r.Int64N(int64(c.pace))) }

@@ -28,6 +28,7 @@ var (
 	onlyProved = flag.Bool("proved", false, "play each seed just once, with names proved")
 	onlyDrops  = flag.Bool("drops", false, "play each seed just once, on links that drop")
 	onlyLarge  = flag.Bool("large", false, "play each seed just once, with large entries")
+	onlyKeys   = flag.Bool("encrypted", false, "play each seed just once, on encrypted hosts whose key changes")
 	logAll     = flag.Bool("log", false, "print everything that happens")
 )
 
@@ -92,6 +93,18 @@ const provedEvery = 7
 // largeEvery is how many seeds there are to each that is also played with large entries.
 const largeEvery = 11
 
+// encryptedEvery is how many seeds there are to each that is also played on encrypted hosts.
+const encryptedEvery = 13
+
+// withEncryption returns the variant for that, beside each of some others in turn.
+func withEncryption(seed uint64) Variant {
+	others := []Variant{{}, {Curated: true}, {Photos: true}, {Dropping: true}, {JoinAfter: 1}, {LargeEntries: true}}
+	variant := others[seed%uint64(len(others))]
+	variant.Proved = true
+	variant.Encrypted = true
+	return variant
+}
+
 // withLargeEntries returns the variant for that, beside each of some others in turn.
 func withLargeEntries(seed uint64) Variant {
 	others := []Variant{{}, {Curated: true}, {Proved: true}, {Photos: true}, {HoldBacklog: true}, {Proved: true, Curated: true}}
@@ -128,6 +141,9 @@ func playAll(t *testing.T, seed uint64) Result {
 	if *onlyLarge {
 		return play(t, seed, withLargeEntries(seed))
 	}
+	if *onlyKeys {
+		return play(t, seed, withEncryption(seed))
+	}
 	result := playBoth(t, seed)
 	again := func(how string, variant Variant, counted ...string) {
 		if result.Err != nil {
@@ -159,6 +175,9 @@ func playAll(t *testing.T, seed uint64) Result {
 	}
 	if seed%largeEvery == 2 {
 		again("with large entries", withLargeEntries(seed), "large entries")
+	}
+	if seed%encryptedEvery == 4 {
+		again("on encrypted hosts", withEncryption(seed), "keys")
 	}
 	if seed%curatedEvery == 0 {
 		again("with curators", Variant{Curated: true}, "answers", "re", "splits", "syncs that", "tips")

@@ -89,6 +89,9 @@ func (w *World) firstTables(ctx context.Context, data table.Snapshot) table.Snap
 	if w.Proved {
 		data = withMembers(ctx, data)
 	}
+	if w.Encrypted {
+		data = withThieves(ctx, data)
+	}
 	return data
 }
 

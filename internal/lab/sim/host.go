@@ -16,18 +16,20 @@ const manifestName = "manifest"
 // A host is a bucket that does exactly as it is asked, whenever a request arrives. Only its clock may be wrong.
 type host struct {
 	// name is that of the remote on every laptop.
-	name      string
-	audit     *auditor
-	files     *bucket.Memory
-	skew      time.Duration
-	swappedAt time.Time
+	name  string
+	audit *auditor
+	// files are as the protocol sees them. In an encrypted world, laptops are served the stored ones.
+	files, stored *bucket.Memory
+	skew          time.Duration
+	swappedAt     time.Time
 }
 
 func newHost(w *World, name string) *host {
-	h := &host{name: name, files: bucket.NewMemory()}
+	h := &host{name: name, files: bucket.NewMemory(), stored: bucket.NewMemory()}
 	h.audit = newAuditor(w, h)
 	now := func() time.Time { return time.Now().Add(h.skew).Truncate(time.Second) }
 	h.files.SetClock(now)
+	h.stored.SetClock(now)
 	return h
 }
 
@@ -60,7 +62,27 @@ func (w *World) hostOf(p *process) *host {
 func (w *World) serve(from *process, q request) (a answer) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	ctx, files := context.Background(), w.hostOf(from).files
+	if w.Encrypted {
+		q, a = w.serveEncrypted(from, q)
+	} else {
+		a = w.apply(w.hostOf(from), w.hostOf(from).files, q)
+	}
+	w.note(q.verb+" requests", dice(len(q.data)+len(a.object.Data)+len(a.listing.Files)).with(q.name))
+	if w.Log != nil {
+		w.logf(from.String(), "%s %s, %d bytes up, %d down, %d listed: %v", q.verb, q.name, len(q.data), len(a.object.Data), len(a.listing.Files), a.err)
+	}
+	if !q.writes() || a.err != nil || w.result.Err != nil {
+		return a
+	}
+	if err := w.auditWrite(from, q, a); err != nil {
+		w.failf("after %s's %s of %s: %v", from, q.verb, q.name, err)
+	}
+	return a
+}
+
+// apply carries out a request on some files of a host's. The lock must be held.
+func (w *World) apply(h *host, files *bucket.Memory, q request) (a answer) {
+	ctx := context.Background()
 	switch q.verb {
 	case "get":
 		a.object, a.err = files.Get(ctx, q.name, q.options)
@@ -74,21 +96,11 @@ func (w *World) serve(from *process, q request) (a answer) {
 	case "delete":
 		a.err = files.Delete(ctx, q.name)
 	case "swap":
-		if q.name == manifestName && !w.calm && time.Since(w.hostOf(from).swappedAt) < w.SwapGap {
+		if q.name == manifestName && !w.calm && time.Since(h.swappedAt) < w.SwapGap {
 			a.err = bucket.ErrThrottled
 		} else {
 			a.object.Version, a.err = swapIfUnchanged(ctx, files, q)
 		}
-	}
-	w.note(q.verb+" requests", dice(len(q.data)+len(a.object.Data)+len(a.listing.Files)).with(q.name))
-	if w.Log != nil {
-		w.logf(from.String(), "%s %s, %d bytes up, %d down, %d listed: %v", q.verb, q.name, len(q.data), len(a.object.Data), len(a.listing.Files), a.err)
-	}
-	if !q.writes() || a.err != nil || w.result.Err != nil {
-		return a
-	}
-	if err := w.auditWrite(from, q, a); err != nil {
-		w.failf("after %s's %s of %s: %v", from, q.verb, q.name, err)
 	}
 	return a
 }

@@ -49,6 +49,8 @@ type Laptop struct {
 	commands, crashAt              int
 	keys                           int64
 	upFree, downFree, offlineUntil time.Time
+	// hasInvitation is set once it has taken that of an encrypted survey.
+	hasInvitation bool
 	// built is how many syncs an office machine has been charged for building.
 	built int
 	// decided, if set, is called whenever the host gets a verdict on a request of its own.

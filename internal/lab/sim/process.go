@@ -16,6 +16,7 @@ import (
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/members"
 	"tabletrail/internal/remote"
+	"tabletrail/internal/remote/crypt"
 	"tabletrail/internal/remote/land"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
@@ -181,6 +182,7 @@ var damageErrors = []error{
 	chunk.ErrCorrupt, chunk.ErrMissing,
 	bucket.ErrNotFound, bucket.ErrUnsafeHost,
 	remote.ErrRewound, remote.ErrOtherDatabase,
+	crypt.ErrNoKey, crypt.ErrPlain,
 }
 
 // refuseDamage fails the run on any of damageErrors. The lock must be held.
@@ -242,11 +244,19 @@ func (p *process) Read(b []byte) (int, error) {
 	if n == len(id{}) {
 		p.world.locked(func() { p.world.drawers[id(b)] = p })
 	}
+	if p.world.Encrypted {
+		p.world.locked(func() { p.world.secrecy.noteDrawn(b) })
+	}
 	return n, err
 }
 
-func (p *process) connect(ctx context.Context) (*remote.Client, error) {
+func (p *process) connect(ctx context.Context) (_ *remote.Client, err error) {
 	b := bucket.Retry(&connection{process: p, sent: map[dice]uint64{}}, bucket.RetryOptions{Seed: uint64(p.dice) | 1, Local: p.laptop.unhedged})
+	if p.world.Encrypted {
+		if b, err = p.encrypted(b); err != nil {
+			return nil, err
+		}
+	}
 	return remote.New(p.repo, p.host.name, b, remote.Options{
 		Random:       p,
 		JoinAfter:    p.world.JoinAfter,

@@ -49,6 +49,8 @@ type Config struct {
 	Photos bool
 	// Proved has names proved, and all laptops sign.
 	Proved bool
+	// Encrypted has the hosts encrypted. It needs Proved.
+	Encrypted bool
 	// Large leaves the tables of commits to be checked by Audit, since checking each costs as much as its history.
 	Large bool
 	// MergeCost is the time charged to a lander for each request that it decides, and BuildCost the time charged
@@ -95,6 +97,7 @@ type World struct {
 	photos map[int64]value.File
 	// onStick is what syncs have said is saved on the stick.
 	onStick []queued
+	secrecy secrecy
 	result  Result
 }
 

@@ -62,7 +62,7 @@ func (o Options) play(enough int) (played, error) {
 
 // run plays some seeds in one process, and returns what it printed. Seeds that fail are no error, but a crash is.
 func (o Options) run(first, seeds uint64, enough int) ([]byte, error) {
-	cmd := exec.Command(o.Program, "-test.run", chaosTest, "-test.v", "-traces",
+	cmd := exec.Command(o.Program, "-test.run", chaosTest, "-test.v", "-traces", fmt.Sprint("-encrypted=", o.Encrypted),
 		"-failures", fmt.Sprint(enough), "-first", fmt.Sprint(first), "-seeds", fmt.Sprint(seeds))
 	out, err := cmd.CombinedOutput()
 	if !countLine.Match(out) {

@@ -15,6 +15,7 @@ type Options struct {
 	Jobs         int    // how many processes run at once
 	Program      string // the test program, if it has been built already
 	Without      string // the rule to take out first, if any
+	Encrypted    bool   // each seed is played just once, on encrypted hosts
 }
 
 // withProgram builds the test program unless there is one, and calls use with options that name it.
@@ -44,7 +45,7 @@ func (o Options) Replay() error { return o.withProgram(Options.replay) }
 
 // Show prints all that happens in the first seed.
 func (o Options) Show() error {
-	return o.attach("-test.run", chaosTest, "-first", fmt.Sprint(o.First), "-seeds", "1", "-log")
+	return o.attach("-test.run", chaosTest, "-first", fmt.Sprint(o.First), "-seeds", "1", "-log", fmt.Sprint("-encrypted=", o.Encrypted))
 }
 
 // Storm plays one storm, with the flags of sim's storm_test.go.
