@@ -40,6 +40,7 @@ const (
 	landPackage     = "internal/remote/land"
 	mergingPackage  = landPackage + "/merging"
 	upkeepPackage   = "internal/remote/upkeep"
+	cryptPackage    = "internal/remote/crypt"
 	shipPackage     = "internal/remote/ship"
 )
 
@@ -59,6 +60,9 @@ func (r rule) and(folder, name, body string) rule {
 }
 
 var rules = []rule{
+	// Host keys.
+	without("shut-out", cryptPackage, "seat.isAmong", "return false"),
+
 	// The manifest.
 	without("condition", simPackage, "swapIfUnchanged", `
 		if q.name == manifestName {
