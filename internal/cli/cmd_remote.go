@@ -97,6 +97,9 @@ func (a *app) remoteAddCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if encrypt {
+				a.tell("Only invited laptops can read it. Once you have synced, invite yourself too, and keep that file away from this laptop.")
+			}
 			return a.report(map[string]any{"remote": args[0]}, "added remote %s", args[0])
 		}),
 	}

@@ -27,6 +27,9 @@ func (r *run) firstDay(ctx context.Context, settings link.Settings) (Result, err
 	defer func() { _ = os.RemoveAll(dir) }() // the rest of the run needs the room
 	office := r.laptop(s, dir, "office")
 	clone := r.laptop(s, dir, "clone")
+	if r.Encrypted { // only a member can read it
+		clone = r.laptop(s, dir, janitor)
+	}
 	settings.Seed = r.Seed
 
 	steps := []step{

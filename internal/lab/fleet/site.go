@@ -52,7 +52,7 @@ func (r *run) newSite(ctx context.Context) (*site, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &site{url: "s3://fleet/survey", addrs: host.Addrs, key: host.Key, host: host, hostDir: dir}
+	s := &site{encrypted: r.Encrypted, url: "s3://fleet/survey", addrs: host.Addrs, key: host.Key, host: host, hostDir: dir}
 	return s, s.connect(ctx)
 }
 

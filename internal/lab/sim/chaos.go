@@ -131,18 +131,7 @@ func Chaos(t *testing.T, seed uint64, variant Variant, log io.Writer) Result {
 			c.giants = 2
 		}
 		c.chooseDeeds(r)
-		if variant.Curated {
-			c.addCurating()
-		}
-		if variant.Photos {
-			c.addPhotos()
-		}
-		if variant.Dropping {
-			c.addDrops()
-		}
-		if variant.Encrypted {
-			c.deeds = append(c.deeds, slices.Repeat([]deed{(*chaos).revokeThief}, 1+len(c.deeds)/3)...)
-		}
+		c.addDeedsOf(variant)
 		c.start(r)
 		calm := time.AfterFunc(longestChaos, w.Calm)
 		w.actors.Wait()
@@ -150,6 +139,21 @@ func Chaos(t *testing.T, seed uint64, variant Variant, log io.Writer) Result {
 		w.Calm()
 		c.converge(r)
 	})
+}
+
+func (c *chaos) addDeedsOf(variant Variant) {
+	if variant.Curated {
+		c.addCurating()
+	}
+	if variant.Photos {
+		c.addPhotos()
+	}
+	if variant.Dropping {
+		c.addDrops()
+	}
+	if variant.Encrypted {
+		c.deeds = append(c.deeds, slices.Repeat([]deed{(*chaos).revokeThief}, 1+len(c.deeds)/3)...)
+	}
 }
 
 func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }

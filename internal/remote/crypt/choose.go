@@ -59,7 +59,7 @@ func (b *Bucket) choose(ctx context.Context) (*hostKey, error) {
 	case err != nil:
 		return nil, err
 	case len(held.Newest) == 0:
-		return b.found(ctx, held, notes)
+		return b.found(ctx, notes)
 	case len(held.Newest) == 1:
 		return &held.Newest[0], nil
 	}
@@ -71,8 +71,8 @@ func (b *Bucket) choose(ctx context.Context) (*hostKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	at := slices.IndexFunc(rivals, func(g *grant) bool { return people.isSound(g, rivals) })
-	if at <= 0 {
+	at := people.best(rivals)
+	if at == 0 {
 		return &held.Newest[0], nil
 	}
 	better := rivals[at].key
@@ -87,7 +87,7 @@ func (b *Bucket) choose(ctx context.Context) (*hostKey, error) {
 
 // found makes the survey's first key. Only a new host that was asked to be encrypted gets one: on any other, it would
 // shut out the laptops that have the true keys.
-func (b *Bucket) found(ctx context.Context, held *ring, notes *repo.Metadata) (*hostKey, error) {
+func (b *Bucket) found(ctx context.Context, notes *repo.Metadata) (*hostKey, error) {
 	if stored := notes.Remotes[b.remote]; !stored.Branches.IsZero() || notes.Encrypted && !stored.Encrypted {
 		return nil, fmt.Errorf("%w: sync with the survey's home first, or take an invitation", ErrNoKey)
 	}
@@ -99,7 +99,7 @@ func (b *Bucket) found(ctx context.Context, held *ring, notes *repo.Metadata) (*
 	if err != nil {
 		return nil, err
 	}
-	people, err := rollOf(ctx, b.repo)
+	people, err := firstRoll(ctx, w)
 	if err != nil {
 		return nil, err
 	}
@@ -107,8 +107,7 @@ func (b *Bucket) found(ctx context.Context, held *ring, notes *repo.Metadata) (*
 	if err != nil {
 		return nil, err
 	}
-	held.Survey = first.Hash
-	g, err := b.newGrant(held, wanted)
+	g, err := b.newGrant(first.Hash, wanted)
 	if err != nil {
 		return nil, err
 	}

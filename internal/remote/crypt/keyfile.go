@@ -46,6 +46,16 @@ type grant struct {
 // keys returns all that a grant holds, oldest first.
 func (g *grant) keys() []hostKey { return append(slices.Clip(g.earlier), g.key) }
 
+// addedTo appends those of its keys that some lack.
+func (g *grant) addedTo(keys []hostKey) []hostKey {
+	for _, key := range g.keys() {
+		if !slices.Contains(keys, key) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
 // termsName stands for a file's name in the blocks of the terms. It keeps anybody else from signing them as their own.
 func termsName(id keyID, maker signature.Key) string { return id.fileName() + " by " + string(maker) }
 

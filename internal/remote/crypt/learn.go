@@ -78,8 +78,11 @@ func (b *Bucket) learn(ctx context.Context, id keyID) (*hostKey, error) {
 		return nil, context.Cause(ctx)
 	}
 	defer b.turn.Release(1)
-	if key := b.key(id); key != nil || b.lacked[id] != nil {
-		return key, b.unlessHeld(id)
+	if key := b.key(id); key != nil {
+		return key, nil
+	}
+	if err := b.lacked[id]; err != nil {
+		return nil, err
 	}
 	held, _, err := b.ring()
 	if key := b.key(id); key != nil || err != nil {
@@ -96,13 +99,6 @@ func (b *Bucket) learn(ctx context.Context, id keyID) (*hostKey, error) {
 		err = b.keep(g)
 	}
 	return b.key(id), err
-}
-
-func (b *Bucket) unlessHeld(id keyID) error {
-	if b.key(id) != nil {
-		return nil
-	}
-	return b.lacked[id]
 }
 
 // keep adds a grant to the laptop's ring.

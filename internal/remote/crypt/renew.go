@@ -29,7 +29,7 @@ func IsDue(ctx context.Context, r *repo.Repo, author string) (bool, error) {
 
 // A renewal is what a new key is made from.
 type renewal struct {
-	held *ring
+	survey chunk.Hash
 	wish
 }
 
@@ -60,23 +60,23 @@ func nextKey(ctx context.Context, r *repo.Repo, guest signature.Key) (*renewal, 
 		wanted.seats = append(wanted.seats, seat{Row: row, through: row})
 	}
 	isTrusted := people.curators[newest[0].maker] || guest != ""
-	if len(newest) == 1 && isTrusted && wanted.isMetBy(newest[0]) || err != nil {
+	if len(wanted.follows) == 1 && isTrusted && wanted.isMetBy(newest[0]) || err != nil {
 		return nil, err
 	}
-	return &renewal{held, wanted}, nil
+	return &renewal{held.Survey, wanted}, nil
 }
 
 // isMetBy reports whether a grant that was made for an earlier try will still do.
 func (next *renewal) isMetBy(g *grant) bool {
-	return g != nil && slices.Equal(g.earlier, next.held.Keys) && next.wish.isMetBy(g)
+	return g != nil && slices.Equal(g.earlier, next.earlier()) && next.wish.isMetBy(g)
 }
 
-func (b *Bucket) newGrant(held *ring, wanted wish) (*grant, error) {
+func (b *Bucket) newGrant(survey chunk.Hash, wanted wish) (*grant, error) {
 	own, err := b.repo.SigningKey()
 	if err != nil {
 		return nil, err
 	}
-	g := &grant{survey: held.Survey, earlier: held.Keys, shutOut: wanted.shutOut}
+	g := &grant{survey: survey, earlier: wanted.earlier(), shutOut: wanted.shutOut}
 	if _, err := io.ReadFull(b.random, g.key[:]); err != nil {
 		return nil, err
 	}
@@ -116,7 +116,7 @@ func (b *Bucket) propose(ctx context.Context, last *grant, guest signature.Key) 
 	if next.isMetBy(last) {
 		return last, nil
 	}
-	g, err := b.newGrant(next.held, next.wish)
+	g, err := b.newGrant(next.survey, next.wish)
 	if err == nil {
 		err = b.inner.Put(ctx, g.key.id().fileName(), g.file)
 	}

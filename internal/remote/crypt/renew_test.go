@@ -137,6 +137,21 @@ func TestARestoreLetsNoRevokedLaptopBackIn(t *testing.T) {
 	wantShutOut(ben, g.Host, since)
 }
 
+func TestTheKeyOfACuratorWhomMainHasLostIsNotGivenAway(t *testing.T) {
+	g := apitest.NewEncryptedGuild(t, twoCurators)
+	mal := g.Member(apitest.MalloryName)
+	g.Carla.Lands("")
+	inv := g.Invite(devName)
+	backup := filesOf(g.Host)
+	dev := must.Get(g.TryJoin(inv))
+	dev.Lands("")
+	revoke(dev, "mal@example.org")
+	restore(g.Host, backup)
+	must.Get(dev.DB.RecoverRemote(t.Context(), ""))
+	g.Carla.Lands(largeNote("later"))
+	wantShutOut(mal, g.Host, backup)
+}
+
 func TestARevokedCuratorsKeyIsNotWrittenWith(t *testing.T) {
 	g := apitest.NewEncryptedGuild(t, twoCurators)
 	thief, ana := g.Member(devName), g.Member(apitest.AnaName)
@@ -258,4 +273,18 @@ func TestAPackUnderNobodysKeyIsDamage(t *testing.T) {
 		t.Fatalf("the check found %+v", found)
 	}
 	wantSound(g.Carla, "")
+}
+
+func TestASpareFromBeforeTheFirstSyncOpensTheHost(t *testing.T) {
+	host := filepath.Join(t.TempDir(), "host")
+	spare := filepath.Join(t.TempDir(), "spare.invitation")
+	carla := must.Get(apitest.NewLaptop(t, func(dir string) (*tabletrail.DB, error) { return tabletrail.Init(t.Context(), dir) }))
+	carla.DB.Author = apitest.CarlaName
+	must.Get(carla.DB.AddReader(t.Context(), "office", "carla@example.org", spare))
+	must.Do(carla.DB.AddEncryptedRemote(t.Context(), "origin", host, "", tabletrail.Key{}))
+	carla.Lands("")
+	wantKeyFiles(t, host, 1)
+	must.Get(apitest.NewLaptop(t, func(dir string) (*tabletrail.DB, error) {
+		return tabletrail.Join(t.Context(), must.Get(tabletrail.ReadInvitation(spare)), dir, tabletrail.JoinOptions{From: host})
+	}))
 }

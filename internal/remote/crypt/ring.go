@@ -115,11 +115,7 @@ func (held *ring) add(g *grant, notes *repo.Metadata) error {
 		return nil
 	}
 	held.Survey = g.survey
-	for _, key := range g.keys() {
-		if !slices.Contains(held.Keys, key) {
-			held.Keys = append(held.Keys, key)
-		}
-	}
+	held.Keys = g.addedTo(held.Keys)
 	isReplaced := func(key hostKey) bool { return slices.Contains(g.earlier, key) }
 	if len(held.Newest) > 0 && isReplaced(held.Newest[0]) {
 		held.Newest = slices.Insert(held.Newest, 0, g.key)
@@ -179,7 +175,7 @@ func grantOf(notes *repo.Metadata, key hostKey) (*grant, error) {
 	return g, nil
 }
 
-// grants returns those of the newest keys, in order. One whose file is gone has only its key, as if nobody had made it.
+// grants returns those of the newest keys, in order. One whose file is gone is taken to hold all keys, and to be nobody's.
 func (held *ring) grants(notes *repo.Metadata) (all []*grant, err error) {
 	for _, key := range held.Newest {
 		g, err := grantOf(notes, key)
@@ -187,7 +183,7 @@ func (held *ring) grants(notes *repo.Metadata) (all []*grant, err error) {
 			return nil, err
 		}
 		if g == nil {
-			g = &grant{key: key}
+			g = &grant{key: key, earlier: held.Keys}
 		}
 		all = append(all, g)
 	}

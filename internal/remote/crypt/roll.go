@@ -89,6 +89,22 @@ func rollOf(ctx context.Context, r *repo.Repo) (*roll, error) {
 	if err != nil {
 		return nil, err
 	}
+	return rollUnder(r, trusted, head)
+}
+
+// firstRoll returns the roll for a survey's first key. One that has never been shared has only the laptop's own members.
+func firstRoll(ctx context.Context, w *repo.Work) (*roll, error) {
+	if people, err := rollOf(ctx, w.Repo); err != nil || !people.head.IsZero() {
+		return people, err
+	}
+	own, err := rules.At(ctx, w.Repo.Graph, w.Head, w.Head)
+	if err != nil {
+		return nil, err
+	}
+	return rollUnder(w.Repo, own, w.Head.Hash)
+}
+
+func rollUnder(r *repo.Repo, trusted rules.Rules, head chunk.Hash) (*roll, error) {
 	own, err := r.OwnKey()
 	if err != nil {
 		return nil, err
@@ -112,63 +128,90 @@ func (people *roll) isSound(g *grant, rivals []*grant) bool {
 	return people.curators[g.maker] && !slices.ContainsFunc(people.seats, letsIn)
 }
 
-// A wish says who is to have the next key, and who is not.
+// best returns the place of the grant to write with: the first that is sound, or else the first.
+func (people *roll) best(rivals []*grant) int {
+	if len(rivals) == 1 {
+		return 0
+	}
+	return max(slices.IndexFunc(rivals, func(g *grant) bool { return people.isSound(g, rivals) }), 0)
+}
+
+// A wish says what the next key is to hold, who is to have it, and who is not.
 type wish struct {
+	// follows are the grants whose place it takes.
+	follows []*grant
 	seats   []seat
 	shutOut map[string]chunk.Hash
 }
 
-// wish returns that for the key which follows some grants. A row that one of them shuts out stays out until main has let it
-// in again, since the laptop may have learnt of a key and not of its revocation.
+// wish returns that for the key after some grants. A row that one of them shuts
+// out stays out until main has let it in again, since the laptop may have learnt of a key and not of its revocation.
+//
+// Anybody who ever had a key can make up a rival that shuts out everyone. So one with revocations that main lacks is left
+// alone, and not handed on, until its maker is known to be a curator.
 func (people *roll) wish(ctx context.Context, newest []*grant) (w wish, err error) {
-	w.shutOut = map[string]chunk.Hash{}
+	revoked := map[string]chunk.Hash{}
 	for _, s := range people.seats {
 		if s.isRevoked() {
-			w.shutOut[nameOf(s.Row)] = people.head
+			revoked[nameOf(s.Row)] = people.head
 		}
 	}
-	for _, g := range newest {
-		if err := people.carryOver(ctx, g, w.shutOut); err != nil {
+	w.shutOut = maps.Clone(revoked)
+	current := people.best(newest)
+	for i, g := range newest {
+		more := maps.Clone(g.shutOut)
+		maps.DeleteFunc(more, func(row string, _ chunk.Hash) bool { return !revoked[row].IsZero() })
+		isAhead, err := people.dropReadmitted(ctx, more)
+		if err != nil {
 			return w, err
+		}
+		if i == current || !isAhead || people.curators[g.maker] {
+			w.follows = append(w.follows, g)
+			maps.Copy(w.shutOut, more)
 		}
 	}
 	w.seats = slices.DeleteFunc(slices.Clone(people.seats), func(s seat) bool { return s.isSpent || s.isAmong(w.shutOut) })
 	return w, nil
 }
 
-// carryOver adds the rows that a grant shuts out, and that the roll only seems to let in. Either main lacks a curator's
-// revocation, as after a restore, or it has one that this laptop warns of.
-func (people *roll) carryOver(ctx context.Context, g *grant, shutOut map[string]chunk.Hash) error {
-	doubted := maps.Clone(g.shutOut)
-	maps.DeleteFunc(doubted, func(row string, _ chunk.Hash) bool { return !shutOut[row].IsZero() })
-	if len(doubted) == 0 {
-		return nil
+// dropReadmitted removes the rows that main has let in since they were shut out. It goes by main as it is, so that a false
+// warning undoes no revocation. It reports whether any is from a commit that main lacks, as in a race or after a restore.
+func (people *roll) dropReadmitted(ctx context.Context, shutOut map[string]chunk.Hash) (isAhead bool, err error) {
+	if len(shutOut) == 0 {
+		return false, nil
 	}
 	head, err := people.graph.Load(people.head)
 	if err != nil {
-		return err
+		return false, err
 	}
 	onMain, err := rules.Alone(ctx, people.graph, head)
 	if err != nil {
-		return err
+		return false, err
 	}
 	seats, err := seatsOf(onMain.Members)
 	if err != nil {
-		return err
+		return false, err
 	}
 	past := people.graph.Ancestry(head)
-	for row, commit := range doubted {
+	for row, commit := range shutOut {
 		found, err := past.Find(commit)
 		if err != nil {
-			return err
+			return false, err
 		}
-		if found == nil && people.curators[g.maker] {
-			shutOut[row] = commit
-		} else if slices.ContainsFunc(seats, func(s seat) bool { return s.isRevoked() && nameOf(s.Row) == row }) {
-			shutOut[row] = people.head
+		isAhead = isAhead || found == nil
+		if found != nil && !slices.ContainsFunc(seats, func(s seat) bool { return s.isRevoked() && nameOf(s.Row) == row }) {
+			delete(shutOut, row)
 		}
 	}
-	return nil
+	return isAhead, nil
+}
+
+// earlier returns the keys that the next is to hold.
+func (w wish) earlier() (keys []hostKey) {
+	for _, g := range w.follows {
+		keys = g.addedTo(keys)
+	}
+	return keys
 }
 
 // isMetBy reports whether a grant shuts out the same rows, and all others can open it.

@@ -68,7 +68,10 @@ export function askRemote(late = false) {
   const connect = () => changing(call("connect", { ...fields.value(), ...key.value(), encrypt: encrypt.checked }));
   if (!place?.reached) {
     const about = h("p", "muted", "Sync saves your work there, and colleagues get it from there. Choose a place that is empty.");
-    const choice = !place && h("label", "row", encrypt, "Encrypt it, so that only the people whom you invite can read it");
+    const choice = !place && [
+      h("label", "row", encrypt, "Encrypt it, so that only the people whom you invite can read it"),
+      h("p", "muted", "Then invite yourself too, under Members, and keep that file elsewhere. It is your way back in if this laptop is lost."),
+    ];
     return ask({ title: "Share this survey", body: [about, fields.element, key.element, choice], confirm: "Connect", action: connect, stop: stopWaiting, late });
   }
   let invitation = "";
