@@ -78,7 +78,7 @@ func addLooseEnds(ctx context.Context, l *laptop.Laptop, report *Report, before 
 	if !report.AtHome {
 		return
 	}
-	if err := l.RenewHostKey(ctx); err != nil {
+	if err := l.RenewHostKeyAsFetched(ctx); err != nil {
 		report.Notes = append(report.Notes, fmt.Sprint("sync again, since ", err))
 	}
 	if note, err := revokeLate(ctx, l, before); err != nil {

@@ -90,6 +90,9 @@ func Renew(ctx context.Context, client *remote.Client, guest signature.Key) (ren
 	if !ok || !b.known().isEncrypted {
 		return false, nil
 	}
+	if _, err := client.ReadManifest(ctx); err != nil { // another curator may have been quicker
+		return false, err
+	}
 	defer b.locked(func() { b.proposed = nil })
 	g, err := b.propose(ctx, nil, guest) // ahead of the swap, which would otherwise lose to every lander's
 	if g == nil || err != nil {
