@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"testing"
 )
 
@@ -55,6 +56,20 @@ func BenchmarkImport(b *testing.B) {
 				if errors.As(err, new(*Question)) != (c.newer != "") {
 					b.Fatal(err)
 				}
+			}
+		})
+	}
+}
+
+func BenchmarkExport(b *testing.B) {
+	d := newDB(b, "CREATE TABLE t (id INTEGER PRIMARY KEY, "+benchColumns+")")
+	d.load("t", d.write("first.csv", sightings(0, true, 0)), ImportOptions{})
+	d.commit()
+	for _, name := range []string{"t.sqlite", "t.gpkg"} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				d.export("t", name)
+				d.ok(os.Remove(d.path(name)))
 			}
 		})
 	}

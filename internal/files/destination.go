@@ -39,6 +39,8 @@ func (e *exporter) toFile(ctx context.Context, path string) error {
 		aside, err = replaceFile(ctx, e.repo, e.record, mode, func(draft string) error { return e.writeWhole(ctx, draft) })
 	case e.format == SQLite && there:
 		aside, err = replaceSQLiteTable(ctx, e.repo, e.record, e.tables[0])
+	case e.format == SQLite:
+		aside, err = replaceFile(ctx, e.repo, e.record, mode, func(draft string) error { return sqlitefile.Write(draft, e.tables[0]) })
 	default:
 		aside, err = replaceFile(ctx, e.repo, e.record, mode, func(draft string) error {
 			return writeTo(draft, 0, 0, func(w io.Writer) error { return e.toStream(ctx, w) })

@@ -5,36 +5,46 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 
+	"tabletrail/internal/base/async"
 	"tabletrail/internal/data/sqltext"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/query/lite"
 )
 
-// An inserter adds small rows several to a statement, which takes less time than one by one.
+// An inserter adds rows several to a statement, which takes less time than one by one. It does so on another core,
+// while the next are read.
 type inserter struct {
 	one, many *sqlite3.Stmt
-	width     int
-	// waiting has the values of the rows that are not in yet, and texts their bytes. many takes cap(waiting) values.
-	waiting []value.Value
-	texts   []byte
+	// filling takes the rows that are read, while task inserts those of full.
+	filling, full batch
+	task          *async.Task[struct{}]
+}
+
+// A batch has the values of some rows, and texts their bytes.
+type batch struct {
+	values []value.Value
+	texts  []byte
 }
 
 func insertRows(conn *sqlite3.Conn, name string, columns []string, rows func(func([]value.Value) error) error) (err error) {
-	const mostValues = 256
-	size := max(mostValues/len(columns), 1)
-	in := &inserter{width: len(columns), waiting: make([]value.Value, 0, size*len(columns))}
+	const mostParameters = 256
+	in := new(inserter)
 	if in.one, err = lite.Prepare(conn, insertSQL(name, columns, 1)); err != nil {
 		return err
 	}
 	defer in.one.Close()
-	if in.many, err = lite.Prepare(conn, insertSQL(name, columns, size)); err != nil {
+	if in.many, err = lite.Prepare(conn, insertSQL(name, columns, max(mostParameters/len(columns), 1))); err != nil {
 		return err
 	}
 	defer in.many.Close()
+	defer func() { in.task.Join() }()
 	if err := rows(in.add); err != nil {
 		return err
 	}
-	return in.flush()
+	if _, err := async.Take(&in.task); err != nil {
+		return err
+	}
+	return in.insert(in.filling.values)
 }
 
 // insertSQL says OR FAIL so that SQLite need keep no journal for the statement.
@@ -44,36 +54,41 @@ func insertSQL(name string, columns []string, rows int) string {
 }
 
 func (in *inserter) add(row []value.Value) error {
-	const mostBytes = 1 << 20
-	for _, v := range row {
-		start := len(in.texts)
-		in.texts = append(in.texts, v.Bytes()...)
-		switch v.Class() {
-		case value.ClassText:
-			v = value.TextBytes(in.texts[start:])
-		case value.ClassBlob:
-			v = value.Blob(in.texts[start:])
-		}
-		in.waiting = append(in.waiting, v)
-	}
-	if len(in.waiting) < cap(in.waiting) && len(in.texts) < mostBytes {
+	const mostValues, mostBytes = 1 << 16, 1 << 20
+	in.filling.add(row)
+	if len(in.filling.values) < mostValues && len(in.filling.texts) < mostBytes {
 		return nil
 	}
-	return in.flush()
+	if _, err := async.Take(&in.task); err != nil {
+		return err
+	}
+	in.full, in.filling = in.filling, batch{in.full.values[:0], in.full.texts[:0]}
+	in.task = async.Start(func() (struct{}, error) { return struct{}{}, in.insert(in.full.values) })
+	return nil
 }
 
-func (in *inserter) flush() error {
-	stmt, size := in.one, in.width
-	if len(in.waiting) == cap(in.waiting) {
-		stmt, size = in.many, len(in.waiting)
+func (b *batch) add(row []value.Value) {
+	for _, v := range row {
+		start := len(b.texts)
+		b.texts = append(b.texts, v.Bytes()...)
+		switch v.Class() {
+		case value.ClassText:
+			v = value.TextBytes(b.texts[start:])
+		case value.ClassBlob:
+			v = value.Blob(b.texts[start:])
+		}
+		b.values = append(b.values, v)
 	}
-	for at := 0; at < len(in.waiting); at += size {
-		if err := execute(stmt, in.waiting[at:at+size]); err != nil {
-			return err
+}
+
+func (in *inserter) insert(values []value.Value) error {
+	for _, stmt := range []*sqlite3.Stmt{in.many, in.one} {
+		for size := stmt.BindCount(); len(values) >= size; values = values[size:] {
+			if err := execute(stmt, values[:size]); err != nil {
+				return err
+			}
 		}
 	}
-	in.waiting = in.waiting[:0]
-	in.texts = in.texts[:0]
 	return nil
 }
 
