@@ -47,7 +47,9 @@ that it began as, the error lists the flags that settle it.`,
 			return fileArgs(f.all || f.Source != "" && len(args) == 1)(cmd, args)
 		},
 		RunE: a.inDB(func(ctx context.Context, db *tabletrail.DB, args []string) error {
-			suitAnImport()
+			if !f.all { // which holds every edited row, so that a limit would only keep the collector busy
+				suitAnImport()
+			}
 			return a.runImport(ctx, db, strings.Join(args[:len(args)-1], ""), args[len(args)-1], &f)
 		}),
 	}

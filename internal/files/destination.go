@@ -10,7 +10,9 @@ import (
 	"path/filepath"
 	"slices"
 
+	"tabletrail/internal/data/table"
 	"tabletrail/internal/files/grid"
+	"tabletrail/internal/files/linked"
 	"tabletrail/internal/files/origin"
 	"tabletrail/internal/files/sqlitefile"
 	"tabletrail/internal/repo"
@@ -58,12 +60,25 @@ func (e *exporter) writeWhole(ctx context.Context, draft string) error {
 		return err
 	}
 	e.whole.Replaces = e.record.Path
-	return cmp.Or(e.whole.Write(ctx, draft), sqlitefile.RefuseInUse(e.record.Path))
+	return cmp.Or(e.fillWhole(ctx, draft), sqlitefile.RefuseInUse(e.record.Path))
+}
+
+// fillWhole makes an export of all the same kind of file as a linked one.
+func (e *exporter) fillWhole(ctx context.Context, path string) (err error) {
+	if !e.isLogged() {
+		return e.whole.Write(ctx, path)
+	}
+	header := linked.Header{Branch: e.branch, Commit: e.record.Commit}
+	if header.Options, err = (LinkLayout{Format: e.format, Points: e.Points, IsExport: true}).For(""); err != nil {
+		return err
+	}
+	describe := func(context.Context, linked.Header, table.Snapshot) (sqlitefile.Whole, error) { return *e.whole, nil }
+	return linked.Create(ctx, path, &header, e.data, describe)
 }
 
 func (e *exporter) toStream(ctx context.Context, w io.Writer) error {
 	if e.whole != nil {
-		return sqlitefile.Stream(w, e.repo.Env.TempDir(), func(path string) error { return e.whole.Write(ctx, path) })
+		return sqlitefile.Stream(w, e.repo.Env.TempDir(), func(path string) error { return e.fillWhole(ctx, path) })
 	}
 	notes, err := e.format.write(w, e.tables[0], e.Verbatim, e.repo.Env.TempDir)
 	e.notes = append(e.notes, notes...)
@@ -103,6 +118,10 @@ func replaceFile(ctx context.Context, r *repo.Repo, record *origin.Record, mode 
 // replaceSQLiteTable is replaceFile for one table of an SQLite file.
 func replaceSQLiteTable(ctx context.Context, r *repo.Repo, record *origin.Record, t grid.Table) (aside string, err error) {
 	path := record.Path
+	if file, err := linked.Open(ctx, path); err == nil {
+		file.Close()
+		return "", fmt.Errorf("%s holds all the tables as of one commit, so it can't take one by itself: choose another name", path)
+	}
 	safe, err := isSafeToLose(ctx, r, path, stampOf(path))
 	if err != nil {
 		return "", err

@@ -6,11 +6,11 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"strings"
 
 	"tabletrail/internal/data/sqltext"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/files/grid"
+	"tabletrail/internal/files/linked"
 	"tabletrail/internal/files/origin"
 	"tabletrail/internal/files/setting"
 	"tabletrail/internal/files/sqlitefile"
@@ -84,8 +84,11 @@ type exporter struct {
 	ExportOptions
 	repo   *repo.Repo
 	format Format
+	branch string
 	data   table.Snapshot
-	record *origin.Record
+	// isCommitted says that all of data is.
+	isCommitted bool
+	record      *origin.Record
 	// members are those of a table's rows that a query's result has.
 	members ranks
 	tables  []grid.Table
@@ -123,7 +126,12 @@ func export(ctx context.Context, r *repo.Repo, name string, o ExportOptions, wri
 	return e.result(), nil
 }
 
-func (e *exporter) remember(notes *repo.Metadata) error {
+func (e *exporter) remember(notes *repo.Metadata) (err error) {
+	if e.All && !e.isCommitted {
+		if e.record.Data, err = e.data.Save(); err != nil {
+			return err
+		}
+	}
 	if e.members != nil {
 		if err := e.record.KeepMembers(e.repo.Store, e.members.encode()); err != nil {
 			return err
@@ -164,6 +172,8 @@ func (e *exporter) begin(ctx context.Context) error {
 	if who, err := repo.Sign(w.Metadata.Config); err == nil {
 		e.record.Author = who.Author
 	}
+	e.isCommitted = e.data.Hash() == commit.Snapshot
+	e.branch = w.Branch
 	e.record.Path = origin.FullPath(e.Name)
 	e.record.Guarded = !e.Verbatim
 	return nil
@@ -204,31 +214,41 @@ func (e *exporter) withTables(ctx context.Context, name string, then func() erro
 
 func (e *exporter) withAllTables(ctx context.Context, then func() error) error {
 	var uncommitted []string
-	for _, t := range e.data.Tables() {
-		if strings.HasPrefix(table.Fold(t.Name), "trail_") { // it is the database's own
-			continue
-		}
-		if err := e.addTable(ctx, t); err != nil {
-			return err
-		}
+	for _, t := range linked.Tables(e.data) {
 		if !e.record.Only(t.Layout).Committed {
 			uncommitted = append(uncommitted, t.Name)
 		}
+	}
+	if err := e.addAllTables(ctx); err != nil {
+		return err
 	}
 	if len(e.tables) == 0 {
 		return errors.New("the database has no tables to export")
 	}
 	if len(uncommitted) > 0 {
-		e.note("the file has changes to %s that are not committed, so only this copy can merge its edits to those", some(uncommitted))
+		e.note("the file has changes to %s that are not committed, so only this copy can merge its edits", some(uncommitted))
 	}
 	return then()
+}
+
+// isLogged reports whether the file is laid out as a linked one. That holds cells as they are stored, so revealed ones get labels instead.
+func (e *exporter) isLogged() bool { return e.All && !e.Reveal }
+
+func (e *exporter) addAllTables(ctx context.Context) (err error) {
+	if e.isLogged() {
+		e.tables, err = linked.Grids(ctx, e.data)
+		return err
+	}
+	for _, t := range linked.Tables(e.data) {
+		err = cmp.Or(err, e.addTable(ctx, t))
+	}
+	return err
 }
 
 func (e *exporter) addTable(ctx context.Context, t table.Table) error {
 	record := e.record.Only(t.Layout)
 	var labels *origin.Labeller
-	// A whole SQLite file notes changes of keys by itself.
-	if e.takesLabels(t.Name, t.Position(grid.LabelColumn) >= 0) && (!e.All || e.format == GeoPackage || t.Keyless()) {
+	if e.takesLabels(t.Name, t.Position(grid.LabelColumn) >= 0) {
 		labels = origin.NewLabeller(record.Version(t.Layout))
 	}
 	rows, err := gridOf(ctx, t, labels)

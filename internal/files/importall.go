@@ -7,12 +7,10 @@ import (
 	"fmt"
 	"io"
 	"net/url"
-	"os"
 	"slices"
 	"strings"
 
 	"tabletrail/internal/data/table"
-	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/grid"
 	"tabletrail/internal/files/linked"
 	"tabletrail/internal/files/origin"
@@ -21,10 +19,10 @@ import (
 	"tabletrail/internal/repo"
 )
 
-// ImportAll merges the edits in a file that an export of all made, all or nothing. Each table is imported as under
-// Replace. Of the options, it heeds Base, SameAs, ExactKeys, Ignore, Null, Verbatim, DryRun, Preview, Name and Spell. What SameAs and
-// Ignore name may start with a table and a dot, and is otherwise for every table. Base is only for the tables whose labels
-// name a version that is not here.
+// ImportAll merges the edits in a linked file, or in an export of all. Of the options, it heeds Files, DryRun, Preview, Name and Spell.
+//
+// For a file without a log it also heeds Base, SameAs, ExactKeys, Ignore, Null and Verbatim. What SameAs and Ignore name may start
+// with a table and a dot, and is otherwise for every table. Base is only for the tables whose labels name a version that is not here.
 func ImportAll(ctx context.Context, r *repo.Repo, from io.Reader, o ImportOptions) (*Imported, error) {
 	if o.Mode == Update || len(o.Key)+len(o.Types)+len(o.Skip) > 0 || o.Sheet+o.Removed+o.Source != "" {
 		return nil, o.Spell.Reword(setting.Errorf("%v, %v, %v, %v, %v, %v and %v are for the import of one table",
@@ -60,7 +58,7 @@ type wholeImport struct {
 	result   Imported
 }
 
-var errNotWhole = errors.New("it is no export of all the tables, or has lost the table trail_label, which says what it began as: import its tables one by one")
+var errNotWhole = errors.New("it is no export of all the tables, or has lost the table trail_label or trail_link, which say what it began as: import its tables one by one")
 
 func (j *wholeImport) run(ctx context.Context) (err error) {
 	if format, _ := formatToRead("", "", j.data); format != SQLite {
@@ -70,11 +68,6 @@ func (j *wholeImport) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer j.file.Close()
-	if file, err := linked.Travelled(j.file.Conn()); err == nil {
-		return j.takeLinked(ctx, file)
-	} else if !errors.Is(err, linked.ErrNotLinked) {
-		return err
-	}
 	exported := j.file.Exported()
 	if len(exported) == 0 {
 		return errNotWhole
@@ -82,13 +75,28 @@ func (j *wholeImport) run(ctx context.Context) (err error) {
 	if err := j.refuseOtherSurvey(exported); err != nil {
 		return err
 	}
+	j.noteOthers(exported)
+	file, err := linked.Travelled(j.file.Conn())
+	if errors.Is(err, linked.ErrNotLinked) {
+		err = j.takeLabelled(ctx, exported)
+	} else if err == nil {
+		err = j.takeLinked(ctx, file)
+	}
+	j.result.Notes = append(j.result.Notes, j.Spell.Texts(j.notes)...)
+	return err
+}
+
+// takeLabelled is for a file without a log, as release 0.4.0 wrote them, or one with revealed values. Each table is imported as under Replace.
+func (j *wholeImport) takeLabelled(ctx context.Context, exported []sqlitefile.Exported) error {
+	if !slices.ContainsFunc(exported, func(t sqlitefile.Exported) bool { return t.Origin != grid.Origin{} }) {
+		return errNotWhole
+	}
 	if err := j.prepare(ctx, exported); err != nil {
 		return err
 	}
 	if err := j.take(ctx); err != nil {
 		return err
 	}
-	j.noteOthers(exported)
 	return j.finish(ctx)
 }
 
@@ -124,9 +132,6 @@ func (j *wholeImport) prepare(ctx context.Context, exported []sqlitefile.Exporte
 			j.notes = append(j.notes, setting.Messagef("the file no longer has the table %s, which stays as it is", t.Name))
 			continue
 		}
-		if j.isAsExported(t) {
-			continue
-		}
 		err := j.prepareTable(ctx, t, "")
 		if q, asks := errors.AsType[*Question](err); asks && q.Kind == AskBase && j.Base != "" {
 			err = j.prepareTable(ctx, t, j.Base)
@@ -144,30 +149,6 @@ func (j *wholeImport) prepare(ctx context.Context, exported []sqlitefile.Exporte
 		return cmp.Or(j.refusal(), question)
 	}
 	return nil
-}
-
-// isAsExported reports whether a table surely brings nothing. If edits of its export have been imported, the
-// file may have taken those back.
-func (j *wholeImport) isAsExported(t sqlitefile.Exported) bool {
-	if !j.file.IsUntouched(t.Name) || j.hasFilesBeside(t) {
-		return false
-	}
-	l := withID(j.work.Data.Catalog, t.ID)
-	if l == nil {
-		return true
-	}
-	imports, err := j.work.ImportsInto(l, nil) // an error comes up again when the table is prepared
-	return err == nil && !slices.ContainsFunc(imports, func(i repo.Import) bool { return i.Export == t.Origin.Export })
-}
-
-// hasFilesBeside reports whether a table's files may have come back too. One can be edited while its path stays.
-func (j *wholeImport) hasFilesBeside(t sqlitefile.Exported) bool {
-	l := withID(j.work.Data.Catalog, t.ID)
-	if l == nil || len(l.ColumnsOf(value.KindFile)) == 0 || j.Files == "" {
-		return false
-	}
-	beside, _ := os.ReadDir(j.Files) // a folder that can't be read has none
-	return slices.ContainsFunc(beside, func(e os.DirEntry) bool { return strings.HasSuffix(e.Name(), folderSuffix) })
 }
 
 func (j *wholeImport) prepareTable(ctx context.Context, t sqlitefile.Exported, base string) (err error) {
@@ -284,6 +265,5 @@ func (j *wholeImport) finish(ctx context.Context) error {
 		}
 		all.include(&im.result, im.laid.edits() > 0)
 	}
-	all.Notes = append(all.Notes, j.Spell.Texts(j.notes)...)
 	return nil
 }

@@ -1,7 +1,6 @@
 package files
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -103,24 +102,6 @@ func (w whole) refuseAll(o ImportOptions, words ...string) {
 	}
 }
 
-// answerAll takes the first or the last choice of every question, and returns how many there were.
-func (w whole) answerAll(last bool) (asked int) {
-	w.Helper()
-	for o := (ImportOptions{}); ; asked++ {
-		_, err := w.try(o)
-		q, ok := errors.AsType[*Question](err)
-		if !ok || asked > 9 {
-			w.ok(err)
-			return asked
-		}
-		if last {
-			o.Answer(q.Choices[len(q.Choices)-1].Answer)
-		} else {
-			o.Answer(q.Choices[0].Answer)
-		}
-	}
-}
-
 func TestAWholeFileHasKeysAndViews(t *testing.T) {
 	inBothFormats(t, survey, func(w whole) {
 		for _, c := range [][2]string{
@@ -179,18 +160,16 @@ func TestAWholeFilesEditsCountOnce(t *testing.T) {
 		w.inFile(tally)
 		w.importAll(ImportOptions{})
 		w.commit()
-		if w.copyAs("mailed").answerAll(false) == 0 {
-			w.Error("a copy asked nothing")
-		}
+		w.copyAs("mailed").importAll(ImportOptions{})
 		w.expect(sums, "21 3")
 		w.inFile(tally)
-		w.answerAll(false)
+		w.importAll(ImportOptions{})
 		w.expect(sums, "22 4")
 		other.inFile(tally)
-		other.answerAll(true)
+		other.importAll(ImportOptions{})
 		w.addUp(1)
 		w.expect(sums, "23 5")
-		w.answerAll(false)
+		w.importAll(ImportOptions{})
 		w.expect(sums, "23 5")
 	})
 }
@@ -206,21 +185,21 @@ func TestAClashInAWholeFileIsAConflictRow(t *testing.T) {
 
 func TestBadRowsOfEveryTableAreListed(t *testing.T) {
 	inBothFormats(t, survey, func(w whole) {
-		w.inFile(`UPDATE notes SET n = 2; UPDATE sites SET seen = 'noon' WHERE id = 2; UPDATE counts SET n = -1 WHERE sp = 'rail';
+		w.inFile(`UPDATE notes SET n = 'many' WHERE n IS NULL; UPDATE sites SET seen = 'noon' WHERE id = 2; UPDATE counts SET n = -1 WHERE sp = 'rail';
 			INSERT INTO counts (site, sp, n) VALUES (9, 'teal', 1)`)
-		for range 2 {
-			w.refuseAll(ImportOptions{}, "3 problems", "sites: row 2, column seen", `(id = "2")`, "counts: CHECK", "counts: FOREIGN KEY")
-			w.colleague("UPDATE counts SET n = n + 1")
-		}
+		w.refuseAll(ImportOptions{}, "2 problems", "sites, row 2: seen", "'many'")
+		w.inFile("UPDATE sites SET seen = NULL WHERE id = 2; UPDATE notes SET n = 2")
+		w.importAll(ImportOptions{})
+		w.expect("SELECT kind, table_name FROM trail_conflicts ORDER BY 1", "'check','counts' 'foreign_key','counts'")
 	})
 }
 
 func TestWhatAWholeFileGainsOrLoses(t *testing.T) {
 	inBothFormats(t, survey, func(w whole) {
-		w.inFile("DROP TABLE notes; CREATE TABLE scratch (a); ALTER TABLE sites ADD area REAL; UPDATE sites SET name = upper(name); ALTER TABLE sites DROP seen")
-		w.refuseAll(ImportOptions{}, `sites: table sites has no column "area"`, "--ignore")
-		notes := fmt.Sprint(w.importAll(ImportOptions{Ignore: []string{"sites.area"}}).Notes)
-		if !strings.Contains(notes, "no longer has the table notes") || !strings.Contains(notes, "passed over scratch") {
+		w.inFile("DROP TABLE notes; CREATE TABLE scratch (a); ALTER TABLE sites ADD area REAL; UPDATE sites SET name = upper(name)")
+		w.inFile("CREATE TEMP TABLE frame AS SELECT id, name, area FROM sites; DROP TABLE sites; CREATE TABLE sites AS SELECT * FROM frame")
+		notes := fmt.Sprint(w.importAll(ImportOptions{}).Notes)
+		if !strings.Contains(notes, "lost the table notes") || !strings.Contains(notes, "not shared: area") || !strings.Contains(notes, "passed over scratch") {
 			w.Error(notes)
 		}
 		w.expect("SELECT name, seen IS NULL, (SELECT count(*) FROM notes) FROM sites", "'FORD',0,3 'MILL',1,3")
@@ -256,15 +235,34 @@ func TestEditsInTheLogOfAWholeFileAreSeenAndKept(t *testing.T) {
 	}
 }
 
-func TestATableThatIsExportedIntoAWholeFileGetsANewLabel(t *testing.T) {
+func TestNoTableIsExportedIntoAWholeFile(t *testing.T) {
 	w := exportedWhole(t, survey, "all.sqlite")
-	w.colleague("UPDATE counts SET n = n + 100 WHERE sp = 'rail'")
-	w.export("counts", w.name)
-	w.inFile("UPDATE counts SET n = n + 1 WHERE sp = 'rail'; UPDATE sites SET name = 'weir' WHERE id = 2")
-	w.colleague("UPDATE counts SET n = n + 1000 WHERE sp = 'rail'")
+	before := w.read(w.name)
+	_, err := ExportFile(t.Context(), w.repo, "counts", w.path(w.name), ExportOptions{})
+	if err == nil || !strings.Contains(err.Error(), "as of one commit") || w.read(w.name) != before {
+		t.Error(err)
+	}
+}
+
+func TestTheTablesOfAWholeFileAreImportedInTurn(t *testing.T) {
+	inBothFormats(t, survey, func(w whole) {
+		w.inFile("UPDATE sites SET name = 'weir' WHERE id = 2; DELETE FROM notes WHERE n IS NULL; INSERT INTO notes (text) VALUES ('new')")
+		w.refuse("notes", w.name, ImportOptions{}, "already in notes")
+		w.refuse("notes", w.name, update, "--replace")
+		w.load("notes", w.name, replace)
+		w.expect("SELECT max(name) FROM sites", "'mill'")
+		w.importAll(ImportOptions{})
+		w.expect("SELECT max(name) FROM sites UNION ALL SELECT text FROM notes ORDER BY 1", "'007' '007' 'new' 'weir'")
+	})
+}
+
+func TestAWholeFileOfUncommittedRows(t *testing.T) {
+	w := whole{newDB(t, survey), "all.gpkg"}
+	w.exportAll()
+	w.colleague("UPDATE sites SET lat = 3")
+	w.inFile("UPDATE sites SET name = upper(name)")
 	w.importAll(ImportOptions{})
-	w.addUp(1)
-	w.expect("SELECT max(n), max(name) FROM counts, sites", "1114,'weir'")
+	w.expect("SELECT name, lat FROM sites", "'FORD',3.0 'MILL',3.0")
 }
 
 func TestOneTableOfAWholeFileIsImportedByItself(t *testing.T) {
@@ -311,23 +309,6 @@ func TestPointsAndTheirColumnsFollowEachOther(t *testing.T) {
 		w.importAll(ImportOptions{})
 		w.expect("SELECT lon, lat FROM sites", c[1])
 	}
-}
-
-// Any edit to a table of many pages must break its seal.
-func TestNoEditOfALargeTableGoesUnseen(t *testing.T) {
-	inBothFormats(t, `CREATE TABLE a (id TEXT PRIMARY KEY, n INTEGER, long TEXT); CREATE TABLE b (id TEXT PRIMARY KEY, n INTEGER, long TEXT);
-		WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < 3001) INSERT INTO a SELECT i, 0, hex(zeroblob(iif(i % 500, 10, 9000))) FROM s;
-		INSERT INTO b SELECT * FROM a`, func(w whole) {
-		for _, table := range []string{"a", "b"} {
-			for _, edit := range []string{"n = 1 WHERE id = '1'", "n = 1 WHERE id = '999'", "long = substr(long, 2) || 'F' WHERE id = '1500'"} {
-				edited := w.copyAs("edited")
-				edited.inFile("UPDATE " + table + " SET " + edit)
-				if done := edited.importAll(ImportOptions{DryRun: true}); done.Changed != 1 || done.Rows != 3001 {
-					w.Errorf("%s in %s: %+v", edit, table, done)
-				}
-			}
-		}
-	})
 }
 
 func TestTheSameEditsToTwoTablesEachCountOnce(t *testing.T) {

@@ -47,6 +47,9 @@ type importer struct {
 func (im *importer) source() string { return filepath.Base(cmp.Or(im.Name, "the file")) }
 
 func (im *importer) run(ctx context.Context, data *io.SectionReader) error {
+	if isLogged, err := im.takeByLog(ctx, data); isLogged || err != nil {
+		return err
+	}
 	defer im.close()
 	err := im.prepare(ctx, data)
 	// Constraints are checked even beside bad rows, so that one error lists them all.

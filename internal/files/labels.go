@@ -13,7 +13,6 @@ import (
 
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
-	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/grid"
 	"tabletrail/internal/files/origin"
 	"tabletrail/internal/files/setting"
@@ -125,45 +124,8 @@ func (s *sheet) refuseSlipped(line int64, cells []grid.Cell) error {
 	return nil
 }
 
-// followMoves fills in came. It passes over values that are no key of the table as it is now.
-func (s *sheet) followMoves() {
-	encode := func(values []value.Value) []byte {
-		row := make([]value.Value, len(s.layout.Columns))
-		for n, heading := range s.Key {
-			if at := slices.Index(s.Names, heading); at >= 0 && s.places[at] >= 0 && n < len(values) {
-				row[s.places[at]], _ = s.layout.Columns[s.places[at]].Type.Coerce(values[n]) // a misfit is NULL
-			}
-		}
-		if key, err := s.layout.AppendKey(nil, row); err == nil {
-			return key
-		}
-		return nil
-	}
-	// A row may pass through such values, as when two swap their keys, so it is followed by how they are written.
-	first := map[string][]value.Value{}
-	for _, move := range s.Moves {
-		from := fmt.Sprint(move.From)
-		exported, hasMoved := first[from]
-		if !hasMoved {
-			exported = move.From
-		}
-		delete(first, from)
-		first[fmt.Sprint(move.To)] = exported
-	}
-	s.came = map[string][]byte{}
-	for _, move := range s.Moves {
-		if now := encode(move.To); now != nil {
-			s.came[string(now)] = encode(first[fmt.Sprint(move.To)])
-		}
-	}
-}
-
 // saysIsNew reports whether an export says that one of its rows was added to it.
-func (s *sheet) saysIsNew(p *pair) bool {
-	_, isNoted := s.came[string(p.key)]
-	isExport := s.labels != nil || s.came != nil
-	return !p.isLabelled && (isNoted || isExport && s.labelAt >= 0)
-}
+func (s *sheet) saysIsNew(p *pair) bool { return !p.isLabelled && s.isExport && s.labelAt >= 0 }
 
 // A labelling leads from the labels of a file to the rows that were exported.
 type labelling struct {

@@ -1,12 +1,9 @@
 package files
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
-	"path/filepath"
-	"strings"
 
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/files/grid"
@@ -20,6 +17,13 @@ import (
 type LinkLayout struct {
 	Format Format  `json:"format"`
 	Points []Point `json:"points,omitempty"`
+	// IsExport says that the file was made without a link.
+	IsExport bool `json:"export,omitempty"`
+}
+
+func layoutOf(h linked.Header) (layout LinkLayout, err error) {
+	err = json.Unmarshal(h.Options, &layout)
+	return layout, err
 }
 
 // For returns the layout as the header of a file with some name has it.
@@ -38,8 +42,8 @@ func (l LinkLayout) For(name string) (json.RawMessage, error) {
 // file can't hold as it is.
 func DescribeLinks(r *repo.Repo, runAt func(revision string) Runner, note func(setting.Message)) linked.Describer {
 	return func(ctx context.Context, h linked.Header, data table.Snapshot) (whole sqlitefile.Whole, err error) {
-		var layout LinkLayout
-		if err := json.Unmarshal(h.Options, &layout); err != nil {
+		layout, err := layoutOf(h)
+		if err != nil {
 			return whole, err
 		}
 		o := ExportOptions{All: true, Plain: true, Points: layout.Points, Run: runAt(h.Commit.String())}
@@ -62,40 +66,6 @@ func DescribeLinks(r *repo.Repo, runAt func(revision string) Runner, note func(s
 			}
 			return e.withView(ctx, view, use)
 		}
-		return sqlitefile.Whole{IsGeo: e.format == GeoPackage, Logged: true, Tables: e.tables, Views: data.Catalog.Views, RowsOf: rowsOf, Note: note}, err
+		return sqlitefile.Whole{IsGeo: e.format == GeoPackage, Tables: e.tables, Views: data.Catalog.Views, RowsOf: rowsOf, Note: note}, err
 	}
-}
-
-// takeLinked is ImportAll for a linked file.
-func (j *wholeImport) takeLinked(ctx context.Context, file *linked.File) error {
-	edits, err := file.Edits(ctx, j.work)
-	if err != nil {
-		return err
-	}
-	if !edits.Any() && len(edits.Problems) > 0 {
-		return errors.New(strings.Join(edits.Problems, "\n"))
-	}
-	j.result.Notes = edits.Sentences()
-	if j.file.MayLackLog() {
-		j.result.Notes = append(j.result.Notes, "if this file was copied while a program had it open, its newest edits stayed behind: close it there, and bring it again")
-	}
-	if !edits.Any() {
-		return nil
-	}
-	before := j.work.Data
-	outcome, err := edits.Take(ctx, j.work, filepath.Base(cmp.Or(j.Name, "the file")), j.who)
-	if err != nil {
-		return err
-	}
-	j.result.Conflicts = int64(outcome.Conflicts)
-	delta, err := table.Diff(ctx, before, j.work.Data)
-	for _, t := range delta.Tables {
-		n, err := linked.Count(t.Rows)
-		if err != nil {
-			return err
-		}
-		counts := Counts{Rows: n.Total(), Added: n.Added, Changed: n.Changed, Deleted: n.Deleted}
-		j.result.include(&Imported{Table: t.Layout().Name, Counts: counts, Base: "revision " + file.Commit.Short(), DryRun: j.DryRun}, true)
-	}
-	return err
 }

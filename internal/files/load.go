@@ -41,9 +41,8 @@ type sheet struct {
 	labelAt int
 	labels  *labelling
 	went    map[string][]byte
-	// came maps keys to those that their rows were exported with, in a file that notes its Moves and has no labels.
-	// The key of a row that was added maps to nil.
-	came map[string][]byte
+	// isExport says that the file names the version of the table that it began as.
+	isExport bool
 	reading
 	attachments *attachments
 	// sealing is nil unless the file has a private column.

@@ -84,14 +84,8 @@ func (r *rowReader) readRow(line int64, cells []grid.Cell) (err error) {
 	if r.exportedKey, err = r.readLabel(line, cells); err != nil {
 		return err
 	}
-	if err := r.readCells(line, cells); err != nil {
+	if err := r.readCells(line, cells); err != nil || r.sealing == nil {
 		return err
-	}
-	if len(r.came) > 0 {
-		r.exportedKey = r.came[string(r.keyWhenExported())]
-	}
-	if r.sealing == nil {
-		return nil
 	}
 	return r.sealRow(line)
 }

@@ -77,8 +77,6 @@ type File struct {
 	// Separator is what divides the fields of delimited text, and otherwise zero.
 	Separator byte
 	Origin    Origin
-	// Moves are the changes of Key that the file has noted since it was exported, in order.
-	Moves []Move
 	// Point is set for a layer that was exported with points.
 	Point *Point
 	// Layer is set for a table that a GIS made.
@@ -95,9 +93,6 @@ type File struct {
 	// goroutines, and calls start for each. It can be called again.
 	Scan func(ctx context.Context, start func() Visitor) error
 }
-
-// A Move is a change of one row's key. From is all NULL if the row was added.
-type Move struct{ From, To []value.Value }
 
 // A Point has the positions of two columns that give each row's place on a map. In a File, the last column has that
 // place too, as its format writes it.

@@ -1,6 +1,7 @@
 package linked
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"encoding/hex"
@@ -99,7 +100,7 @@ func (s *sheet) encode(ctx context.Context, r *row) (key, cells []byte, err erro
 		if s.names[i] == "" || same(was[i], now[i]) {
 			continue
 		}
-		v, err := s.env.FitNew(ctx, c.Type, now[i])
+		v, err := s.fit(ctx, c.Type, now[i])
 		if isRounded(c.Type, values[i], now[i], v) {
 			continue
 		}
@@ -116,6 +117,17 @@ func (s *sheet) encode(ctx context.Context, r *row) (key, cells []byte, err erro
 	}
 	cells = s.AppendCells(nil, values)
 	return key, cells, s.CheckSize(key, cells)
+}
+
+func (s *sheet) fit(ctx context.Context, t value.Type, v value.Value) (value.Value, error) {
+	if t.Kind == value.KindFile && s.file.Attach != nil && !v.IsNull() {
+		return s.file.Attach(s.Table, v)
+	}
+	isSlashed := v.Class() == value.ClassText && bytes.IndexByte(v.Bytes(), '/') == len("2026")
+	if isSlashed && (t.Kind == value.KindDate || t.Kind == value.KindTimestamp) { // as GDAL may write them
+		v = value.TextBytes(bytes.Replace(v.Bytes(), []byte("/"), []byte("-"), 2))
+	}
+	return s.env.FitNew(ctx, t, v)
 }
 
 // startOf returns a row as the base has it, and as that was written in the file. A new row has only the defaults of the

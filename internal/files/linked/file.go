@@ -23,6 +23,11 @@ const patience = time.Second
 // A File is an open linked file, as it was at one moment.
 type File struct {
 	Header
+	// Only, if it is set, is the one table whose edits are wanted.
+	Only table.ID
+	// Attach, if it is set, reads what was written in a FILE column of one of the base's tables, such as a path.
+	Attach func(base table.Table, cell value.Value) (value.Value, error)
+
 	conn    *sqlite3.Conn
 	objects objects
 	// hasEditor says that another program had the file open with a write-ahead log, as QGIS has while it edits.

@@ -29,6 +29,11 @@ func (f *File) Edits(ctx context.Context, w *repo.Work) (*Edits, error) {
 	if err != nil {
 		return nil, err
 	}
+	for _, s := range r.sheets {
+		if f.Only != "" && s.ID != f.Only {
+			s.passOver()
+		}
+	}
 	e := &Edits{Findings: r.findings(), reading: r}
 	for _, s := range r.sheets {
 		n, err := Count(tree.Diff(s.taken, s.held))
@@ -38,6 +43,14 @@ func (f *File) Edits(ctx context.Context, w *repo.Work) (*Edits, error) {
 		e.Add(n)
 	}
 	return e, nil
+}
+
+// passOver leaves a sheet's edits for a later intake.
+func (s *sheet) passOver() {
+	s.held = s.taken
+	s.rows = nil
+	s.unknown = nil
+	s.refusal = nil
 }
 
 // Count counts some changes by row, so that one whose key has changed counts once.

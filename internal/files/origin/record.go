@@ -43,6 +43,8 @@ type Record struct {
 	Committed bool       `json:"committed,omitempty"`
 	// Parts are set, in place of Table and Rows, for an export that drew on every table.
 	Parts []Part `json:"parts,omitempty"`
+	// Data is the snapshot that an export of all holds, if no commit does.
+	Data chunk.Hash `json:"data,omitzero"`
 	// Result names the view or the query whose rows the file has in place of a table's. If those are some of Table's rows,
 	// Members is a chunk with a bit for each of them.
 	Result  string     `json:"result,omitempty"`

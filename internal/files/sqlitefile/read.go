@@ -1,11 +1,9 @@
 package sqlitefile
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 
@@ -119,16 +117,6 @@ func (r *Reader) Exported() (all []Exported) {
 // Has reports whether the file has a table.
 func (r *Reader) Has(name string) bool { return position(r.Tables, name) >= 0 }
 
-// IsUntouched reports whether an exported table is known to be as it was written. One that isn't may still have the same rows.
-func (r *Reader) IsUntouched(name string) bool {
-	s := r.labels[name].Seal
-	if log, err := os.Stat(realPath(r.in) + "-wal"); s == nil || err == nil && log.Size() > 0 {
-		return false
-	}
-	sum, err := s.sum(r.conn, r.in.Data, name)
-	return err == nil && sum != "" && sum == s.Sum
-}
-
 // Table reads a table's header.
 func (r *Reader) Table(name string) (*grid.File, error) {
 	f, err := r.describe(name)
@@ -137,7 +125,7 @@ func (r *Reader) Table(name string) (*grid.File, error) {
 	}
 	l := r.labelOf(name)
 	if err = r.describeLayer(f, name, l); err == nil && l != nil {
-		err = cmp.Or(l.apply(f), r.readMoves(f, name))
+		err = l.apply(f)
 	}
 	f.Scan = func(ctx context.Context, start func() grid.Visitor) error {
 		task := progress.Start(ctx, "reading "+name, progress.Rows, 0)
@@ -235,10 +223,10 @@ func (r *Reader) isOnlyNumbered(f *grid.File, name string, l *label) (bool, erro
 	return is, err
 }
 
-// apply gives a file its origin, and takes out the columns that a GeoPackage added. The geometry comes back as the last.
+// apply gives a file its origin, and takes out the columns that the file added. The geometry comes back as the last.
 func (l *label) apply(f *grid.File) error {
 	hasGeometry := l.Geometry != "" && position(f.Names, l.Geometry) >= 0
-	for _, added := range []string{l.FeatureID, l.Geometry} {
+	for _, added := range []string{l.FeatureID, l.HiddenKey, l.Geometry} {
 		if at := position(f.Names, added); at >= 0 && added != "" {
 			f.Names = slices.Delete(f.Names, at, at+1)
 			f.Types = slices.Delete(f.Types, at, at+1)

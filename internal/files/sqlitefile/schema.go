@@ -30,6 +30,9 @@ func newLayer(t grid.Table, isGeo bool) *layer {
 		}
 	}
 	l := &layer{Table: t, isGeo: isGeo, exact: make([]bool, len(t.Names)), label: label{ID: t.Schema.ID, Origin: []byte(t.Label())}}
+	if t.HasLabels && t.Origin == (grid.Origin{}) {
+		l.HiddenKey = grid.LabelColumn
+	}
 	if isGeo {
 		l.FeatureID = unusedName(t.Names, "fid")
 	}

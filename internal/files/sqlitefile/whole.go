@@ -22,8 +22,6 @@ import (
 type Whole struct {
 	// IsGeo makes it a GeoPackage.
 	IsGeo bool
-	// Logged says that the file will get a log of its edits.
-	Logged bool
 	// Replaces is the path that the file will have, if that is known.
 	Replaces string
 	Tables   []grid.Table
@@ -51,7 +49,7 @@ func (all Whole) Write(ctx context.Context, path string) (err error) {
 	w.conn.SetInterrupt(ctx)
 	steps := []func() error{
 		w.begin, w.surveyTables, w.createTables, func() error { return w.fillTables(ctx) },
-		w.createIndexes, w.scatterKeys, w.fillKeys, w.addStyles, w.watchKeys, w.createViews, w.commit, func() error { return w.writeLabels(path) },
+		w.createIndexes, w.scatterKeys, w.fillKeys, w.addStyles, w.createViews, w.writeLabels, w.commit,
 	}
 	for _, step := range steps {
 		if err := step(); err != nil {
@@ -111,9 +109,9 @@ func (w *writer) createTables() error {
 	return nil
 }
 
-func (w *writer) fillTables(ctx context.Context) (err error) {
+func (w *writer) fillTables(ctx context.Context) error {
 	for _, l := range w.layers {
-		if l.Seal, err = w.withPages(func() error { return w.fill(ctx, l) }); err != nil {
+		if err := w.fill(ctx, l); err != nil {
 			return err
 		}
 	}
