@@ -91,6 +91,16 @@ func (db *DB) Links(ctx context.Context) ([]Link, error) {
 	return seq.Map(db.links().List(ctx, w), linkOf), ctx.Err()
 }
 
+// HasLinks reports whether any file is linked. Unlike Links, it opens none.
+func (db *DB) HasLinks() bool { return db.links().Any() }
+
+// CommitLinks commits the edits in the linked files by themselves, as Sync does. The error wraps ErrNothingToCommit if there
+// are none, or if other changes are uncommitted. It wraps ErrConflicts if they have left a merge open.
+func (db *DB) CommitLinks(ctx context.Context) (CommitResult, error) {
+	defer db.links().Refresh(ctx)
+	return commitResult(db.links().CommitEdits(ctx))
+}
+
 // Unlink ends a link, and says how the file stood. That stays as it is, so ImportAll can still take its edits in.
 func (db *DB) Unlink(ctx context.Context, path string) (Link, error) {
 	report, err := db.links().Remove(ctx, path)

@@ -51,21 +51,19 @@ func DescribeLinks(r *repo.Repo, runAt func(revision string) Runner, note func(s
 		if e.tables, err = linked.Grids(ctx, data); err != nil {
 			return whole, err
 		}
-		if h.Generation != "" { // the columns may have gone since the file was made
-			e.Points = e.pointsThatFit()
+		if h.Generation != "" && len(e.Points) > 0 {
+			err = e.followPoints(h.First)
 		}
-		if e.format == GeoPackage {
+		if err == nil && e.format == GeoPackage {
 			err = e.placePoints()
 		}
 		for _, m := range e.notes {
 			note(m)
 		}
-		rowsOf := func(view string, use func(grid.Table) error) error {
-			if !h.Part.IsWhole() {
-				return errors.New("it needs what only this database has, so a part can't hold it")
-			}
-			return e.withView(ctx, view, use)
+		whole = sqlitefile.Whole{IsGeo: e.format == GeoPackage, Tables: e.tables, Views: data.Catalog.Views, Note: note}
+		if h.Part.IsWhole() { // a view's rows in the database would give the rest away
+			whole.RowsOf = func(view string, use func(grid.Table) error) error { return e.withView(ctx, view, use) }
 		}
-		return sqlitefile.Whole{IsGeo: e.format == GeoPackage, Tables: e.tables, Views: data.Catalog.Views, RowsOf: rowsOf, Note: note}, err
+		return whole, err
 	}
 }

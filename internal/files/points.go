@@ -13,6 +13,7 @@ import (
 	"tabletrail/internal/files/grid"
 	"tabletrail/internal/files/setting"
 	"tabletrail/internal/files/sqlitefile"
+	"tabletrail/internal/storage/chunk"
 )
 
 // A Point names two columns of coordinates. Without a Table, it is for every table that has both.
@@ -175,9 +176,23 @@ func (r *pointReader) settle(row []value.Value, key []byte, geometry value.Value
 	return nil
 }
 
-// pointsThatFit returns those of the user's points for which some table has the columns.
-func (e *exporter) pointsThatFit() []Point {
-	return slices.DeleteFunc(slices.Clone(e.Points), func(p Point) bool {
+// followPoints gives the points, which were named in an earlier catalog, today's names. It drops those whose columns are gone.
+func (e *exporter) followPoints(catalog chunk.Hash) error {
+	first, err := e.repo.Env.LoadCatalog(catalog)
+	if err != nil {
+		return err
+	}
+	named := e.Points
+	e.Points = nil
+	for i, now := range table.LaterNames(first, e.data.Catalog) {
+		for _, p := range named {
+			if at := p.in(grid.Of(first.Tables[i])); at != nil {
+				e.Points = append(e.Points, Point{now.Table, now.Columns[at.Longitude], now.Columns[at.Latitude], p.EPSG})
+			}
+		}
+	}
+	e.Points = slices.DeleteFunc(append(e.Points, named...), func(p Point) bool {
 		return !slices.ContainsFunc(e.tables, func(t grid.Table) bool { return p.in(t) != nil })
 	})
+	return nil
 }

@@ -64,13 +64,14 @@ interface Status extends DiffSummary {
 }
 interface PageStatus {
   folder: string; name: string; version: string; status: Status; safety: Safety; elsewhere: string[]; only_carries: boolean; sync: SyncStage;
-  drafts: string; has_readers: boolean; step: number; held_rows: number; unmerged: boolean; host_version: string;
+  drafts: string; has_readers: boolean; has_links: boolean; step: number; held_rows: number; unmerged: boolean; host_version: string;
   tables: { name: string; rows: number; files: boolean }[]; views: string[]; rules: Rules; news: News[];
   named: boolean; author: string; user_name: string; user_email: string; places: Place[]; main_place: string; sync_place: string; watching: boolean;
   by_itself: boolean; watch_problem: string; emptied: boolean; reasons: string;
   start?: { surveys: Survey[]; copying: string; problem: string };
 }
 interface Place { name: string; url: string; endpoint: string; home: boolean; carrier: boolean; reached: boolean; has_key: boolean; encrypted: boolean }
+interface LinkedFile { path: string; is_part: boolean; is_edited: boolean; troubles: string[] }
 interface HostAddress { remote: string; endpoint: string; keyID: string; secret: string }
 interface RowCounts { added: number; changed: number; deleted: number }
 interface Survey { name: string; folder: string }
@@ -80,7 +81,7 @@ interface Attached { name: string; size: number; sha256: string }
 interface Task { label: string; unit: string; done: number; total: number; left: number }
 interface SyncResult {
   outcome: "landed" | "nothing-to-save" | "queued" | "in-review" | "rows-saved"; home: boolean; carried: number; rows: RowCounts;
-  held: number; waits_whole: boolean; rest_landed: boolean; behind: string; files_sent?: number; files_left?: string;
+  held: number; waits_whole: boolean; rest_landed: boolean; behind: string; files_sent?: number; files_left?: string; links?: string[];
 }
 interface HeldRow extends RowChange {
   table: string; kind: ChangeKind | ""; definition: string; edited: boolean; key: string | null; name: string;
@@ -180,6 +181,10 @@ interface Calls {
   history: [{ from: string; find?: string }, { commits: SpineEntry[]; names: Record<string, string>; newer: boolean }];
   commits: [{ from: string; skip: number }, { commits: Entry[]; more: boolean }];
   export: [{ table?: string; query?: string; all?: boolean; files: boolean; plain: boolean; reveal: boolean; name: string }, { rows: number; tables?: number; files?: number; name: string; notes?: string[]; address: string }];
+  links: [{}, LinkedFile[]];
+  link: [{ path: string; only?: string; point?: string; without?: string[]; reloaded?: boolean }, string[]];
+  unlink: [{ path: string }, {}];
+  "commit-links": [{}, {}];
   merged: [{ commit: string }, Entry[]];
   diff: [DiffRef, DiffSummary];
   "diff-rows": [DiffRef & { table: string; deleted: boolean; skip: number }, TableChanges];

@@ -164,6 +164,11 @@ func (s *Server) calls(lifetime context.Context, quit func()) map[string]http.Ha
 		"import":      s.streaming(s.importFile),
 		"export":      s.streaming(s.downloads.exporter(lifetime)),
 
+		"links":        inDB(s, listLinks),
+		"link":         inDB(s, stoppable(&s.waits, s.link)),
+		"unlink":       inDB(s, unlink),
+		"commit-links": inDB(s, signed(commitLinks)),
+
 		"sql":       inDB(s, runSQL),
 		"sql-count": inDB(s, countSQL),
 		"sql-whole": inDB(s, wholeSQL),

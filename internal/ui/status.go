@@ -55,7 +55,8 @@ type pageStatus struct {
 	ByItself     bool   `json:"by_itself"`
 	WatchProblem string `json:"watch_problem"`
 	// Emptied says that the last sync found the main place's folder empty.
-	Emptied bool `json:"emptied"`
+	Emptied  bool `json:"emptied"`
+	HasLinks bool `json:"has_links"`
 	// Reasons says why work was turned down in the open merge.
 	Reasons string `json:"reasons"`
 
@@ -117,6 +118,7 @@ func (s *Server) readStatus(ctx context.Context, db *tabletrail.DB) (pageStatus,
 	status.Folder = db.Dir()
 	status.Name = filepath.Base(db.Dir())
 	status.Watching = isWatched(config)
+	status.HasLinks = db.HasLinks()
 	status.Named = isNamed(config)
 	status.UserName = config["user.name"]
 	status.UserEmail = config["user.email"]

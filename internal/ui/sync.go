@@ -151,6 +151,8 @@ type syncResult struct {
 	// FilesSent counts the files that it saved. FilesLeft says why some are not, if the outcome is rows-saved.
 	FilesSent int    `json:"files_sent,omitempty"`
 	FilesLeft string `json:"files_left,omitempty"`
+	// Links says what is left to do in the linked files.
+	Links []string `json:"links,omitempty"`
 }
 
 // runner returns the call that syncs. It works under lifetime, so that closing the tab doesn't stop it.
@@ -158,6 +160,7 @@ func (s *syncs) runner(lifetime context.Context) func(context.Context, *tabletra
 	return func(ctx context.Context, db *tabletrail.DB, in syncRequest) (syncResult, error) {
 		s.makeWay(ctx)
 		result, err := s.run(lifetime, db, tabletrail.SyncOptions{Remote: in.Place, KeepEdits: in.KeepEdits}, false)
+		result.Links = linkTroubles(ctx, db)
 		if errors.Is(err, tabletrail.ErrFilesUnsent) {
 			result.FilesLeft = explain(err)
 			return result, nil

@@ -90,6 +90,7 @@ func (f *File) Distrust() {
 // caller sets Branch, Commit, Part and Options. After an error the file is of no use.
 func Create(ctx context.Context, path string, h *Header, data table.Snapshot, describe Describer) error {
 	h.Link, h.Data = rand.Text(), data.Hash()
+	h.First = data.Catalog.Hash()
 	data, err := h.Part.Cut(ctx, data)
 	if err != nil {
 		return err

@@ -35,7 +35,8 @@ type Header struct {
 	Commit chunk.Hash `json:"commit"`
 	Data   chunk.Hash `json:"data"`
 	Part   part.Spec  `json:"part,omitzero"`
-	// Options are for the Describer.
+	// Options are for the Describer. Any names in them are those of the First catalog.
+	First   chunk.Hash      `json:"first"`
 	Options json.RawMessage `json:"options,omitempty"`
 	// Tables has what was last known of each.
 	Tables map[table.ID]standing `json:"tables"`

@@ -13,7 +13,7 @@ func (s Spec) Follow(env *table.Env, from, to *table.Catalog) (Spec, error) {
 	if from.Hash() == to.Hash() {
 		return s, nil
 	}
-	names := laterNames(from, to)
+	names := table.LaterNames(from, to)
 	followed := Spec{With: renamed(s.With, from, names), Without: renamed(s.Without, from, names)}
 	for _, text := range s.Only {
 		sql, err := env.RenameInView(from, table.View{Name: "trail_part", SQL: "CREATE VIEW trail_part AS SELECT 1 FROM " + text}, names)
@@ -25,29 +25,6 @@ func (s Spec) Follow(env *table.Env, from, to *table.Catalog) (Spec, error) {
 		followed.Only = append(followed.Only, sql[tokens[at+1].Pos:])
 	}
 	return followed, nil
-}
-
-// laterNames has an entry for each table of from. Whatever is gone keeps its name.
-func laterNames(from, to *table.Catalog) []table.Names {
-	names := make([]table.Names, len(from.Tables))
-	for i, l := range from.Tables {
-		names[i].Table = l.Name
-		for _, c := range l.Columns {
-			names[i].Columns = append(names[i].Columns, c.Name)
-		}
-	}
-	for i, source := range table.MatchTables(from, to) {
-		if source < 0 {
-			continue
-		}
-		names[source].Table = to.Tables[i].Name
-		for n, column := range table.MatchColumns(from.Tables[source], to.Tables[i]) {
-			if column >= 0 {
-				names[source].Columns[column] = to.Tables[i].Columns[n].Name
-			}
-		}
-	}
-	return names
 }
 
 func renamed(tables []string, from *table.Catalog, names []table.Names) []string {

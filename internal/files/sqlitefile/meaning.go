@@ -1,6 +1,7 @@
 package sqlitefile
 
 import (
+	"cmp"
 	"hash/maphash"
 	"slices"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/grid"
+	"tabletrail/internal/files/setting"
 	"tabletrail/internal/query/lite"
 )
 
@@ -24,14 +26,14 @@ const ownNames = `SELECT name FROM pragma_function_list WHERE NOT builtin AND na
 
 func (w *writer) keepMeaning(v table.View) (err error) {
 	defer lite.CatchDepth(&err)
-	needsMore, err := w.usesExtension(v)
+	needsMore, err := w.needsMore(v)
 	if err != nil {
 		return err
 	}
-	if needsMore || lite.Try(w.conn, "SELECT * FROM "+w.plainName(v.Name)) != nil {
+	if needsMore {
 		return w.RowsOf(v.Name, func(t grid.Table) error { return w.storeView(v.Name, t) })
 	}
-	if !w.readsTypedText(v, map[string]bool{}) {
+	if w.RowsOf == nil || !w.readsTypedText(v, map[string]bool{}) {
 		return nil
 	}
 	var failure error
@@ -42,6 +44,26 @@ func (w *writer) keepMeaning(v table.View) (err error) {
 		return nil
 	})
 	return failure
+}
+
+func (w *writer) leaveOutViews() (err error) {
+	defer lite.CatchDepth(&err)
+	for i, v := range w.Views {
+		if needsMore, err := w.needsMore(v); err != nil {
+			return err
+		} else if !needsMore {
+			continue
+		}
+		w.Note(setting.Messagef("the view %s needs what only this database has, so it is left out", v.Name))
+		w.Views = slices.Concat(w.Views[:i], w.Views[i+1:])
+		return cmp.Or(run(w.conn, "DROP VIEW IF EXISTS "+w.plainName(v.Name)), w.leaveOutViews()) // others may have read it
+	}
+	return nil
+}
+
+func (w *writer) needsMore(v table.View) (bool, error) {
+	uses, err := w.usesExtension(v)
+	return uses || lite.Try(w.conn, "SELECT * FROM "+w.plainName(v.Name)) != nil, err
 }
 
 func (w *writer) usesExtension(v table.View) (uses bool, err error) {

@@ -32,6 +32,11 @@ func (w *writer) createViews() error {
 	for _, v := range w.Views {
 		_ = run(w.conn, w.definition(v)) // a failure shows below
 	}
+	if w.RowsOf == nil {
+		if err := w.leaveOutViews(); err != nil {
+			return err
+		}
+	}
 	for _, v := range w.Views {
 		if err := w.keepMeaning(v); err != nil {
 			return fmt.Errorf("view %s: %w", v.Name, plain(err))

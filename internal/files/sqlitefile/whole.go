@@ -26,7 +26,7 @@ type Whole struct {
 	Replaces string
 	Tables   []grid.Table
 	Views    []table.View
-	// RowsOf passes to use the rows that a view has in the database.
+	// RowsOf passes to use the rows that a view has in the database. If it is nil, a view that needs those is left out.
 	RowsOf func(view string, use func(grid.Table) error) error
 	// Note is told of what the file can't hold as it is.
 	Note func(setting.Message)

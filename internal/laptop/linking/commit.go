@@ -38,7 +38,7 @@ func (ls Links) Commit(ctx context.Context, message string) (committing.Result, 
 // CommitEdits is Commit for the files' edits alone. While there are other changes it leaves all as it is. The error then
 // wraps repo.ErrNothingToCommit, as it does if there are no edits.
 func (ls Links) CommitEdits(ctx context.Context) (committing.Result, error) {
-	if !ls.any() {
+	if !ls.Any() {
 		return committing.Result{}, repo.ErrNothingToCommit
 	}
 	return ls.commit(ctx, func(w *repo.Work) (taken []Report, message string, err error) {

@@ -60,7 +60,8 @@ func (ls Links) recordName(path string) string {
 	return recordPrefix + filepath.ToSlash(path)
 }
 
-func (ls Links) any() bool {
+// Any reports whether there is a linked file.
+func (ls Links) Any() bool {
 	notes, err := ls.Repo.Metadata() // whatever else the command does fails too, and says why
 	return err == nil && len(notes.Recorded(recordPrefix)) > 0
 }

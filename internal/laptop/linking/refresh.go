@@ -11,7 +11,7 @@ import (
 
 // Refresh brings each linked file up to the head of the current branch, as far as it can.
 func (ls Links) Refresh(ctx context.Context) {
-	if !ls.any() || ctx.Err() != nil {
+	if !ls.Any() || ctx.Err() != nil {
 		return
 	}
 	w, err := ls.Repo.View()

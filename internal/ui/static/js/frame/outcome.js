@@ -2,7 +2,7 @@
 import { kindOf } from "../api.js";
 import { news } from "../dialog.js";
 import { address, button, h } from "../dom.js";
-import { count, number, sentence } from "../format.js";
+import { count, number, sentence, visible } from "../format.js";
 import { carrierName, isCarrier, now } from "../state.js";
 import { isTyping, refused } from "../table/edits.js";
 import { settleWithCrew } from "./places.js";
@@ -62,9 +62,10 @@ function atHome({ outcome, held, waits_whole: waitsWhole, rest_landed: restLande
 export function tellOutcome(result, place, wasSafe) {
   const left = hasWorkLeft();
   const work = left ? "What you had committed" : "Your work";
-  const isAllWell = result.home && !left && result.held === 0 && !result.behind && ["landed", "nothing-to-save"].includes(result.outcome);
+  const isAllWell = result.home && !left && result.held === 0 && !result.behind && !result.links && ["landed", "nothing-to-save"].includes(result.outcome);
   news(isAllWell ? "good" : "note", result.home ? atHome(result, work, wasSafe) : atCarrier(result, work, place), showSent(result.rows),
     result.files_sent !== undefined && h("p", {}, `Files sent: ${number(result.files_sent)}.`), result.files_left && h("small", {}, sentence(result.files_left)),
+    result.links?.map((line) => h("p", {}, visible(line))),
     left && h("p", {}, "What you have typed since is only on this laptop."));
 }
 

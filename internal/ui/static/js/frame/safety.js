@@ -53,6 +53,7 @@ function answerSaved() {
   if (elsewhere.length > 0) return ["warn", "check", "Saved", [`This branch is on the host, but ${elsewhere.join(", ")} has work that is only on this laptop.`, later]];
   const tags = status.unshared_tags ?? [];
   return ["good", "check", "Saved", ["All your work is on the host.", unmerged ? " It isn't merged yet: anyone's next sync does that." : later,
+    now.has_links && " Edits in linked files go with the next sync.",
     tags.length > 0 && ` ${tags.length === 1 ? `The tag ${visible(tags[0])} is` : `${count(tags.length, "tag")} are`} only on this laptop.`]];
 }
 

@@ -2,6 +2,7 @@
 import { isLocked } from "../desk/rules.js";
 import { address, button, fill, h } from "../dom.js";
 import { askExportAll } from "../files/export.js";
+import { showLinks } from "../files/links.js";
 import { brief, count, person, visible } from "../format.js";
 import { icon } from "../icons.js";
 import { mainPlace, now, onStatus } from "../state.js";
@@ -21,6 +22,7 @@ export function sidebar() {
   const [head, places, tables, foot] = [h("div", "brand"), h("div", "places"), h("div", "tables"), h("div", "foot")];
   const logo = h("img", { src: "icon.svg", alt: "" });
   const exportAll = button([icon("export"), h("span", {}, "Export all")], askExportAll, "quiet");
+  const links = button([icon("sync"), h("span", {}, "Linked files")], showLinks, "quiet");
   find.oninput = draw;
   find.onkeydown = (event) => {
     const links = event.key === "Enter" ? [...tables.querySelectorAll("a")] : [];
@@ -59,7 +61,7 @@ export function sidebar() {
       link("decisions", now.news.length > 0 ? { mine: "yes" } : {}, icon("check"), h("span", {}, "Decisions"), badge(now.news.length)),
       mainPlace()?.reached && link("members", {}, icon("people"), h("span", {}, "Members")),
       link("import", {}, icon("import"), h("span", {}, "Import")),
-      now.tables.length > 0 && exportAll,
+      now.tables.length > 0 && [exportAll, links],
       link("sql", {}, icon("sql"), h("span", {}, "SQL")));
     find.hidden = now.tables.length < 10 && !find.value && document.activeElement !== find;
     fill(tables,
