@@ -53,6 +53,8 @@ func (j *wholeImport) refuseEdits(file *linked.File, edits *linked.Edits) error 
 	switch {
 	case len(edits.Problems) > 0 && (layout.IsExport || !edits.Any()):
 		return listProblems(seq.Map(edits.Problems, errors.New))
+	case len(edits.Refused) > 0 && !edits.Any():
+		return listProblems(seq.Map(edits.Refused, errors.New))
 	case edits.Deleted > 0 && j.Mode == Update && j.Removed != DeleteRemoved:
 		return setting.Errorf("rows have been deleted in the file (%d), which takes %v", edits.Deleted, setting.Replace)
 	}

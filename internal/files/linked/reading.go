@@ -11,6 +11,7 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
+	"tabletrail/internal/files/part"
 	"tabletrail/internal/files/sqlitefile"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
@@ -25,6 +26,8 @@ type reading struct {
 	sheets []*sheet
 	// views are those that the file was given.
 	views []table.View
+	// edge is nil unless the file is a part.
+	edge *part.Edge
 }
 
 // read takes for taken in what the head's history records, and what some facts do.
@@ -51,6 +54,9 @@ func (f *File) read(ctx context.Context, w *repo.Work, facts history.Fields) (*r
 		s, err := f.newSheet(r.base, g.Name, layers[i])
 		if err == nil {
 			err = s.read(ctx, records[s.ID])
+		}
+		if err == nil {
+			err = s.refuseDeletions(ctx, r.edge)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", g.Name, plain(err))
@@ -80,6 +86,7 @@ func (r *reading) findBase(ctx context.Context, db *repo.Repo, h Header) (writte
 	if written, err = h.Part.Cut(ctx, r.base); err != nil || h.Part.IsWhole() {
 		return written, err
 	}
+	r.edge = part.EdgeOf(r.base, written)
 	// To the merge, the rows outside a part are then newer work, which no edit of the file can overwrite or orphan unasked.
 	for _, t := range written.Tables() {
 		if t.Rows, err = stored(ctx, db.Env, t.Rows); err != nil {
@@ -131,6 +138,8 @@ type Findings struct {
 	// Waiting counts the rows that can't be taken in as they are, and Problems says why for the first few, and for whole tables.
 	Waiting  int
 	Problems []string
+	// Refused tells of the first few deletions that were.
+	Refused []string
 	// Notes tell of what stays in the file.
 	Notes []string
 }
@@ -141,7 +150,7 @@ func (f Findings) Sentences() []string {
 	if f.Waiting > mostShown {
 		lines = append(lines, fmt.Sprintf("so do other rows (%d)", f.Waiting-mostShown))
 	}
-	return append(lines, f.Notes...)
+	return slices.Concat(lines, f.Refused, f.Notes)
 }
 
 const mostShown = 5
@@ -150,6 +159,10 @@ func (r *reading) findings() (found Findings) {
 	for _, s := range r.sheets {
 		if s.refusal != nil {
 			found.Problems = append(found.Problems, s.refusal.Error())
+		}
+		found.Refused = append(found.Refused, s.undeleted[:min(len(s.undeleted), mostShown)]...)
+		if more := len(s.undeleted) - mostShown; more > 0 {
+			found.Refused = append(found.Refused, fmt.Sprintf("so are other deletions in %s (%d)", s.Name, more))
 		}
 		for _, row := range s.waiting() {
 			if found.Waiting++; found.Waiting <= mostShown {

@@ -195,7 +195,7 @@ type job struct {
 
 // reshapes reports whether the file must declare the table anew.
 func (j job) reshapes() bool {
-	return j.changes == nil || j.from.watcher == nil || j.from.refusal != nil || !sameInFile(j.from.Schema, j.to.Schema)
+	return j.changes == nil || j.from.watcher == nil || j.from.refusal != nil || j.from.undeleted != nil || !sameInFile(j.from.Schema, j.to.Schema)
 }
 
 func (r *refresher) jobs(ctx context.Context, held table.Snapshot) (jobs []job, err error) {

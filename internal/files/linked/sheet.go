@@ -51,6 +51,8 @@ type sheet struct {
 	unlogged *tree.Editor
 	// refusal is set if none of the table can be read.
 	refusal error
+	// undeleted says why held has each row that was deleted in a part.
+	undeleted []string
 
 	speller
 	seals seals

@@ -12,7 +12,7 @@ import (
 // widens reports whether a table has only gained columns, which the file can be given in place.
 func (j job) widens(whole sqlitefile.Whole) bool {
 	s := j.from
-	if j.changes == nil || s.watcher == nil || s.refusal != nil || len(j.to.Columns) <= len(s.Columns) {
+	if j.changes == nil || s.watcher == nil || s.refusal != nil || s.undeleted != nil || len(j.to.Columns) <= len(s.Columns) {
 		return false
 	}
 	narrow := j.to.Schema

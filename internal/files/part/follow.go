@@ -14,7 +14,9 @@ func (s Spec) Follow(env *table.Env, from, to *table.Catalog) (Spec, error) {
 		return s, nil
 	}
 	names := table.LaterNames(from, to)
-	followed := Spec{With: renamed(s.With, from, names), Without: renamed(s.Without, from, names)}
+	var followed Spec
+	followed.With, _ = presentIn(to, renamed(s.With, from, names))
+	followed.Without, followed.Dropped = presentIn(to, append(renamed(s.Without, from, names), s.Dropped...))
 	for _, text := range s.Only {
 		sql, err := env.RenameInView(from, table.View{Name: "trail_part", SQL: "CREATE VIEW trail_part AS SELECT 1 FROM " + text}, names)
 		if err != nil {
@@ -25,6 +27,17 @@ func (s Spec) Follow(env *table.Env, from, to *table.Catalog) (Spec, error) {
 		followed.Only = append(followed.Only, sql[tokens[at+1].Pos:])
 	}
 	return followed, nil
+}
+
+func presentIn(catalog *table.Catalog, tables []string) (present, gone []string) {
+	for _, name := range tables {
+		if catalog.Table(name) != nil {
+			present = append(present, name)
+		} else {
+			gone = append(gone, name)
+		}
+	}
+	return present, gone
 }
 
 func renamed(tables []string, from *table.Catalog, names []table.Names) []string {

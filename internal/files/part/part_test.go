@@ -104,3 +104,13 @@ func TestAPartFollowsRenames(t *testing.T) {
 		t.Errorf("%+v gives %s", spec, got)
 	}
 }
+
+func TestATableThatComesBackIsLeftOutAgain(t *testing.T) {
+	before, after := versions(t, "DROP TABLE wages")
+	spec := must.Get(Spec{Without: []string{"wages"}}.Follow(before.Env, before.Catalog, after.Catalog))
+	must.Get(spec.Cut(t.Context(), after))
+	spec = must.Get(spec.Follow(before.Env, after.Catalog, before.Catalog))
+	if got := contents(t, must.Get(spec.Cut(t.Context(), before))); strings.Contains(got, "wages") {
+		t.Error(got)
+	}
+}

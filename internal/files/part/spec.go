@@ -20,6 +20,8 @@ type Spec struct {
 	With []string `json:"with,omitempty"`
 	// Without names the tables that are left out.
 	Without []string `json:"without,omitempty"`
+	// Dropped names those that were, and no longer exist. They are left out again if they come back.
+	Dropped []string `json:"dropped,omitempty"`
 }
 
 // IsWhole reports whether the spec leaves nothing out.

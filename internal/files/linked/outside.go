@@ -1,0 +1,50 @@
+package linked
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/files/part"
+	"tabletrail/internal/storage/tree"
+)
+
+// Whoever has a part can't see what else hangs from its rows, so nothing may be deleted there that would take such rows along.
+
+// refuseDeletions takes those deletions out of the sheet. edge is nil if the file is no part.
+func (s *sheet) refuseDeletions(ctx context.Context, edge *part.Edge) (err error) {
+	if edge == nil {
+		return nil
+	}
+	if s.taken, err = s.putBack(ctx, edge, s.Rows, s.taken); err != nil {
+		return err
+	}
+	s.undeleted = nil // those that the file still lacks are met again
+	s.held, err = s.putBack(ctx, edge, s.taken, s.held)
+	return err
+}
+
+// putBack leaves to the merge a row whose key another has taken, which clashes.
+func (s *sheet) putBack(ctx context.Context, edge *part.Edge, before, after tree.Tree) (tree.Tree, error) {
+	rows := map[string][]byte{}
+	for c, err := range table.DiffByID(tree.Diff(before, after)) {
+		if err != nil {
+			return after, err
+		}
+		if c.New != nil {
+			continue
+		}
+		_, isTaken, readErr := after.Get(c.OldKey)
+		beyond, err := edge.Beyond(ctx, s.Layout, c.OldKey)
+		if err := cmp.Or(readErr, err); err != nil {
+			return after, err
+		}
+		if beyond != "" && !isTaken {
+			rows[string(c.OldKey)] = append([]byte{}, c.Old...)
+			s.undeleted = append(s.undeleted, fmt.Sprintf("%s, row %s: its deletion is refused, since rows of %s outside the file depend on it",
+				s.Name, s.DescribeKey(c.OldKey), beyond))
+		}
+	}
+	return apply(ctx, after, rows)
+}
