@@ -34,7 +34,7 @@ Any other file does what the flags say, and asks before it overwrites or deletes
 With --source, the file is a form server's download, such as ODK Central's zip or Kobo's workbook. Only what the source
 has added or changed since the last one comes in. TABLE and the other flags are remembered.
 
-With --all in place of TABLE, the edits in every table of a file that export --all made are merged in the same way, and together.
+With --all in place of TABLE, the edits in every table of a linked file, or of one that export --all made, are merged together.
 
 Nothing is guessed silently: where the result depends on something that the file doesn't say, such as the version
 that it began as, the error lists the flags that settle it.`,
@@ -55,7 +55,7 @@ that it began as, the error lists the flags that settle it.`,
 	}
 	flags := cmd.Flags()
 	flags.SortFlags = false
-	flags.BoolVar(&f.all, "all", false, "merge the edits in a file that export --all made")
+	flags.BoolVar(&f.all, "all", false, "merge the edits in a linked file, or in one that export --all made")
 	flags.StringVar(&f.Source, "source", "", "the `name` of the form or list that the file is the newest download of")
 	flags.StringSliceVar(&f.Key, "key", nil, "the key's `columns`, for a new table")
 	flags.StringArrayVar(&f.types, "type", nil, "a new table's column type, as `COLUMN=TYPE`, in place of a guess")

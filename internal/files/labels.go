@@ -125,7 +125,7 @@ func (s *sheet) refuseSlipped(line int64, cells []grid.Cell) error {
 }
 
 // saysIsNew reports whether an export says that one of its rows was added to it.
-func (s *sheet) saysIsNew(p *pair) bool { return !p.isLabelled && s.isExport && s.labelAt >= 0 }
+func (s *sheet) saysIsNew(p *pair) bool { return !p.isLabelled && s.namesBase && s.labelAt >= 0 }
 
 // A labelling leads from the labels of a file to the rows that were exported.
 type labelling struct {

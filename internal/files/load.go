@@ -41,8 +41,8 @@ type sheet struct {
 	labelAt int
 	labels  *labelling
 	went    map[string][]byte
-	// isExport says that the file names the version of the table that it began as.
-	isExport bool
+	// namesBase says that the file names the version of the table that it began as.
+	namesBase bool
 	reading
 	attachments *attachments
 	// sealing is nil unless the file has a private column.

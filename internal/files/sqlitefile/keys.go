@@ -68,7 +68,8 @@ func (w *writer) fillKeys() error {
 	for _, l := range w.layers {
 		var missing, filled []string
 		for _, c := range l.Schema.Columns {
-			if made, name := l.madeUp(c), sqltext.Quote(c.Name); made != "" {
+			if made := l.madeUp(c); made != "" {
+				name := sqltext.Quote(c.Name)
 				missing = append(missing, name+" IS NULL")
 				filled = append(filled, fmt.Sprintf("%[1]s = coalesce(%[1]s, (%s))", name, made))
 			}

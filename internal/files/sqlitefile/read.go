@@ -138,7 +138,8 @@ func (r *Reader) Table(name string) (*grid.File, error) {
 			for i := range cells {
 				cells[i] = grid.Cell{Value: lite.Column(s, i), Form: grid.Native}
 			}
-			if last := &cells[len(cells)-1]; f.Layer != nil && f.Layer.Geometry != "" {
+			if f.Layer != nil && f.Layer.Geometry != "" {
+				last := &cells[len(cells)-1]
 				last.Value = withSystem(last.Value, f.Layer.System)
 			}
 			task.Add(1)

@@ -9,6 +9,7 @@ cloned ana
 file=$(control && echo all.sqlite || echo all.gpkg)
 must on office export --all "$file"
 P=
+edit office "UPDATE sites SET lon = 3"
 edit ana "UPDATE sites SET lat = 50"
 lite "$file" "UPDATE sites SET name = 'old weir' WHERE id = 1; INSERT INTO notes (site, note) VALUES (1, 'dry')"
 for _ in 1 2; do on ana import --all "$file" || exit 1; done

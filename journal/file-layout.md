@@ -1,0 +1,39 @@
+# One layout for whole files, their parts and their coordinates
+
+`link` brought a second kind of whole file beside `export --all`, and each had its own way to say which row is which. A contractor could not be given one watershed, and UTM coordinates were refused. [linked-file.md](linked-file.md) has the log and the refresh.
+
+## An export of all is a linked file that nobody refreshes
+
+The page seals and the triggers that noted moved keys are gone. I expected to delete the import by labels too. It stays, for the files of 0.4.0 and for `--reveal`, whose cells are not the stored ones. The trigger that scatters a plain file's keys stays as well. Scripts write `INSERT INTO samples VALUES (…)`, so that file can have no `fid`, and its key must remain the rowid.
+
+The old tests found a wrong value in the new log at once. It took a row that was deleted and typed again for the same row, so Ben's note on the weir landed on the ford. That rule dated from before rows had marks.
+
+The change has costs. An untouched table is compared, where its seal used to be hashed. SQLite can't drop a column that the triggers name. One table can't be exported into such a file, which has one base.
+
+## A part is a pure function of a commit
+
+A part may come back to any laptop, which must know what it held.
+
+| option | why not |
+| --- | --- |
+| List the keys in the file | A program that rewrites tables may lose the list, and it doubles the keys. |
+| Run the condition as a query | A subquery can read the clock or the history, so two laptops may disagree, and a row that the file never had would look deleted. |
+| Evaluate it as a `CHECK` is | Chosen. A second condition on descendants does most of what a subquery would. |
+
+Only the last was built. The cut starts from the matching rows and follows indexes, so a refresh costs the size of the part, and not that of the change.
+
+A view that needs our own functions is stored as rows in a whole file. In a part those rows would come from the whole database, so it is left out.
+
+A deletion that reached outside was at first a conflict row. But `resolve --theirs` is the usual answer to a linked file's clashes, and there it could take rows that the contractor never saw. Refusing the whole file would hold up a week's work for one row. So only that deletion is refused.
+
+## Coordinates
+
+A geometry's header has the number of its system, so no schema had to change. Files number their systems freely, and the import writes the EPSG code in that place. GDAL 3.6 and QGIS 3.22 and 3.44 recognised EPSG:26912 from the code alone, with the definition `undefined`. So no list of systems ships, and only the UTM zones of WGS 84 are spelled out.
+
+## Keys in QGIS
+
+A default style gives a new feature its key before it is saved. In 3.44 a duplicate policy gives a copy a new one. 3.22 ignored that and copied the key, until the style also called the field unique.
+
+## The speed of exports
+
+SPEED
