@@ -13,6 +13,7 @@ import (
 
 	"tabletrail/internal/remote/dial"
 
+	"github.com/ncruces/go-sqlite3"
 	"github.com/rogpeppe/go-internal/testscript"
 )
 
@@ -38,6 +39,7 @@ func testEnv() []string {
 //
 //	exits CODE ARGS...   run tabletrail, which must end with this exit code
 //	field NAME [VAR]     standard output must be one JSON object with this field; its value goes to $VAR
+//	sqlite FILE SQL      edit an SQLite file, as another program would
 func TestScripts(t *testing.T) {
 	testscript.Run(t, testscript.Params{
 		Dir:           "testdata",
@@ -49,7 +51,7 @@ func TestScripts(t *testing.T) {
 			}
 			return nil
 		},
-		Cmds: map[string]func(*testscript.TestScript, bool, []string){"append": appendLine, "exits": exits, "field": field},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){"append": appendLine, "exits": exits, "field": field, "sqlite": editSQLite},
 	})
 }
 
@@ -63,6 +65,12 @@ func exitCodeOf(err error) (int, error) {
 // appendLine adds a line to a file.
 func appendLine(ts *testscript.TestScript, _ bool, args []string) {
 	ts.Check(os.WriteFile(ts.MkAbs(args[0]), []byte(ts.ReadFile(args[0])+args[1]+"\n"), 0o600))
+}
+
+func editSQLite(ts *testscript.TestScript, _ bool, args []string) {
+	conn, err := sqlite3.Open(ts.MkAbs(args[0]))
+	ts.Check(err)
+	ts.Check(errors.Join(conn.Exec(args[1]), conn.Close()))
 }
 
 func exits(ts *testscript.TestScript, _ bool, args []string) {
