@@ -8,6 +8,8 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/merge/schemaops"
 	"tabletrail/internal/data/table"
 )
 
@@ -21,6 +23,7 @@ func (s *step) checkReach(ctx context.Context) error {
 		return nil
 	}
 	asked := map[table.ID]bool{}
+	tangled := map[table.ID][]rowops.Row{}
 	for c, err := range s.found.All(nil) {
 		if err != nil {
 			return err
@@ -31,6 +34,7 @@ func (s *step) checkReach(ctx context.Context) error {
 		asked[c.Table.ID] = true
 		for _, m := range c.Members {
 			asked[m.Table.ID] = true
+			tangled[m.Table.ID] = append(tangled[m.Table.ID], m.Sides[:]...)
 		}
 		if err := s.checkBrokenByCopy(ctx, c); err != nil {
 			return err
@@ -38,6 +42,9 @@ func (s *step) checkReach(ctx context.Context) error {
 	}
 	if len(asked) == 0 {
 		return nil
+	}
+	if err := s.checkOriginals(ctx, tangled); err != nil {
+		return err
 	}
 	if err := s.checkCascades(ctx, Ours, asked); err != nil {
 		return err
@@ -69,6 +76,61 @@ func (s *step) checkBrokenByCopy(ctx context.Context, c *record.Conflict) error 
 		}
 	}
 	return nil
+}
+
+// checkOriginals gives up on a tangled table, if an answer may put originals in the place of a side's copies, and those may
+// then break a constraint. That side lacks them, so the next answer could delete them too.
+func (s *step) checkOriginals(ctx context.Context, tangled map[table.ID][]rowops.Row) error {
+	for _, p := range s.plans {
+		rows := tangled[p.Layout.ID]
+		if len(rows) == 0 {
+			continue
+		}
+		for _, side := range [...]Side{Ours, Theirs} {
+			if may, err := s.originalsMayMisfit(ctx, p, side, rows); err != nil {
+				return err
+			} else if may {
+				return s.giveUpOn(p)
+			}
+		}
+	}
+	return nil
+}
+
+// originalsMayMisfit reports whether a side with copies requires a value that a tangled row lacks, has other rules, or has
+// written other rows under a UNIQUE one.
+func (s *step) originalsMayMisfit(ctx context.Context, p *tablePlan, side Side, tangled []rowops.Row) (bool, error) {
+	copies, err := p.copies(ctx, side)
+	if len(copies) == 0 {
+		return false, err
+	}
+	lacksValue := func(row rowops.Row) bool { return breaksNotNull(p.Layout, row) }
+	if slices.ContainsFunc(tangled, lacksValue) || !schemaops.SameRules(p.Sides[Ours], p.Sides[Theirs]) {
+		return true, nil
+	}
+	if !slices.ContainsFunc(p.Layout.Indexes, func(index table.Index) bool { return index.Unique }) {
+		return false, nil
+	}
+	changes, err := s.mergedChanges(ctx, p, side)
+	if err != nil {
+		return false, err
+	}
+	for c, err := range changes {
+		if _, isCopy := slices.BinarySearchFunc(copies, c.Key, bytes.Compare); c.New != nil && !isCopy || err != nil {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+func breaksNotNull(l *table.Layout, row rowops.Row) bool {
+	values, _ := rowops.Decode(l, row.Key, row.Data) // one that can't be read is refused when it is shown
+	for i, v := range values {
+		if v.IsNull() && l.Columns[i].NotNull {
+			return true
+		}
+	}
+	return false
 }
 
 // checkCopiesBelow gives up on a table with a broken constraint, and on a descendant in which a side has copies. Those would
@@ -147,14 +209,14 @@ func (s *step) actingLinks(ctx context.Context, side Side) (links []*table.Link,
 	return links, err
 }
 
-// mayStrandChildren reports whether a side has deleted from a table, from which some links lead to its copies, or to a
+// mayStrandChildren reports whether a side has deleted from a table, from which some links lead to rows with other IDs, or to a
 // column that is unknown or refers elsewhere by now.
 func (s *step) mayStrandChildren(ctx context.Context, p *tablePlan, side Side, links []*table.Link) (bool, error) {
 	reached := descendantsOf(links, p.Layout)
 	if len(reached) == 0 {
 		return false, nil
 	}
-	if ended, err := p.moves.EndedAny(side); !ended {
+	if ended, err := p.moves.EndedAny(ctx, side); !ended {
 		return false, err
 	}
 	for _, link := range links {
@@ -164,12 +226,28 @@ func (s *step) mayStrandChildren(ctx context.Context, p *tablePlan, side Side, l
 		if history.IsUntraced(link) || s.merged.Catalog().IsRepointed(link) {
 			return true, nil
 		}
-		if link.Child == p.Layout {
-			continue // its ended rows and its copies are one tangle
-		}
-		if copies, err := s.planOf(link.Child).copies(ctx, side); len(copies) > 0 || err != nil {
+		if renamed, err := s.mayHaveOtherIDs(ctx, s.planOf(link.Child), p, side); renamed || err != nil {
 			return err == nil, err
 		}
 	}
 	return false, nil
+}
+
+// mayHaveOtherIDs reports whether a side may still have children that it seems to have ended: as a query's copies, or under
+// the keys that an old commit gave them.
+func (s *step) mayHaveOtherIDs(ctx context.Context, child, parent *tablePlan, side Side) (bool, error) {
+	if child.Unmatched || !child.hasBase() {
+		return false, nil
+	}
+	if child != parent { // or its ended rows and its copies are one tangle
+		if copies, err := child.copies(ctx, side); len(copies) > 0 || err != nil {
+			return err == nil, err
+		}
+	}
+	past, err := s.pastOf(side)
+	if err != nil {
+		return false, err
+	}
+	moved, err := past.OldChanges(ctx, child.Layout, rowops.ListChanges())
+	return len(moved) > 0, err
 }

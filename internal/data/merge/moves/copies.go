@@ -26,10 +26,14 @@ func (t *Table) Copies(ctx context.Context, side Side) ([][]byte, error) {
 	return t.tracker.copiesBy(ctx, side, s)
 }
 
-// EndedAny reports whether a side has ended one of the base's rows. It is for after Merge.
-func (t *Table) EndedAny(side Side) (bool, error) {
+// EndedAny reports whether a side has ended one of the base's rows, or its old work may have. It is for after Merge.
+func (t *Table) EndedAny(ctx context.Context, side Side) (bool, error) {
 	s, err := t.tracker.shiftsOf(side)
-	return err == nil && len(s.ended) > 0, err
+	if err != nil || len(s.ended) > 0 {
+		return err == nil, err
+	}
+	doubted, err := t.tracker.doubtedKeys(ctx, side)
+	return len(doubted) > 0, err
 }
 
 // copiesBy returns, in order, the keys of the new rows that may stand for those which a side has ended.

@@ -160,7 +160,10 @@ func SameNotNull(a, b *table.Layout) bool {
 }
 
 // SameConstraints reports whether two versions of a table have the same rules, and agree on NOT NULL.
-func SameConstraints(a, b *table.Layout) bool {
+func SameConstraints(a, b *table.Layout) bool { return SameNotNull(a, b) && SameRules(a, b) }
+
+// SameRules reports whether two versions of a table have the same indexes, foreign keys and checks.
+func SameRules(a, b *table.Layout) bool {
 	meanings := func(l *table.Layout) (all []string) {
 		for _, r := range RulesOf(l.Schema) {
 			all = append(all, r.Meaning())
@@ -168,7 +171,7 @@ func SameConstraints(a, b *table.Layout) bool {
 		slices.Sort(all)
 		return all
 	}
-	return SameNotNull(a, b) && slices.Equal(meanings(a), meanings(b))
+	return slices.Equal(meanings(a), meanings(b))
 }
 
 // TakenNames are those of tables, views and indexes.
