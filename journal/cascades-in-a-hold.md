@@ -83,6 +83,9 @@ A child whose column had been pointed at another table got a conflict row of its
 
 It is coarse. A side that has inserted samples by a query and deleted a site with its samples makes the tables clash whole, if any `delete`, `tangle` or constraint conflict arises in them.
 
+The model later found two more. An answer could put originals back that broke the copying side's `NOT NULL` or `UNIQUE`, and the next answer deleted them. I first clashed on any difference of constraints, which caught the usual rebuild that adds `NOT NULL`, so now that needs a tangled row without the value.
+And a child that 0.4.0 had renumbered looked deleted, so its kept parent doubled it. Both clash whole.
+
 ## Moves
 
 A split used to record which moves landed and which waited, and it read each commit's moves in case the net ones had been cut. Putting a row back copies its bytes, and so its ID. All of that is gone.

@@ -32,7 +32,7 @@ func (t *tracker) areOne(ctx context.Context, added Added) (bool, error) {
 	if ours.Is(theirs) && (ours.Birth != 0 || added.Alike) {
 		return true, nil
 	}
-	if ours.First != theirs.First && (added.Moved[Ours] || added.Moved[Theirs]) {
+	if ours.First != theirs.First {
 		return false, nil
 	}
 	oursIsOlder, err := t.isOlderThanBase(ctx, Ours, ours)
@@ -197,7 +197,6 @@ func (at *slot) pair(ctx context.Context, theirs *row) (bool, error) {
 	added := Added{Key: at.key, Alike: table.SameCells(theirs.spelled(Theirs, as(Ours)).Data, ours.sides[Ours].Data)}
 	for side, v := range [...]version{Ours: ours.sides[Ours], Theirs: theirs.sides[Theirs]} {
 		added.IDs[side] = v.id
-		added.Moved[side] = v.id.MovedFrom(v.Key)
 	}
 	if haveOtherOwners(ours, theirs) || !added.Alike && (ours.doubtful || theirs.doubtful || at.parted) {
 		return false, nil

@@ -369,11 +369,22 @@ do: UPDATE trail_conflicts SET take = 'ours'
 done:
 want: SELECT * FROM t => 2,heron / 4,egret
 
-== an answer finds its row after another has moved it
+== new children that were born under different keys, and meet at one, are a tangle
 main: CREATE TABLE p (code TEXT PRIMARY KEY); INSERT INTO p VALUES ('a');
   CREATE TABLE c (code TEXT REFERENCES p ON UPDATE CASCADE, plot INT, n INT, PRIMARY KEY (code, plot))
 ours: UPDATE p SET code = 'b'; INSERT INTO c VALUES ('b', 1, 1)
 theirs: UPDATE p SET code = 'z'; INSERT INTO c VALUES ('z', 1, 2)
+conflicts: tangle,c,["b",1],- / delete,p,["a"],-
+do: UPDATE trail_conflicts SET take = 'theirs' WHERE table_name = 'p'
+do: UPDATE trail_conflicts SET take = 'theirs'
+done:
+want: SELECT * FROM c => {z|b},1,{2|1}
+
+== an answer finds its row after another has moved it
+main: CREATE TABLE p (code TEXT PRIMARY KEY); INSERT INTO p VALUES ('a');
+  CREATE TABLE c (code TEXT REFERENCES p ON UPDATE CASCADE, plot INT, n INT, PRIMARY KEY (code, plot)); INSERT INTO c VALUES ('a', 1, 0)
+ours: UPDATE p SET code = 'b'; UPDATE c SET n = 1
+theirs: UPDATE p SET code = 'z'; UPDATE c SET n = 2
 conflicts: cell,c,["{b|z}",1],n / delete,p,["a"],-
 do: UPDATE trail_conflicts SET take = 'theirs' WHERE table_name = 'p'
 do: UPDATE c SET plot = 2
