@@ -38,3 +38,5 @@ Those are single runs on a busy machine. Sealing takes two X25519 operations and
 - The tables seemed to be the only place where values rest. The shell's history, the page's drafts and session storage, the copy of an upload, an unpacked zip and the stored answer to a conflict row would all have kept them too.
 - Accepting a value that doesn't fit gives its column the type that the value was written for. For a late value in a column that has become private, that would have made the column public again. It is sealed instead.
 - `join` told the person to delete the invitation, also when that was the spare.
+- Choosing the key to seal to by the home's `main` seemed enough. A model's review showed that a curator's laptop still chose the *holders* by its own branch, so one row on a stick got a member the next key, or the whole past. Holders now come from the home and the laptop's own commits.
+- The same review found that `SET phone = trim(reveal(phone))` emptied the column on a laptop that couldn't read it, that a `restore` made a column public again, and that cells could land while their key was held and turned down. The first two are refused, and keys are looked for in the history too.

@@ -80,6 +80,9 @@ func (e *exporter) revealRow(t grid.Table, row []value.Value) ([]value.Value, er
 			continue
 		}
 		v, isRead := e.repo.Env.Keys.Reveal(row[i])
+		if isRead && declared.Plain().Kind == 0 {
+			v = value.TextBytes(v.AppendText(nil))
+		}
 		var err error
 		if row[i], err = declared.Typed().Coerce(v); !isRead || err != nil {
 			return nil, setting.Errorf("%v: this laptop can't read all of %s, which is for the group %s", setting.Reveal, fmt.Sprint(t.Name, ".", t.Names[i]), declared.Group())

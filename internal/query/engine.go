@@ -39,6 +39,7 @@ type engine struct {
 	// For the statement that is running:
 	ctx       context.Context
 	state     *State
+	writes    bool
 	running   []compiled
 	fileError error         // with which attach or writefile failed
 	old, new  []value.Value // what dml.OldFunction and dml.NewFunction read
@@ -86,6 +87,7 @@ func (s *Session) engine(ctx context.Context) (*engine, error) {
 	}
 	e.ctx = ctx
 	e.state = s.txn.state
+	e.writes = s.writes
 	e.conn.SetInterrupt(ctx)
 	e.tables.Begin(ctx, e.state.Editor)
 	e.tables.Lazy = e.state.past

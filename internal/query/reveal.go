@@ -13,13 +13,19 @@ import (
 	"tabletrail/internal/query/lite"
 )
 
-// addReveal adds the function that gives the value of a sealed cell, or NULL if this laptop can't read it. Any other
-// value stays as it is. It is DIRECTONLY, since a view is somebody else's SQL, and exports and linked files run it unasked.
+// addReveal adds the function that gives the value of a sealed cell, or NULL if this laptop can't read it. In a statement
+// that writes, that is an error. Any other value stays as it is.
+// It is DIRECTONLY, since a view is somebody else's SQL, and exports and linked files run it unasked.
 func (e *engine) addReveal() error {
 	err := e.conn.CreateFunction("reveal", 1, sqlite3.DIRECTONLY|sqlite3.DETERMINISTIC, func(ctx sqlite3.Context, args ...sqlite3.Value) {
 		v := lite.Read(args[0])
+		isRead := true
 		if value.LooksSealed(v) {
-			v, _ = e.session.repo.Env.Keys.Reveal(v)
+			v, isRead = e.session.repo.Env.Keys.Reveal(v)
+		}
+		if !isRead && e.writes {
+			ctx.ResultError(errors.New("reveal: this laptop can't read one of the cells, so the statement would go by NULL in its place"))
+			return
 		}
 		lite.Return(ctx, v)
 	})

@@ -49,6 +49,8 @@ type Session struct {
 	fates conflict.Fates
 	// madePrivate is that call's too.
 	madePrivate []string
+	// writes says that the statement which is starting may change something.
+	writes bool
 	// chance is nil unless Seed was called.
 	chance *lite.Chance
 }
@@ -216,7 +218,9 @@ func (s *Session) statement(ctx context.Context, sql string, arguments *argument
 	if err != nil {
 		return nil, err
 	}
-	switch k := classify(sql); {
+	k := classify(sql)
+	s.writes = k != reads
+	switch {
 	case k == opens || k == closes:
 		return &Rows{}, s.txn.control(ctx, sqltext.NewReader(sql, tokens))
 	case k == setting:

@@ -120,7 +120,7 @@ func (w *Work) write(ctx context.Context, draft history.Draft, who Authorship) e
 }
 
 func (w *Work) writeAlone(ctx context.Context, draft history.Draft, who Authorship) (err error) {
-	if err := w.prepareRules(ctx, len(draft.Parents) > 1); err != nil {
+	if err := w.prepareRules(ctx, who, len(draft.Parents) > 1); err != nil {
 		return err
 	}
 	if who.Refused {
@@ -155,7 +155,7 @@ func (w *Work) writeAlone(ctx context.Context, draft history.Draft, who Authorsh
 	return nil
 }
 
-func (w *Work) prepareRules(ctx context.Context, merges bool) error {
+func (w *Work) prepareRules(ctx context.Context, who Authorship, merges bool) error {
 	if w.Data.Catalog.Table(table.RulesTable) == nil {
 		return nil
 	}
@@ -169,7 +169,7 @@ func (w *Work) prepareRules(ctx context.Context, merges bool) error {
 	if len(w.Facts.Tagged(history.TagMembers)) == 0 { // settling a warning takes a forged key out
 		err = cmp.Or(sealed.CheckKept(committed, w.Data), sealed.CheckGuarded(committed, w.Data))
 	}
-	return cmp.Or(err, rules.CheckFrozen(committed, w.Data), rules.CheckWayIn(committed, w.Data))
+	return cmp.Or(err, w.requireCuratorToPublish(ctx, who), rules.CheckFrozen(committed, w.Data), rules.CheckWayIn(committed, w.Data))
 }
 
 // RequireClean returns an error that wraps ErrDirty if there are uncommitted changes or an open merge.

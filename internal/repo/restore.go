@@ -25,7 +25,7 @@ func (w *Work) Restore(ctx context.Context, c *history.Commit, names ...string) 
 		return err
 	}
 	if len(names) == 0 {
-		if err := w.requireKnownFirstKeys(ctx, c, from); err != nil {
+		if err := cmp.Or(w.requireStillPrivate(from.Catalog), w.requireKnownFirstKeys(ctx, c, from)); err != nil {
 			return err
 		}
 		data := from
@@ -46,7 +46,7 @@ func (w *Work) Restore(ctx context.Context, c *history.Commit, names ...string) 
 	if err != nil {
 		return err
 	}
-	if err := auditViews(w.Data, data); err != nil {
+	if err := cmp.Or(w.requireStillPrivate(data.Catalog), auditViews(w.Data, data)); err != nil {
 		return err
 	}
 	restoring := func(l *table.Layout) bool {

@@ -31,14 +31,14 @@ func (g *Group) Newest() Generation {
 	return g.Generations[len(g.Generations)-1]
 }
 
-// HasLeft reports whether a holder has been removed from the group, or revoked.
+// HasLeft reports whether a holder has been removed from the group, or is not among the members, or is revoked.
 func (g *Group) HasLeft(h Holder) bool {
 	person := g.people[h.Address]
-	row, isListed := person.Row(h.Key)
 	if h.IsSpare {
-		return row.Revoked || !slices.Contains(g.Spares, h)
+		row, _ := person.Row(h.Key)
+		return row.Kind != members.Invitation || row.Revoked || !slices.Contains(g.Spares, h)
 	}
-	return isListed && !person.MaySign(h.Key) || !slices.Contains(g.Readers, h.Address)
+	return !person.MaySign(h.Key) || !slices.Contains(g.Readers, h.Address)
 }
 
 // IsExposed reports whether somebody who has left holds a generation, so that nothing more may be sealed to it.
@@ -60,6 +60,11 @@ func (g *Group) Holders() (holders []Holder) {
 // HasSpare reports whether any of those is a spare.
 func (g *Group) HasSpare() bool {
 	return slices.ContainsFunc(g.Holders(), func(h Holder) bool { return h.IsSpare })
+}
+
+// IsOpenedBy reports whether some secrets have any of the group's generations.
+func (g *Group) IsOpenedBy(secrets Secrets) bool {
+	return slices.ContainsFunc(g.Generations, func(generation Generation) bool { return secrets[generation.ID()] != nil })
 }
 
 // Lacks returns the IDs of the generations of which a holder has no copy.
@@ -97,6 +102,12 @@ func (g *Group) AddReader(address string, person members.Person, own ed25519.Pri
 			g.Promises = append(g.Promises, p)
 		}
 	}
+}
+
+// AddSpare lists a spare, which is an invitation of a person's. It gives it no key.
+func (g *Group) AddSpare(spare Holder, person members.Person) {
+	g.people[spare.Address] = person
+	g.Spares = append(g.Spares, spare)
 }
 
 // RemoveReader strikes a person off. Call Renew next.

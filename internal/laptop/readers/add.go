@@ -6,13 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 
-	"tabletrail/internal/data/rules"
 	"tabletrail/internal/data/sealed"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/laptop"
 	"tabletrail/internal/laptop/invite"
+	"tabletrail/internal/laptop/roster"
 	"tabletrail/internal/members"
 	"tabletrail/internal/members/signature"
 )
@@ -65,8 +64,7 @@ func (a *addition) run(ctx context.Context, group, address, spare string) (err e
 	if err := a.takeSpare(ctx, spare); err != nil {
 		return err
 	}
-	isKnown := func(g sealed.Generation) bool { return a.secrets[g.ID()] != nil }
-	if len(a.group.Holders()) > 0 && !slices.ContainsFunc(a.group.Generations, isKnown) {
+	if len(a.group.Holders()) > 0 && !a.group.IsOpenedBy(a.secrets) {
 		return ErrNotReader
 	}
 	if err := a.takePerson(ctx, address); err != nil {
@@ -83,10 +81,11 @@ func (a *addition) run(ctx context.Context, group, address, spare string) (err e
 }
 
 func (a *addition) takePerson(ctx context.Context, address string) error {
-	inForce, err := rules.At(ctx, a.work.Repo.Graph, a.work.Head, a.work.Head)
+	vouched, err := versionOf(roster.Vouched(ctx, a.work)) // which a new spare has changed
 	if err != nil {
 		return err
 	}
+	inForce := vouched.rules
 	if !inForce.NamesProved {
 		return errors.New("anybody may use any name in this survey, and so could make themselves a reader: set the rule names to proved first, and commit")
 	}
@@ -100,11 +99,15 @@ func (a *addition) takePerson(ctx context.Context, address string) error {
 		return fmt.Errorf("%s has no laptop in this survey: invite or admit them first", address)
 	}
 	a.group.AddReader(address, person, a.own)
+	heard, err := members.RosterOf(a.work.Data).Person(address) // a stick may have brought a revocation
 	for _, h := range a.group.Laptops(address) {
+		if _, isListed := heard.Row(h.Key); isListed && !heard.MaySign(h.Key) {
+			continue
+		}
 		a.newcomers = append(a.newcomers, h)
 		a.Laptops = append(a.Laptops, h.Key.Short())
 	}
-	return nil
+	return err
 }
 
 func (a *addition) takeSpare(ctx context.Context, path string) error {
@@ -127,13 +130,18 @@ func (a *addition) takeSpare(ctx context.Context, path string) error {
 		return fmt.Errorf("%s is somebody's invitation, and no spare: choose another name", path)
 	}
 	a.secrets.Unwrap(a.group.Copies, key)
-	return a.listSpare(path, inv.Address(), key)
+	return a.listSpare(ctx, path, inv.Address(), key)
 }
 
-func (a *addition) listSpare(path, address string, key ed25519.PrivateKey) error {
+func (a *addition) listSpare(ctx context.Context, path, address string, key ed25519.PrivateKey) error {
 	spare := sealed.Holder{Address: address, Key: signature.KeyOf(key), IsSpare: true}
-	person, err := members.RosterOf(a.work.Data).Person(address)
-	switch row, isListed := person.Row(spare.Key); {
+	vouched, err := roster.Vouched(ctx, a.work)
+	if err != nil {
+		return err
+	}
+	person, err := members.RosterOf(vouched).Person(address)
+	row, isListed := person.Row(spare.Key)
+	switch {
 	case err != nil:
 		return err
 	case !isListed:
@@ -141,7 +149,10 @@ func (a *addition) listSpare(path, address string, key ed25519.PrivateKey) error
 	case row.Revoked:
 		return fmt.Errorf("the spare %s is revoked: recover the keys with it, and then give the name of a new file", path)
 	}
-	a.group.Spares = append(a.group.Spares, spare)
+	a.group.AddSpare(spare, person)
+	if a.unsaved != nil {
+		a.invitations = []members.Row{row}
+	}
 	a.newcomers = append(a.newcomers, spare)
 	return nil
 }

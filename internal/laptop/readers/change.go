@@ -27,6 +27,8 @@ type change struct {
 	groups *sealed.Groups
 	// namesCurator says that the survey has none yet, so that any member could change the groups.
 	namesCurator bool
+	// invitations are those of new spares, which must land with their keys.
+	invitations []members.Row
 }
 
 // asCurator calls do, and saves what that has committed.
@@ -36,11 +38,11 @@ func asCurator(ctx context.Context, l *laptop.Laptop, deed string, do func(*chan
 			return err
 		}
 		own, errOwn := l.Repo.SigningKey()
-		head, errHead := versionAt(ctx, w, w.Head.Hash, nil)
-		if err := errors.Join(errOwn, errHead, roster.RequireNoWarnings(w)); err != nil {
+		vouched, errVouched := versionOf(roster.Vouched(ctx, w))
+		if err := errors.Join(errOwn, errVouched, roster.RequireNoWarnings(w)); err != nil {
 			return err
 		}
-		return do(&change{laptop: l, work: w, who: who, own: own, groups: head.groups})
+		return do(&change{laptop: l, work: w, who: who, own: own, groups: vouched.groups})
 	})
 }
 
@@ -54,6 +56,9 @@ func (c *change) commit(ctx context.Context, message string) error {
 		inForce, err := rules.Of(data)
 		if err == nil && c.namesCurator && !inForce.Guarded() {
 			data, err = rules.Set(ctx, data, rules.Curators, members.Address(c.who.Author))
+		}
+		if err == nil && c.invitations != nil {
+			data, err = members.Put(ctx, data, c.invitations...)
 		}
 		if err != nil {
 			return data, err

@@ -131,3 +131,15 @@ func TestAnOldColumnBecomesPrivate(t *testing.T) {
 		})
 	}
 }
+
+func TestNoSlipEmptiesOrPublishesAColumn(t *testing.T) {
+	o := newOffice(t)
+	o.Carla.Lands("ALTER TABLE nests ALTER COLUMN note TYPE PRIVATE(office)")
+	o.ana.Lands("")
+	fails(o.ana, "UPDATE nests SET phone = trim(reveal(phone))", "can't read one of the cells")
+	apitest.WantError(t, o.Carla.DB.Restore(t.Context(), "HEAD~1"), "public again")
+	apitest.WantError(t, o.ana.DB.Restore(t.Context(), "HEAD~1", "nests"), "public again")
+	o.ana.Exec("ALTER TABLE nests DROP COLUMN note; ALTER TABLE nests ADD COLUMN note TEXT")
+	_, err := o.ana.DB.Commit(t.Context(), "Open it")
+	apitest.WantError(t, err, "public again")
+}

@@ -15,6 +15,7 @@ import (
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/lab/apitest"
 	"tabletrail/internal/members"
+	"tabletrail/internal/members/signature"
 )
 
 func wantNote(l apitest.Laptop, text string) {
@@ -230,4 +231,56 @@ func TestAMembersOwnKeyIsNotUsed(t *testing.T) {
 			mal.WantAnswer(phones, "-")
 		})
 	}
+}
+
+func TestRowsFromAStickGetNoKey(t *testing.T) {
+	o := newOffice(t)
+	o.Member(devName)
+	o.reader(benName)
+	mal := o.Member(apitest.MalloryName).TurnsForger()
+	o.Carla.Lands("")
+	main, key := mal.Head("main"), signature.KeyOf(mal.Key)
+	data := must.Get(members.Put(t.Context(), mal.Tables(main),
+		members.Row{Address: "carla@example.org", Key: key, Kind: members.Admitted}, members.Row{Address: "dev@example.org", Key: key, Kind: members.Admitted}))
+	groups := must.Get(sealed.Read(data))
+	g := groups.Named("office")
+	g.Copies = append(g.Copies, sealed.Copy{Holder: sealed.Holder{Address: "carla@example.org", Key: key}, Generation: g.Newest().ID()})
+	mal.Submit(mal.Write(apitest.MalloryName, must.Get(groups.Changes().Apply(t.Context(), data)), nil, main))
+	stick := filepath.Join(t.TempDir(), "stick")
+	for _, l := range []apitest.Laptop{mal.Laptop, o.Carla} {
+		l.AddRemote("stick", stick)
+		l.SyncWith("stick")
+	}
+	must.Get(o.Carla.DB.Revoke(t.Context(), benName, ""))
+	must.Get(o.Carla.DB.AddReader(t.Context(), "office", devName, ""))
+	o.Carla.Exec("INSERT INTO nests (id, phone) VALUES (2, 'SECRET-two')")
+	o.Carla.SyncWith("stick")
+	mal.SyncWith("stick")
+	mal.WantAnswer(phones, "- -")
+}
+
+func TestAKeyThatIsTurnedDownStillOpensItsCells(t *testing.T) {
+	o := newOffice(t)
+	o.reader(benName)
+	dev := o.Member(devName)
+	must.Do(dev.DB.RemoveReader(t.Context(), "office", benName))
+	must.Do(o.Carla.DB.SetRule(t.Context(), "curators", "carla@example.org"))
+	o.Carla.Lands("")
+	held := dev.Send("INSERT INTO nests (id, phone) VALUES (2, 'SECRET-two')").ReviewBranch
+	must.Get(o.Carla.DB.Reject(t.Context(), tabletrail.ReviewOptions{Branches: []string{held}}, "He is no curator"))
+	o.Carla.Lands("")
+	o.Carla.WantAnswer(phones, "SECRET-one SECRET-two")
+	must.Get(o.TryJoin(must.Get(tabletrail.ReadInvitation(o.spare)))).WantAnswer(phones, "SECRET-one SECRET-two")
+}
+
+func TestANewSpareLandsAheadOfOtherWork(t *testing.T) {
+	o := newOffice(t)
+	o.Carla.Commit(apitest.Note("unsent"))
+	must.Get(o.Carla.DB.AddReader(t.Context(), "office", "ana@example.org", o.spare+"2"))
+	must.Get(o.Carla.DB.ShareMembers(t.Context()))
+	o.ana.Lands("")
+	o.ana.Lands("INSERT INTO nests (id, phone) VALUES (2, 'SECRET-two')")
+	o.ana.WantAnswer(phones, "SECRET-one SECRET-two")
+	o.Carla.Lands("")
+	o.Carla.WantNoWarningsAtAll()
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/rules"
 	"tabletrail/internal/data/sealed"
 	"tabletrail/internal/data/table"
@@ -41,6 +42,46 @@ type keys struct {
 	// groupOf has the group of each generation, by its ID.
 	groupOf map[string]string
 	secrets sealed.Secrets
+	// past has groupOf and secrets for all generations that main has ever had. Cells may land whose key is held, and then turned down.
+	past func() *keys
+}
+
+// withGeneration returns the keys in which to look for one.
+func (k *keys) withGeneration(id string) *keys {
+	if k.groupOf[id] == "" {
+		return k.past()
+	}
+	return k
+}
+
+// add fills in groupOf and secrets.
+func (k *keys) add(w *repo.Work, groups []*sealed.Group) (err error) {
+	k.groupOf = map[string]string{}
+	for _, g := range groups {
+		for _, generation := range g.Generations {
+			k.groupOf[generation.ID()] = g.Name
+		}
+	}
+	k.secrets, err = secretsOf(w, groups...)
+	return err
+}
+
+// pastGroups returns the groups as each commit that changed them on main has left them. They are only for opening cells.
+func pastGroups(ctx context.Context, w *repo.Work) (groups []*sealed.Group, err error) {
+	main, errMain := w.Repo.Graph.Load(w.Branches[repo.MainBranch])
+	layout, errLayout := rules.Layout()
+	if err := errors.Join(errMain, errLayout); err != nil {
+		return nil, err
+	}
+	commits, err := w.Repo.Graph.Ancestry().MissingOf(history.Editing(history.RefTo(layout)), main)
+	for _, c := range append(commits, main) {
+		then, err := versionAt(ctx, w, c.Hash, nil)
+		if err != nil {
+			return nil, err
+		}
+		groups = append(groups, then.groups.List()...)
+	}
+	return groups, err
 }
 
 // A keySource is all that keys follow from.
@@ -70,7 +111,7 @@ func (k *Keyring) Seal(group string, v value.Value) (value.Value, error) {
 		return value.Value{}, err
 	}
 	switch cell, isSealed := value.SealedOf(v); {
-	case isSealed && now.groupOf[cell.Key] == group:
+	case isSealed && now.withGeneration(cell.Key).groupOf[cell.Key] == group:
 		return v, nil
 	case isSealed:
 		return value.Value{}, errors.New("the cell is sealed to a key that this laptop has not heard of: sync first. If it is another survey's, a reader there must reveal it")
@@ -87,10 +128,14 @@ func (k *Keyring) Reveal(v value.Value) (value.Value, bool) {
 		return value.Value{}, false
 	}
 	now, err := k.current()
-	if err != nil || now.secrets[cell.Key] == nil {
+	if err != nil {
 		return value.Value{}, false
 	}
-	return sealed.Open(cell, now.secrets[cell.Key])
+	key := now.withGeneration(cell.Key).secrets[cell.Key]
+	if key == nil {
+		return value.Value{}, false
+	}
+	return sealed.Open(cell, key)
 }
 
 func (k *Keyring) current() (*keys, error) {
@@ -131,19 +176,21 @@ func loadKeys(ctx context.Context, w *repo.Work, last *keys) (*keys, error) {
 	if err := errors.Join(errHere, errHome); err != nil {
 		return nil, err
 	}
-	k := &keys{source: source, sealing: map[string]sealed.Generation{}, exposed: map[string]bool{}, groupOf: map[string]string{}}
+	k := &keys{source: source, sealing: map[string]sealed.Generation{}, exposed: map[string]bool{}}
 	own, _ := w.Repo.OwnKey() // a laptop without one can still seal
 	k.chooseSealing(home, here, own)
 	all := slices.Concat(here.groups.List(), home.groups.List())
 	for _, g := range all {
 		k.exposed[g.Name] = k.exposed[g.Name] || g.IsExposed(k.sealing[g.Name])
-		for _, generation := range g.Generations {
-			k.groupOf[generation.ID()] = g.Name
-		}
 	}
-	var err error
-	k.secrets, err = secretsOf(w, all...)
-	return k, err
+	k.past = sync.OnceValue(func() *keys {
+		past := &keys{}
+		if groups, err := pastGroups(ctx, w); err != nil || past.add(w, groups) != nil {
+			return k // the cell then counts as one that can't be read
+		}
+		return past
+	})
+	return k, k.add(w, all)
 }
 
 // chooseSealing takes each group's newest generation at home. Anybody can put a newer one on a stick, so one that has
@@ -175,12 +222,16 @@ type version struct {
 }
 
 // versionAt reads a commit's, as they would be without the forgeries that some warnings tell of.
-func versionAt(ctx context.Context, w *repo.Work, commit chunk.Hash, warnings []audit.Finding) (v version, err error) {
+func versionAt(ctx context.Context, w *repo.Work, commit chunk.Hash, warnings []audit.Finding) (version, error) {
 	data, err := charterAt(ctx, w, commit)
 	if err == nil && len(warnings) > 0 {
 		data, err = audit.PutRight(ctx, w.Repo.Graph, data, warnings)
 	}
-	if err == nil {
+	return versionOf(data, err)
+}
+
+func versionOf(data table.Snapshot, failure error) (v version, err error) {
+	if err = failure; err == nil {
 		v.rules, err = rules.Of(data)
 	}
 	if err == nil {

@@ -47,21 +47,25 @@ func Recover(ctx context.Context, r *repo.Repo, spare members.Secret) (groups []
 	if err := errors.Join(errOwn, errView); err != nil {
 		return nil, err
 	}
-	main, err := versionAt(ctx, w, w.Branches[repo.MainBranch], nil)
+	all, err := pastGroups(ctx, w)
 	if err != nil {
 		return nil, err
 	}
 	var copies []sealed.Copy
-	for _, g := range main.groups.List() {
-		for _, secret := range openedBy(key, g) {
-			c, err := sealed.NewCopy(secret, sealed.Holder{Key: own})
-			if err != nil {
-				return nil, err
-			}
-			copies = append(copies, c)
+	secrets := openedBy(key, all...)
+	for _, secret := range secrets {
+		c, err := sealed.NewCopy(secret, sealed.Holder{Key: own})
+		if err != nil {
+			return nil, err
+		}
+		copies = append(copies, c)
+	}
+	for _, g := range all {
+		if g.IsOpenedBy(secrets) {
 			groups = append(groups, g.Name)
 		}
 	}
+	slices.Sort(groups)
 	return slices.Compact(groups), r.ChangeMetadata(func(n *repo.Metadata) error {
 		var earlier []sealed.Copy
 		if _, err := n.Recall(recoveredNote, &earlier); err != nil {

@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"slices"
 
-	"tabletrail/internal/data/rules"
 	"tabletrail/internal/data/sealed"
 	"tabletrail/internal/laptop"
 	"tabletrail/internal/laptop/gate"
+	"tabletrail/internal/laptop/roster"
 	"tabletrail/internal/members"
 	"tabletrail/internal/members/signature"
 	"tabletrail/internal/repo"
@@ -23,17 +23,17 @@ func KeepUp(ctx context.Context, l *laptop.Laptop) (committed bool, notes []stri
 	if err != nil || w.Branch != repo.MainBranch || !w.Merge.IsZero() {
 		return false, nil, err
 	}
-	groups, err := sealed.Read(w.Data)
-	if err != nil || len(groups.List()) == 0 {
+	if hasGroups, err := sealed.HasGroups(w.Data); !hasGroups {
 		return false, nil, err
 	}
-	inForce, errRules := rules.Of(w.Data)
+	vouched, errRules := versionOf(roster.Vouched(ctx, w))
 	who, errWho := l.Sign(w)
 	own, errOwn := l.Repo.SigningKey()
 	if err := errors.Join(errRules, errWho, errOwn); err != nil {
 		return false, nil, err
 	}
-	if gate.RequireCuratorUnder(l, inForce, "", who.Author) != nil {
+	groups := vouched.groups
+	if gate.RequireCuratorUnder(l, vouched.rules, "", who.Author) != nil {
 		return false, notesForMember(groups, sealed.Holder{Address: members.Address(who.Author), Key: signature.KeyOf(own)}), nil
 	}
 	if err := tend(w, groups, own); err != nil || len(groups.Changes()) == 0 {
