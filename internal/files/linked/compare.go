@@ -13,8 +13,10 @@ import (
 	"tabletrail/internal/base/progress"
 	"tabletrail/internal/data/sqltext"
 	"tabletrail/internal/data/value"
+	"tabletrail/internal/files/passed"
 	"tabletrail/internal/files/sqlitefile"
 	"tabletrail/internal/query/lite"
+	"tabletrail/internal/storage/tree"
 )
 
 // The table has the last word on its rows. The log only says which row is which, and where to look.
@@ -37,7 +39,11 @@ func (s *sheet) compare(ctx context.Context) (err error) {
 			s.set(r, nil)
 		}
 	}
-	return s.settle(ctx, s.file.unloggedBirth())
+	logged := s.held
+	if err := s.settle(ctx, s.file.unloggedBirth()); err != nil {
+		return err
+	}
+	return s.endPassed(ctx, logged)
 }
 
 func (s *sheet) selectRows() string {
@@ -173,4 +179,22 @@ func (s *sheet) noteMissing(seed maphash.Seed, unchanged []uint64, count int64) 
 		}
 	}
 	return cursor.Err()
+}
+
+// endPassed is for edits that the log doesn't have. A row that seems to have taken another's key is a new row, so that other
+// work on the old one clashes, and doesn't land on it.
+func (s *sheet) endPassed(ctx context.Context, logged tree.Tree) error {
+	moves, err := passed.Keys(ctx, s.catalog, s.Layout, logged, s.held)
+	edits := map[string][]byte{}
+	for i := 0; i < len(moves) && err == nil; i++ {
+		var cells []byte
+		cells, _, err = s.held.Get(moves[i].To)
+		edits[string(moves[i].To)] = s.file.unloggedBirth().OfQuery().Mark(cells) // so that one answer settles them all
+	}
+	if len(edits) == 0 || err != nil {
+		return err
+	}
+	s.births = append(s.births, s.file.unloggedBirth())
+	s.held, err = apply(ctx, s.held, edits)
+	return err
 }

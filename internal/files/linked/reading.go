@@ -116,7 +116,7 @@ func (f *File) newSheet(base table.Snapshot, name string, layer *sqlitefile.Laye
 		return nil, err
 	}
 	s := &sheet{
-		Table: t, place: f.objects.placeOf(t.Layout), file: f, env: base.Env, layer: layer,
+		Table: t, place: f.objects.placeOf(t.Layout), file: f, env: base.Env, catalog: base.Catalog, layer: layer,
 		key: keyColumns(t.Layout), rows: map[string]*row{}, speller: newSpeller(t, layer), names: layer.Columns,
 	}
 	if s.name != "" {

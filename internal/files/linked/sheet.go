@@ -22,9 +22,10 @@ type sheet struct {
 	// Table is the base.
 	table.Table
 	place
-	file  *File
-	env   *table.Env
-	layer *sqlitefile.Layer
+	file    *File
+	env     *table.Env
+	catalog *table.Catalog
+	layer   *sqlitefile.Layer
 	// key has the positions of the key among the layer's columns. names are what the file calls those columns now, and
 	// present are all that it has.
 	key            []int

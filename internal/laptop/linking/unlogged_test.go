@@ -95,3 +95,13 @@ func TestALogThatWasRewrittenIsMadeAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestKeysThatWereSwappedInARewrittenTableClashWithOtherWork(t *testing.T) {
+	inBoth(t, func(o *office) {
+		o.edit("PRAGMA foreign_keys = OFF;" + rewrite("sites", "SELECT * FROM sites") + "UPDATE sites SET id = 3 - id WHERE id < 3")
+		o.ana.Exec("UPDATE sites SET basin = 'of the weir' WHERE id = 1")
+		o.wantClash("tangle sites [1]", "ours")
+		o.want(o.ana, "id, name, basin", "sites", "1 weir of the weir, 2 marsh Gila, 3 ford Salt")
+		o.wantFresh()
+	})
+}
