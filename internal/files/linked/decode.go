@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -100,16 +101,16 @@ func (s *sheet) encode(ctx context.Context, r *row) (key, cells []byte, err erro
 		if s.names[i] == "" || same(was[i], now[i]) {
 			continue
 		}
-		v, err := s.fit(ctx, c.Type, now[i])
+		v, err := s.fit(ctx, s.types[i], now[i])
 		if isRounded(c.Type, values[i], now[i], v) {
 			continue
 		}
 		if err != nil {
 			return nil, nil, fmt.Errorf("%s: %w", c.Name, err)
 		}
-		values[i] = s.seals.steady(r, i, c.Type, now[i], v)
+		values[i] = s.seals.steady(r, i, s.types[i], now[i], v)
 	}
-	if err := s.placePoint(values, was, now); err != nil {
+	if err := s.placePoint(ctx, values, was, now); err != nil {
 		return nil, nil, err
 	}
 	if key, err = s.keyOf(r, values); err != nil {
@@ -162,7 +163,7 @@ func isRounded(t value.Type, was, written, fitted value.Value) bool {
 }
 
 // placePoint gives a row's columns the place of its point, if that was moved.
-func (s *sheet) placePoint(values, was, now []value.Value) error {
+func (s *sheet) placePoint(ctx context.Context, values, was, now []value.Value) error {
 	at, last := s.layer.Point, len(now)-1
 	if at == nil || s.names[last] == "" || same(was[last], now[last]) {
 		return nil
@@ -179,8 +180,12 @@ func (s *sheet) placePoint(values, was, now []value.Value) error {
 		return values[i].Equal(was[i]) || values[i].Equal(to) || values[i].IsNull()
 	}
 	if givesWay(at.Longitude, x) && givesWay(at.Latitude, y) {
-		values[at.Longitude], values[at.Latitude] = x, y
-	} else if !x.IsNull() {
+		var xErr, yErr error
+		values[at.Longitude], xErr = s.env.Fit(ctx, s.types[at.Longitude], x)
+		values[at.Latitude], yErr = s.env.Fit(ctx, s.types[at.Latitude], y)
+		return errors.Join(xErr, yErr)
+	}
+	if !x.IsNull() {
 		return fmt.Errorf("the point is at %v, %v, but %s and %s say %v, %v, and both are new: make them agree, or empty those two columns",
 			x, y, s.names[at.Longitude], s.names[at.Latitude], values[at.Longitude], values[at.Latitude])
 	}

@@ -53,6 +53,7 @@ func (f *File) read(ctx context.Context, w *repo.Work, facts history.Fields) (*r
 	for i, g := range grids {
 		s, err := f.newSheet(r.base, g.Name, layers[i])
 		if err == nil {
+			s.types = typesFor(s.Layout, s.catalog, w.Data.Catalog)
 			err = s.read(ctx, records[s.ID])
 		}
 		if err == nil {

@@ -111,8 +111,10 @@ func (s *sheet) digest(key, cells []byte) []byte {
 		return []byte{0}
 	}
 	values, _ := rowops.Decode(s.Layout, key, cells) // which this program has just encoded
-	for _, i := range s.ColumnsOf(value.KindPrivate) {
-		values[i] = s.seals.typed(values[i])
+	for i, t := range s.types {
+		if t.Kind == value.KindPrivate {
+			values[i] = s.seals.typed(values[i])
+		}
 	}
 	sum := chunk.Sum(value.AppendCells(append([]byte(s.file.Link), key...), values))
 	return sum[:8]

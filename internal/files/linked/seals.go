@@ -1,6 +1,26 @@
 package linked
 
-import "tabletrail/internal/data/value"
+import (
+	"tabletrail/internal/base/seq"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
+)
+
+// typesFor returns the types of one of the base's tables, but the present one for a column that has become private since.
+func typesFor(l *table.Layout, base, present *table.Catalog) []value.Type {
+	types := seq.Map(l.Columns, func(c table.Column) value.Type { return c.Type })
+	at := table.MatchTables(present, base)[base.PositionOf(l.ID)]
+	if at < 0 {
+		return types
+	}
+	now := present.Tables[at]
+	for i, source := range table.MatchColumns(now, l) {
+		if source >= 0 && now.Columns[source].Type.Kind == value.KindPrivate {
+			types[i] = now.Columns[source].Type
+		}
+	}
+	return types
+}
 
 // Sealing gives another cell each time, so a value that was typed in a private column would seem to be edited whenever its
 // row is read again. seals remembers what each was sealed as.

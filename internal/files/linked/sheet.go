@@ -56,6 +56,8 @@ type sheet struct {
 	undeleted []string
 
 	speller
+	// types are those that edited cells must fit.
+	types []value.Type
 	seals seals
 }
 

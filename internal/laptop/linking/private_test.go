@@ -27,4 +27,12 @@ func TestATypedPrivateValueIsSealedOnceAndLeavesNoTrace(t *testing.T) {
 	if bytes.Contains(must.Get(os.ReadFile(o.path)), []byte("SECRET")) {
 		t.Fatal("the file still has what was typed")
 	}
+
+	o.edit("INSERT INTO nests (id, note) VALUES (3, 'SECRET-three')")
+	o.ana.Commit("ALTER TABLE nests ALTER COLUMN note TYPE PRIVATE(office)")
+	o.wantFresh()
+	o.want(o.ana, "reveal(note)", "nests", "SECRET-three, oak, oak")
+	if found := apitest.FilesWith(carla.DB.Dir(), "SECRET"); found != nil || bytes.Contains(must.Get(os.ReadFile(o.path)), []byte("SECRET")) {
+		t.Fatal("a column that has become private was taken in unsealed", found)
+	}
 }
