@@ -54,6 +54,17 @@ The price is a needless question when somebody knowingly corrects a colleague's 
 
 The table has 10 million rows and a compound key, in a GeoPackage of 600 MB. The machine's 32 cores were shared with other work.
 
-FIGURES
+| | on the clock | CPU |
+| --- | --- | --- |
+| making the file | 17 s | 17 s |
+| a refresh of 8 rows | 19 ms, 20 ms | |
+| a refresh of 600,000 scattered rows | 9.0 s at a load of 150, 18 s at 220 | about 5 s |
+| a refresh of 600,000 new rows | 3.2 s, 7.0 s | about 3 s |
+| a commit that adds a column | 50 ms | |
+| a commit of 10 edits in the file | 40 ms | |
+| a commit of 600,000 edits in the file | 32 to 51 s | up to 60 s |
+| comparing every row | 14 s | 14 s |
+
+`TABLETRAIL_LONG=1 go test -run - -bench Link ./internal/laptop/linking` times the refreshes and the large commit.
 
 Switching the log's triggers off during a refresh was not timed by itself. A bulk edit in the file is read twice, by the commit and by the refresh, and is held in memory. Packing its rows took the peak from 1.3 GB to 1.0, and gained no time.

@@ -188,6 +188,9 @@ func summarizeImport(done *tabletrail.Imported) string {
 	if done.Table != "" {
 		lines = append(lines, fmt.Sprintf("%s: %d added, %d changed, %d deleted", done.Table, done.Added, done.Changed, done.Deleted))
 	}
+	if lines == nil && done.Conflicts > 0 {
+		return "all the file's new edits clash"
+	}
 	return cmp.Or(strings.Join(lines, "\n"), "the file has no new edits")
 }
 
