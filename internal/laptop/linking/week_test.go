@@ -257,6 +257,9 @@ func (w *week) sync(db *tabletrail.DB) {
 		} else if err != nil {
 			w.Fatalf("%v: %s", err, out)
 		}
+		for _, path := range []string{w.layers, w.frames} { // the system may free a killed program's locks a moment after it has ended
+			edit(path, "PRAGMA busy_timeout = 60000; BEGIN IMMEDIATE; COMMIT")
+		}
 		if db == w.quinn {
 			w.editInQGIS()
 			w.saveInQGIS()
