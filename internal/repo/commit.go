@@ -169,7 +169,7 @@ func (w *Work) prepareRules(ctx context.Context, who Authorship, merges bool) er
 	if len(w.Facts.Tagged(history.TagMembers)) == 0 { // settling a warning takes a forged key out
 		err = cmp.Or(sealed.CheckKept(committed, w.Data), sealed.CheckGuarded(committed, w.Data))
 	}
-	return cmp.Or(err, w.requireCuratorToPublish(ctx, who), rules.CheckFrozen(committed, w.Data), rules.CheckWayIn(committed, w.Data))
+	return cmp.Or(err, w.requireCuratorToPublish(ctx, who), rules.CheckNamed(committed, w.Data), rules.CheckFrozen(committed, w.Data), rules.CheckWayIn(committed, w.Data))
 }
 
 // RequireClean returns an error that wraps ErrDirty if there are uncommitted changes or an open merge.

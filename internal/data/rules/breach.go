@@ -98,12 +98,12 @@ func (r Rules) heldOfMembers(ctx context.Context, g *history.Graph, commits []*h
 	if len(breaches) == 0 || len(suspects) == len(commits) || err != nil {
 		return breaches, err
 	}
-	return r.ofSuspects(ctx, g, breaches, commits, suspects)
+	return r.ofSuspects(ctx, g, changes, breaches, commits, suspects)
 }
 
 // ofSuspects returns those of a backlog's breaches that are in the tables which the suspects among its commits change.
 // Where names are proved, so is a change that no commit accounts for, which only a false merge can make.
-func (r Rules) ofSuspects(ctx context.Context, g *history.Graph, breaches []Breach, commits, suspects []*history.Commit) ([]Breach, error) {
+func (r Rules) ofSuspects(ctx context.Context, g *history.Graph, change table.Delta, breaches []Breach, commits, suspects []*history.Commit) ([]Breach, error) {
 	touched, err := writtenBy(ctx, g, suspects)
 	var accounted writings
 	if r.NamesProved && err == nil {
@@ -111,7 +111,8 @@ func (r Rules) ofSuspects(ctx context.Context, g *history.Graph, breaches []Brea
 		accounted, err = writtenBy(ctx, g, others)
 	}
 	return slices.DeleteFunc(breaches, func(b Breach) bool {
-		return !b.Untraced && !touched.haveMade(b) && (accounted.haveMade(b) || !r.NamesProved)
+		followed := b.Tried && (touched.haveAnyAbove(change.From, b.From) || touched.haveAnyAbove(change.To, b.To))
+		return !b.Untraced && !followed && !touched.haveMade(b) && (accounted.haveMade(b) || !r.NamesProved)
 	}), err
 }
 

@@ -143,3 +143,13 @@ func Union(list []Breach, more ...Breach) []Breach {
 	}
 	return list
 }
+
+// HaveFrozenSince reports whether some work, which had one effect when it was judged, now changes frozen rows that it did not then.
+func (r Rules) HaveFrozenSince(ctx context.Context, then, now fence.Effect) (bool, error) {
+	judged, err := r.crossings(ctx, then)
+	if err != nil {
+		return false, err
+	}
+	crossings, err := r.crossings(ctx, now)
+	return slices.ContainsFunc(crossings, func(c fence.Crossing) bool { return c.Columns == nil && !c.IsAmong(judged) }), err
+}

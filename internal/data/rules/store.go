@@ -236,3 +236,25 @@ func CheckFrozen(head, data table.Snapshot) error {
 	}
 	return nil
 }
+
+// CheckNamed refuses a snapshot that has lost the table or a column that a locked column or a condition names, as head
+// had it. Whatever has taken its place would be left unguarded.
+func CheckNamed(head, data table.Snapshot) error {
+	r, err := Of(data)
+	if err != nil {
+		return err
+	}
+	check := func(rule string, t fence.Term) error {
+		if t.Column == "" && t.Condition == "" || t.Fits(data.Env, data.Catalog) || !t.Fits(data.Env, head.Catalog) {
+			return nil
+		}
+		return fmt.Errorf("this drops a table or column that the rule %s names in %q: change or unset that rule in the same commit", rule, t)
+	}
+	for _, item := range r.Locked {
+		err = cmp.Or(err, check(Locked, fence.ParseLock(item, data.Catalog, head.Catalog)))
+	}
+	for _, t := range r.Frozen {
+		err = cmp.Or(err, check(Frozen, t))
+	}
+	return err
+}

@@ -149,6 +149,20 @@ func (w writings) haveMade(b Breach) bool {
 // haveDefined reports whether they made, altered or dropped what a breach is about, or wrote the rules or the members there.
 func (w writings) haveDefined(b Breach) bool { return w.have(b, true) }
 
+// haveAnyAbove reports whether they wrote a table that one of a catalog's refers to, however far up. A clean merge has
+// rows follow their parents' new keys, so those change though no commit wrote them.
+func (w writings) haveAnyAbove(catalog *table.Catalog, l *table.Layout) bool {
+	line := []*table.Layout{l}
+	for i := 0; i < len(line) && l != nil; i++ {
+		for _, link := range catalog.Links() {
+			if link.Broken == nil && link.Child.ID == line[i].ID && !slices.Contains(line, link.Target) {
+				line = append(line, link.Target)
+			}
+		}
+	}
+	return slices.ContainsFunc(line[1:], func(above *table.Layout) bool { return w.have(Breach{From: above, Name: above.Name}, false) })
+}
+
 func (w writings) have(b Breach, onlyDefined bool) bool {
 	counts := func(defined, written bool) bool { return defined || written && !onlyDefined }
 	if defined, written := w.names[table.Fold(b.Name)]; counts(defined, written) {

@@ -1,6 +1,7 @@
 package split
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -91,4 +92,24 @@ func (s *Splitter) WouldCross(ctx context.Context, m *merge.Merger, tip, passed 
 	}
 	breaches, err := s.crossedBy(ctx, &backlog{shared: m, input: input, change: change}, passed)
 	return len(breaches) > 0, err
+}
+
+// FrozeSince reports whether a main that was judged, and then lost, changes rows that a merger has frozen since they parted.
+func (s *Splitter) FrozeSince(ctx context.Context, inForce rules.Rules, m *merge.Merger, tip *history.Commit) (bool, error) {
+	shared := targetOf(func() (*merge.Merger, error) { return m, nil })
+	inForce, err := s.locks.Follow(ctx, s.Graph, inForce, shared.heads)
+	if err != nil {
+		return false, err
+	}
+	base, err := s.Graph.Ancestry(m.Heads()...).FirstBase(tip)
+	if base == nil {
+		return true, err
+	}
+	before, errBefore := s.Graph.Snapshot(ctx, base)
+	after, errAfter := s.Graph.Snapshot(ctx, tip)
+	now, err := shared.trial(ctx)(tip)
+	if err := cmp.Or(errBefore, errAfter, err); err != nil {
+		return false, err
+	}
+	return inForce.HaveFrozenSince(ctx, fence.Effect{Before: before, After: after}, now)
 }

@@ -208,3 +208,16 @@ func (f *Frost) forbids(ctx context.Context, l *table.Layout, was, now []value.V
 	}
 	return f.coversParent(ctx, l, now)
 }
+
+// IsAmong reports whether other crossings of frozen rows have each row of this one, under the same key.
+func (c Crossing) IsAmong(others []Crossing) bool {
+	at := slices.IndexFunc(others, func(other Crossing) bool { return other.Table.ID == c.Table.ID && other.Columns == nil })
+	if at < 0 || len(c.Rows) == 0 {
+		return false
+	}
+	keys := map[string]bool{}
+	for _, row := range others[at].Rows {
+		keys[string(keyOf(row))] = true
+	}
+	return !slices.ContainsFunc(c.Rows, func(row table.RowChange) bool { return !keys[string(keyOf(row))] })
+}

@@ -57,7 +57,7 @@ func TestOnlyWhatIsGuardedWaits(t *testing.T) {
 		"a table rebuilt meanwhile":   {fmt.Sprintf(rebuild, "INTEGER"), "UPDATE rings SET colour = 'x'", 1},
 		"a key retyped meanwhile":     {fmt.Sprintf(rebuild, "TEXT"), "UPDATE rings SET colour = 'x'", 1},
 		"her own new column":          {"", "ALTER TABLE rings ADD COLUMN leg TEXT; UPDATE rings SET colour = 'x'", 3},
-		"she drops the approval":      {"", "ALTER TABLE visits DROP COLUMN approved; " + zeroAll, 3},
+		"she drops the approval":      {"", "DELETE FROM trail_rules WHERE name <> 'curators'; ALTER TABLE visits DROP COLUMN approved; " + zeroAll, 5},
 		"she drops a table":           {"", "DROP TABLE rings", 3},
 		"she drops a parent":          {"", "DROP TABLE rings; DROP TABLE counts", 8},
 		"she lifts the rules herself": {"", "DELETE FROM trail_rules WHERE name = 'frozen'; " + zeroAll, 3},
@@ -151,8 +151,11 @@ func TestRulesFollowRenames(t *testing.T) {
 }
 
 func TestAConditionThatLosesItsColumnFreezesEveryRow(t *testing.T) {
-	s := newSurvey(t)
-	wantHeld(s.ines, "ALTER TABLE visits DROP COLUMN approved", 0)
+	s := surveyOf(t, birds, "", "")
+	s.ben.DB.Author = s.ines.DB.Author
+	s.ben.Commit("ALTER TABLE visits DROP COLUMN approved")
+	s.setRule("frozen", "visits WHERE approved")
+	wantHeld(s.ben, "", 0)
 	wantHeld(s.ana, zeroAll, 4)
 }
 
@@ -244,6 +247,51 @@ func TestARowStaysFrozenUnderAKeyThatComesWithTheSameSync(t *testing.T) {
 	send(s.ana, "INSERT INTO counts VALUES (8, 'teal', 1), (2, 'teal', 1)")
 	send(s.ben, "")
 	s.ben.WantAnswer("SELECT group_concat(visit) FROM counts WHERE bird = 'teal'", "2")
+}
+
+func TestACuratorsCommitInTheSyncDoesNotExcuseRowsThatFollowAKey(t *testing.T) {
+	for name, onSide := range map[string]string{
+		"in another table": apitest.Note("side"),
+		"in that table":    "UPDATE visits SET note = 'side' WHERE id = 2",
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSurvey(t)
+			send(s.ana, "INSERT INTO sites VALUES ('pond', '')")
+			s.ana.Commit("UPDATE sites SET code = 'dam' WHERE code = 'pond'")
+			send(s.ines, "")
+			send(s.ines, "INSERT INTO visits VALUES (4, 'pond', true, '')")
+			must.Do(s.ines.DB.Switch(t.Context(), "side", true))
+			send(s.ines, onSide)
+			must.Get(s.ana.DB.Pull(t.Context(), "origin", "side"))
+			send(s.ana, "")
+			send(s.ben, "")
+			s.ben.WantAnswer("SELECT site FROM visits WHERE id = 4", "pond")
+		})
+	}
+}
+
+func TestACommitCannotLeaveARuleGuardingNothing(t *testing.T) {
+	const schema = "CREATE TABLE t (id INTEGER PRIMARY KEY, done BOOLEAN); INSERT INTO t VALUES (1, true)"
+	for name, steps := range map[string][2]string{
+		"a dropped column":    {"", "ALTER TABLE t DROP done"},
+		"a column made anew":  {"ALTER TABLE t RENAME done TO was", "ALTER TABLE t ADD done INTEGER; UPDATE t SET done = was; ALTER TABLE t DROP was"},
+		"a table made anew":   {"ALTER TABLE t RENAME TO old", schema + "; DROP TABLE old"},
+		"a copy in its stead": {"", "CREATE TABLE u (id INTEGER PRIMARY KEY, done BOOLEAN); INSERT INTO u SELECT * FROM t; DROP TABLE t"},
+	} {
+		for rule, text := range map[string]string{"locked": "t.done", "frozen": "t WHERE done"} {
+			t.Run(name+", "+rule, func(t *testing.T) {
+				p := apitest.Person{T: t, DB: apitest.NewDB(t, schema)}
+				must.Do(p.DB.SetRule(t.Context(), rule, text))
+				p.Commit("INSERT INTO t VALUES (2, false)")
+				p.Commit("INSERT INTO t VALUES (3, false);" + steps[0])
+				p.Exec(steps[1])
+				_, err := p.DB.Commit(t.Context(), "Drop it")
+				apitest.WantError(t, err, "the rule "+rule+" names")
+				must.Do(p.DB.SetRule(t.Context(), rule, ""))
+				must.Get(p.DB.Commit(t.Context(), "Drop it"))
+			})
+		}
+	}
 }
 
 func TestBadRulesAreRefused(t *testing.T) {

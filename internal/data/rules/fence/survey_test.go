@@ -28,6 +28,7 @@ INSERT INTO rings VALUES (1, 1, 'swan', 'red'), (2, 2, 'coot', 'blue');`
 type survey struct {
 	*testing.T
 	ines, ana, ben apitest.Person
+	host           string
 }
 
 func newSurvey(t *testing.T) *survey {
@@ -36,7 +37,7 @@ func newSurvey(t *testing.T) *survey {
 
 func surveyOf(t *testing.T, schema, locked, frozen string) *survey {
 	host := t.TempDir() + "/host"
-	s := &survey{T: t, ines: apitest.Person{T: t, DB: apitest.NewDB(t, schema)}}
+	s := &survey{T: t, host: host, ines: apitest.Person{T: t, DB: apitest.NewDB(t, schema)}}
 	s.ines.DB.Author = "Ines <ines@example.org>"
 	must.Do(s.ines.DB.SetRules(t.Context(), map[string]string{"curators": "ines@example.org", "locked": locked, "frozen": frozen}))
 	s.ines.AddRemote("origin", host)
