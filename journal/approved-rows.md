@@ -54,3 +54,6 @@ The shortcuts pair rows in key order before any map is made, and reuse the last 
 - The lane for large entries took a verdict to stand while the rules stayed the same. An approval changes no rule, so each round now asks again.
 - A condition was taken to need only its columns renamed. `visits.approved` names the table too, and stopped compiling after a rename, which froze every row. The qualifier is now dropped when the rule is read.
 - A parent was looked up under its shared key alone. But a curator's new key for it can come in the same backlog as a volunteer's new child.
+- In a sync with a curator's commits, a member was taken to answer only for the tables that she wrote. But a clean merge has an approved visit follow her new key for its site. She now answers for the tables below hers too.
+- A lost `main` was taken to need no second verdict while the rules were the same. It now waits if it changes frozen rows that were free where it parted.
+- A lock on a dropped column was taken to be harmless. But renaming a column, copying it and dropping it is how people change its type, and the copy was unguarded. Following the copy would be a guess, so that commit is refused until the rule is changed.
