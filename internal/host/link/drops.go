@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,6 +40,13 @@ func (d Drops) Validate() error {
 		return fmt.Errorf("a drop is a %s, a %s or a %s, and not %q", Reset, Silence, Kill, d.Kind)
 	}
 	return nil
+}
+
+// Of returns the drops of the nth of several links. If d names no kind, the links have each in turn.
+func (d Drops) Of(n int) Drops {
+	kinds := []DropKind{Reset, Silence, Kill}
+	d.Kind = cmp.Or(d.Kind, kinds[n%len(kinds)])
+	return d
 }
 
 // WorksFor returns how much longer a link of this age works, or 0 if it is down.

@@ -136,7 +136,7 @@ func (r *race) enrol(ctx context.Context) error {
 		if m.wire, err = r.wires.of(b.Name); err != nil {
 			return err
 		}
-		settings.Drops = r.dropsOf(i)
+		settings.Drops = r.Link.Drops.Of(i)
 		m.wire.Reset(settings, limits)
 		m.laptop.Endpoint = m.wire.URL()
 		m.wire.OnSwap(func() { r.lastSwapper.Store(m) })

@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -169,14 +168,6 @@ func Links() map[string]link.Settings {
 		"poor":     {RTT: 840 * time.Millisecond, DownBits: 100e3, UpBits: 100e3, HostDelay: hostDelay, SetupTrips: tcpAndTLS},
 		"loopback": {},
 	}
-}
-
-// dropsOf returns those of the nth laptop. If the scenario names no kind, the laptops have each in turn.
-func (sc Scenario) dropsOf(n int) link.Drops {
-	kinds := []link.DropKind{link.Reset, link.Silence, link.Kill}
-	drops := sc.Link.Drops
-	drops.Kind = cmp.Or(drops.Kind, kinds[n%len(kinds)])
-	return drops
 }
 
 // newSurvey checks the scenario and returns its survey.

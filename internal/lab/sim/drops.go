@@ -28,7 +28,7 @@ func (c *connection) exchange(ctx context.Context, q request) answer {
 	if drops.Every == 0 || calm {
 		return c.attempt(ctx, q)
 	}
-	since := c.world.began
+	since := c.world.began.Add(-c.laptop.linkAge)
 	if drops.Kind == hostlink.Kill {
 		since = c.began
 	}

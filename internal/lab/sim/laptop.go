@@ -23,6 +23,8 @@ type Laptop struct {
 	Link Link
 	// Drops, if set, end when faults do. A kill comes that long after each command starts.
 	Drops hostlink.Drops
+	// linkAge is how long its link had worked when the world began, so that links need not drop together.
+	linkAge time.Duration
 	// Timeout, if set, limits each command.
 	Timeout time.Duration
 	// ClosesWhenSaved has it switched off the moment that a sync says so.

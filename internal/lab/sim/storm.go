@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tabletrail/internal/base/async"
+	hostlink "tabletrail/internal/host/link"
 	"tabletrail/internal/remote/land"
 	"tabletrail/internal/repo"
 )
@@ -49,6 +50,8 @@ type Storm struct {
 	// Spread has them leave at different times in the first half of those syncs.
 	Spread bool
 	Link   Link
+	// Drops are those of each link. If they name no kind, the laptops have each in turn.
+	Drops hostlink.Drops
 	// Office adds a machine that is caught up, and runs `sync --watch --land`.
 	Office bool
 	// MergeCost is mergeCost unless it is set.
@@ -121,6 +124,8 @@ func (s Storm) Play(t *testing.T) (out Stormed) {
 			u.pushes = i >= s.Laptops
 			w.Go(quiet+start, func() {
 				l := away[i%len(away)].Copy(fmt.Sprint("n", i))
+				l.Drops = s.Drops.Of(i)
+				l.linkAge = time.Duration(w.Random("drops of "+l.Name).Float64() * float64(s.Drops.Every))
 				if s.play(l, u, &out) {
 					w.locked(func() { landed = append(landed, l) })
 				}

@@ -4,6 +4,8 @@ import (
 	"flag"
 	"testing"
 	"time"
+
+	hostlink "tabletrail/internal/host/link"
 )
 
 var (
@@ -24,7 +26,8 @@ var (
 	office   = flag.Bool("office", false, "add a machine that runs sync --watch --land")
 	perMerge = flag.Duration("merge-cost", mergeCost, "how long it takes to merge one backlog")
 	spread   = flag.Bool("spread", false, "each lacks between half of those and all")
-	link     = flag.String("link", "field", "field, 3g or edge")
+	link     = flag.String("link", "field", "field, 3g, edge or poor")
+	dropping = flag.Duration("drop-every", 0, "each link drops for 2 s after working for this long")
 	goal     = flag.Duration("goal", 5*time.Second, "the most that the saved p99 may be, in virtual time")
 )
 
@@ -43,11 +46,12 @@ func limitFlags() *Limits {
 func stormOfFlags() Storm {
 	s := Storm{
 		Seed: *firstSeed, Laptops: *laptops, Pushers: *pushers, Window: *window, Staying: *staying, Linger: *linger, Lids: *lids,
-		Behind: *behind, Link: map[string]Link{"field": Field, "3g": ThreeG, "edge": Edge}[*link], SwapGap: *swapGap, Log: logTo(),
+		Behind: *behind, Link: map[string]Link{"field": Field, "3g": ThreeG, "edge": Edge, "poor": Poor}[*link], SwapGap: *swapGap, Log: logTo(),
 		Limits: *limits, Recovery: *recovery, CommitBytes: *size, KillLander: *killAt,
 	}
 	s.Spread = *spread
 	s.Office = *office
+	s.Drops = hostlink.Drops{Every: *dropping, For: 2 * time.Second}
 	s.MergeCost = *perMerge
 	for fault, share := range FieldFaults {
 		s.Faults[fault] = share * *failing / 0.02
