@@ -54,3 +54,10 @@ func TestABusyLanderGoesOnToMerge(t *testing.T) {
 		t.Errorf("%d laptops landed in turn", out.Landers)
 	}
 }
+
+// None of them leads, so a swap must carry the tickets of its rivals.
+func TestLaptopsThatAreAllOnPoorLinksSaveEachOther(t *testing.T) {
+	long.Only(t)
+	noFaults := sim.Faults{sim.Refused: 1e-12}
+	playStorm(t, sim.Storm{Laptops: 24, Window: 5 * time.Second, Behind: 20, Staying: 1, Link: sim.Poor, CommitBytes: 2600, Faults: noFaults}, 15*time.Second)
+}

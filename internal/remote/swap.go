@@ -107,8 +107,9 @@ func (client *Client) swapUntilKnown(ctx context.Context, q *Request, v *View, n
 	for attempt := 0; ; attempt++ {
 		// The same bytes on the same condition can be applied only once, so an attempt in doubt is simply repeated.
 		// It may also be what makes this one fail, so the manifest is read alongside.
+		// On a poor link it always is, since that spares the loser of a race a round trip.
 		var reading *async.Task[*View]
-		if doubtful {
+		if doubtful || client.RoundTrip() > format.PoorLink {
 			reading = async.Start(func() (*View, error) { return client.ReadManifest(ctx) })
 		}
 		wasInFlight := q.inFlight

@@ -16,6 +16,8 @@ const (
 
 	// LeastPoll is the shortest time between two reads of the manifest or of the inbox.
 	LeastPoll = 40 * time.Millisecond
+	// PoorLink is the round trip from which a laptop leaves landing to others.
+	PoorLink = 600 * time.Millisecond
 	// LanderLife is the age, by the host's clock, at which a lander's last swap shows that it has gone.
 	LanderLife = 6 * time.Second
 

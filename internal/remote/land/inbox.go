@@ -131,6 +131,9 @@ func (in *inbox) newestFolders() []*folder {
 
 // watch keeps listing the inbox, until unwatch.
 func (in *inbox) watch(ctx context.Context) {
+	if in.onPoorLink() {
+		ctx = bucket.Aside(ctx)
+	}
 	ctx, in.stop = context.WithCancel(ctx)
 	in.newestFolders()
 	in.running.Go(func() {
@@ -165,8 +168,13 @@ func (in *inbox) gap(f *folder) time.Duration {
 	if !in.sawOthers && in.ended >= lonelyListings {
 		gap = max(gap, in.client.RoundTrip())
 	}
+	if f.listings > 0 && in.onPoorLink() { // it has room for one at a time
+		gap = max(gap, 4*in.client.RoundTrip())
+	}
 	return gap
 }
+
+func (in *inbox) onPoorLink() bool { return in.client.RoundTrip() > format.PoorLink }
 
 func (in *inbox) unwatch() {
 	if in.stop != nil {

@@ -42,26 +42,36 @@ func (s *State) stepCandidate() {
 		s.become(Waiting)
 		return
 	}
-	// Others may be starting too. Whichever of them swaps first can then queue them all.
-	needsTicket := s.sawRivals || !s.onPoorLink()
-	if needsTicket {
-		s.keepTicket()
+	if s.onPoorLink() { // its listings open a connection of their own, beside the upload
+		s.watch(true)
 	}
+	// Others may be starting too. Whichever of them swaps first can then queue them all.
+	s.keepTicket()
 	if !s.entryPrepared && !s.work.Own {
 		s.entryPrepared = true
 		s.emit(PrepareEntry{})
 		return
 	}
-	if needsTicket { // a swap that can go at once must not wait for a connection that a listing has taken
-		s.watch(s.watching || s.sawRivals || !s.work.Own)
-	}
+	// A swap that can go at once must not wait for a connection that a listing has taken.
+	s.watch(s.watching || s.sawRivals || !s.work.Own)
 	s.catchUpBesideSearch()
 	switch {
 	case s.manifestIsStale():
 		s.poll()
+	case s.now.Before(s.awaitsListingUntil()):
+		s.emit(WakeAt{Time: s.awaitsListingUntil()})
 	case s.work.Own:
 		s.swap(s.candidatesSwap())
 	}
+}
+
+// awaitsListingUntil returns how long a laptop on a poor link waits for its rivals' tickets, once it has lost a swap. None
+// of them will lead, so each swap would otherwise save only one.
+func (s *State) awaitsListingUntil() time.Time {
+	if !s.onPoorLink() || !s.sawRivals || s.work.Listed {
+		return time.Time{}
+	}
+	return s.ticket.firstAt.Add(s.patience())
 }
 
 func (s *State) candidatesSwap() Swap {

@@ -7,9 +7,6 @@ import (
 	"tabletrail/internal/remote/format"
 )
 
-// poorLink is the round trip from which a laptop leaves landing to others.
-const poorLink = 600 * time.Millisecond
-
 // A line is this laptop's place among the tickets, as counted during one silence of the lander's.
 type line struct {
 	// silentSince tells that silence from others.
@@ -18,7 +15,7 @@ type line struct {
 	ahead       int
 }
 
-func (s *State) onPoorLink() bool { return s.host.RoundTrip > poorLink }
+func (s *State) onPoorLink() bool { return s.host.RoundTrip > format.PoorLink }
 
 // leads reports whether the manifest names this sync as the lander.
 func (s *State) leads() bool { return s.host.Lander == s.config.Me }
