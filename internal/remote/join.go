@@ -99,7 +99,7 @@ func (r Run) Effort() (effort uint64) {
 }
 
 // JoinRuns uploads a joined file for each run, in order, for as long as joined returns true. It passes over a run whose
-// packs can't be read, or whose file is too large for the link.
+// packs can't be read, or whose file is too large for the link, and stops if the link turns out slower than it seemed.
 func (client *Client) JoinRuns(ctx context.Context, identity format.ID, runs []Run, joined func(Run, format.Joined) bool) error {
 	runs = slices.DeleteFunc(slices.Clone(runs), func(r Run) bool { return !client.Link.MayCarryWhole(r.packBytes()) })
 	if len(runs) == 0 {
@@ -129,7 +129,7 @@ func (client *Client) JoinRuns(ctx context.Context, identity format.ID, runs []R
 		}
 		last := r.Records[len(r.Records)-1].Mark()
 		j := format.Joined{Identity: identity, After: r.After, Last: last, Size: int64(len(data)), Sum: format.Checksum(data)}
-		if err := client.Bucket.Put(ctx, j.String(), data); err != nil {
+		if stored, err := client.Link.TryWhole(ctx, j.String(), data); !stored {
 			return err
 		}
 		client.Options.Trace("joined records %d to %d in %d bytes", r.After.Generation+1, last.Generation, j.Size)

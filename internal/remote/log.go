@@ -129,7 +129,7 @@ func (client *Client) RetryAfterCleanup(ctx context.Context, v *View, read func(
 	}
 }
 
-// NewIndexFile encodes and names an index file for a span. The caller uploads it.
+// NewIndexFile encodes and names an index file for a span. The caller uploads it with PutIndex.
 func (client *Client) NewIndexFile(ctx context.Context, epoch uint64, s format.Span, x format.Index) (format.Span, []byte) {
 	data := format.EncodeIndex(s.First, s.Last, x)
 	s.File = client.newFile(epoch, data)
@@ -142,6 +142,14 @@ func (client *Client) NewIndexFile(ctx context.Context, epoch uint64, s format.S
 	return s, data
 }
 
+// PutIndex uploads an index file. One with a roll is never cut, so that a single request finds a place in it.
+func (client *Client) PutIndex(ctx context.Context, s format.Span, data []byte) error {
+	if s.HasRoll() || !client.Link.MayCut(int64(len(data))) {
+		return client.Bucket.Put(ctx, s.String(), data)
+	}
+	return client.putNew(ctx, s.File, data)
+}
+
 // UploadFlush writes m's tail to an index file, and each full set of spans of one level to one of the next.
 func (client *Client) UploadFlush(ctx context.Context, m *format.Manifest) (*format.Flush, error) {
 	if size := format.TailSize(m); size > format.MaxIndex-format.SmallManifest {
@@ -151,7 +159,7 @@ func (client *Client) UploadFlush(ctx context.Context, m *format.Manifest) (*for
 	group, ctx := errgroup.WithContext(ctx)
 	add := func(level int, first uint64, x format.Index) {
 		s, data := client.NewIndexFile(ctx, m.Epoch, format.Span{Level: level, First: first, Last: m.Generation}, x)
-		group.Go(func() error { return client.Bucket.Put(ctx, s.String(), data) })
+		group.Go(func() error { return client.PutIndex(ctx, s, data) })
 		f.After = append(f.After, s)
 	}
 	add(0, m.FirstInTail(), format.Index{Records: m.Tail})

@@ -117,17 +117,22 @@ func (client *Client) isInRoll(ctx context.Context, s format.Span, place format.
 	return err == nil && bytes.Equal(got.Data, place.ID[:])
 }
 
-// rollOver returns the roll of an index file that lists these spans.
+// rollOver returns the roll of an index file that lists these spans. It leaves out the oldest records, as far as the
+// link can't carry them in one request.
 func (client *Client) rollOver(ctx context.Context, spans []format.Span) []byte {
-	parts := make([][]byte, len(spans))
+	all := format.Span{First: spans[0].First, Last: spans[len(spans)-1].Last}
+	roll := make([]byte, min(int64(all.RollSize()), client.Link.WholeSize()))
+	rest := roll
 	var reading sync.WaitGroup
-	for i, s := range spans {
-		part := make([]byte, s.RollSize())
-		parts[len(spans)-1-i] = part
-		reading.Go(func() { copy(part, client.rollOf(ctx, s)) })
+	for _, s := range slices.Backward(spans) {
+		part := rest[:min(s.RollSize(), len(rest))]
+		rest = rest[len(part):]
+		if len(part) > 0 {
+			reading.Go(func() { copy(part, client.rollOf(ctx, s)) })
+		}
 	}
 	reading.Wait()
-	return slices.Concat(parts...)
+	return roll
 }
 
 // rollOf returns the ids of a span's records, newest first, as far as they can be had.

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"tabletrail/internal/bucket"
 )
@@ -91,6 +92,15 @@ func Dying(host bucket.Bucket, requests int) *Tap {
 		}
 		return nil
 	}}
+}
+
+// Far returns a way to a host that has the round trip of a poor link, and so is taken for one.
+func Far(host bucket.Bucket) bucket.Bucket {
+	wait := func(string, string) error {
+		time.Sleep(Poor.RoundTrip)
+		return nil
+	}
+	return bucket.Retry(&Tap{Bucket: host, Before: wait}, bucket.RetryOptions{Seed: 1})
 }
 
 // Files are all of a host's, by name.

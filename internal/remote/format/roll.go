@@ -3,6 +3,7 @@ package format
 // An index file that lists other index files ends in a roll: the id of each record under it, newest first, or zeros
 // where its writer didn't know. One small read of it shows that a log has a place, where the index takes one for each
 // level. The roll lies outside the span's digest, and is only believed where it has the very id that is looked for.
+// A writer on a slow link leaves out its end.
 
 // highestRoll is the highest level whose files have a roll. Above it they would take megabytes.
 const highestRoll = 3

@@ -20,6 +20,9 @@ import (
 // and no colleague can read any of it until it is whole. But each takes a swap.
 const shipmentBytes = 32 << 20
 
+// listedBytes is about what each file adds to a shipment's list.
+const listedBytes = 36
+
 // Sent is what Send did.
 type Sent struct {
 	// Saved are the files that it had the log name, and Left those that the host still lacks.
@@ -131,10 +134,15 @@ func (s *sender) add(ctx context.Context, f value.File) error {
 	}
 	s.batch = append(s.batch, f)
 	s.bytes += f.Size
-	if s.bytes < shipmentBytes && len(s.batch) < format.MostShipped {
+	if s.bytes < shipmentBytes && len(s.batch) < s.mostFiles() {
 		return nil
 	}
 	return s.flush(ctx)
+}
+
+// mostFiles returns how many a shipment may have, given that its list goes in one request.
+func (s *sender) mostFiles() int {
+	return int(min(format.MostShipped, s.client.Link.WholeSize()/listedBytes))
 }
 
 func (s *sender) isWhole(ctx context.Context, f value.File) (bool, error) {

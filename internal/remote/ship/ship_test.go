@@ -288,3 +288,19 @@ func TestARecoveryFromALostLogNamesNothingThatCleanupIsDeleting(t *testing.T) {
 		})
 	}
 }
+
+func TestAPoorLinkSendsManyFilesUnderShortLists(t *testing.T) {
+	sim.Bubble(t, func(t *testing.T) {
+		ana := sim.Found(t, bucket.NewMemory(), sim.Rows{1: "a"})
+		sizes := make([]int, 2000)
+		for i := range sizes {
+			sizes[i] = i + 1
+		}
+		files := owe(ana, sizes...)
+		ana.Must(send(ana.Via(sim.Far(ana.Host))))
+		if lists := count(ana, format.ShipmentsFolder); lists != 2 {
+			t.Errorf("they went under %d lists", lists)
+		}
+		expectSaved(ana, []value.File{files[0], files[len(files)-1]})
+	})
+}

@@ -144,6 +144,18 @@ func (g *gauge) take(wanted Extent) flight {
 	if size >= window/partsAtOnce { // parts that start together end together, and the link then idles for a round trip
 		g.nextAt = time.Now().Add(g.conditions.Latency() / 2)
 	}
+	return g.launch(size)
+}
+
+// force admits a flight whether or not there is room.
+func (g *gauge) force(size int64) flight {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.launch(size)
+}
+
+// launch needs the lock.
+func (g *gauge) launch(size int64) flight {
 	g.parts++
 	g.bytes += size + requestBytes
 	return flight{size: size, began: time.Now(), shared: g.sharedWith(size)}

@@ -66,8 +66,21 @@ func (l *Link) MayCut(size int64) bool {
 	return size > leastPart || l.up.largest > 0 && size > l.up.largest
 }
 
+// WholeSize returns how many bytes go up in a few seconds. A file that is never cut should be no larger.
+func (l *Link) WholeSize() int64 { return l.up.estimate() }
+
 // MayCarryWhole reports whether an upload that is never cut is worth a try.
-func (l *Link) MayCarryWhole(size int64) bool { return size/4 <= l.up.estimate() }
+func (l *Link) MayCarryWhole(size int64) bool { return size/4 <= l.WholeSize() }
+
+// TryWhole stores a file that is never cut, and that nothing needs. It reports false if it has given up, since the link
+// is too slow. The file may then arrive all the same.
+func (l *Link) TryWhole(ctx context.Context, name string, data []byte) (stored bool, err error) {
+	whole := Extent{Size: int64(len(data))}
+	left, err := l.up.fly(ctx, l.up.force(whole.Size), whole, func(ctx context.Context, _ Extent) (int64, error) {
+		return 0, l.bucket.Put(ctx, name, data)
+	})
+	return left.Size == 0 && err == nil, err
+}
 
 // Put stores what the host lacks of a file, and returns once it has all of it durably. begun has the file's name, and
 // what a listing has shown of it, if anything. sent is told the size of each part that has crossed.

@@ -137,3 +137,15 @@ func TestSlowAnswersAreNotTakenForANarrowLink(t *testing.T) {
 		}
 	})
 }
+
+func TestAFileThatIsNeverCutIsGivenUpOnALinkThatOnlySeemedWide(t *testing.T) {
+	for rate, wanted := range map[int]bool{12_500: false, 250_000: true} {
+		synctest.Test(t, func(t *testing.T) {
+			link := linkTo(narrow{bucket.NewMemory(), rate, make(chan struct{}, 1)}, 100*time.Millisecond)
+			stored := must.Get(link.TryWhole(t.Context(), "f", noise(400_000)))
+			if triesAgain := link.MayCarryWhole(400_000); stored != wanted || triesAgain != wanted {
+				t.Errorf("at %d bytes a second it was stored: %t, and another is worth a try: %t", rate, stored, triesAgain)
+			}
+		})
+	}
+}

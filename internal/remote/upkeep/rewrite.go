@@ -184,7 +184,7 @@ func writeLeaves(ctx context.Context, client *remote.Client, w *rewrite, leaves 
 	put := func(level int, first, last uint64, x format.Index) format.Span {
 		s, data := client.NewIndexFile(ctx, w.epoch, format.Span{Level: level, First: first, Last: last}, x)
 		w.written.add(int64(len(data)))
-		group.Go(func() error { return client.Bucket.Put(ctx, s.String(), data) })
+		group.Go(func() error { return client.PutIndex(ctx, s, data) })
 		return s
 	}
 	var spans []format.Span

@@ -93,13 +93,13 @@ func (a *audit) readRemains(ctx context.Context, indexes []bucket.File, manifest
 	files := make([][]byte, len(indexes))
 	lists := [][]byte{manifest}
 	for i, f := range indexes {
-		got, err := a.client.Bucket.Get(ctx, f.Name, bucket.GetOptions{Length: format.MaxIndex})
+		data, err := a.client.Link.Get(ctx, f.Name, min(f.Size, format.MaxIndex))
 		if err := unlessDamage(err); err != nil {
 			return left, err
 		}
-		files[i] = got.Data
-		if len(format.RecordsInside(got.Data)) == 0 {
-			lists = append(lists, got.Data)
+		files[i] = data
+		if len(format.RecordsInside(data)) == 0 {
+			lists = append(lists, data)
 		}
 	}
 	isListed := func(text []byte) bool {
