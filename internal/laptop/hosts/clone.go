@@ -14,6 +14,7 @@ import (
 	"tabletrail/internal/remote/crypt"
 	"tabletrail/internal/remote/dial"
 	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
 )
 
 // A Newcomer is what a copy gets from an invitation.
@@ -35,7 +36,13 @@ func Clone(ctx context.Context, stored repo.Remote, dir, seed string, newcomer N
 	if err != nil {
 		return nil, err
 	}
-	if err := cloneInto(ctx, r, stored, newcomer); err != nil {
+	err = cloneInto(ctx, r, stored, newcomer)
+	if remote.IsLoss(err) { // the host has been restored since the clone began
+		if err = r.ChangeMetadata(forgetHost); err == nil {
+			err = cloneInto(ctx, r, stored, newcomer)
+		}
+	}
+	if err != nil {
 		notes, unread := r.Metadata()
 		barren := errors.Is(err, remote.ErrEmpty) || unread == nil && notes.Remotes[repo.Origin].Seen == stored.Seen
 		err = errors.Join(fmt.Errorf("cloning %s: %w", stored.URL, err), r.Close())
@@ -46,6 +53,15 @@ func Clone(ctx context.Context, stored repo.Remote, dir, seed string, newcomer N
 		return nil, err
 	}
 	return r, nil
+}
+
+// forgetHost has an unfinished clone read the log from its start. It keeps its chunks, and so downloads only what it lacks.
+func forgetHost(n *repo.Metadata) error {
+	earlier := n.Remotes[repo.Origin]
+	n.Remotes[repo.Origin] = repo.Remote{URL: earlier.URL, Encrypted: earlier.Encrypted}
+	n.Home = nil
+	n.Heard = chunk.Hash{}
+	return nil
 }
 
 // FirstMissing returns the first of some paths that doesn't exist, if any.

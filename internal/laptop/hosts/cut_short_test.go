@@ -44,3 +44,33 @@ func TestASideBranchIsSavedOnACarrierBeforeAnyPackIsDownloaded(t *testing.T) {
 	caz.WantAnswer("SELECT note FROM t WHERE k = 'a'", "ben")
 	ben.SyncWith("origin")
 }
+
+func TestACloneThatWasCutShortGoesOnAfterARestore(t *testing.T) {
+	host, backup, dir := filepath.Join(t.TempDir(), "host"), t.TempDir(), t.TempDir()
+	ana := apitest.Founder(t, host, "")
+	ana.Exec("UPDATE t SET note = 'kept' WHERE k = 'a'")
+	ana.SyncWith("origin")
+	must.Do(os.CopyFS(backup, os.DirFS(host)))
+	ana.Exec("UPDATE t SET note = 'lost' WHERE k = 'a'")
+	ana.SyncWith("origin")
+	syncAPack(ana, "origin")
+	withoutPacks(host, func() {
+		if _, err := tabletrail.Clone(t.Context(), host, dir, tabletrail.CloneOptions{}); err == nil {
+			t.Fatal("the clone needed no pack")
+		}
+	})
+	must.Do(os.RemoveAll(host))
+	must.Do(os.CopyFS(host, os.DirFS(backup)))
+
+	db := must.Get(tabletrail.Clone(t.Context(), host, dir, tabletrail.CloneOptions{}))
+	defer db.Close()
+	db.Author = "ben <ben@example.org>"
+	ben := apitest.Person{T: t, DB: db}
+	ben.WantAnswer("SELECT note FROM t WHERE k = 'a'", "kept")
+	ben.WantRole("origin", true)
+
+	must.Get(ana.DB.RecoverRemote(t.Context(), "origin"))
+	ana.SyncWith("origin")
+	ben.SyncWith("origin")
+	ben.WantAnswer("SELECT '' || length(note) FROM t WHERE k = 'a'", "40000")
+}
