@@ -26,7 +26,7 @@ func (o *office) wantSmallFiles() {
 func TestALargeRecordGoesInSlicesAndOutlivesItsManifest(t *testing.T) {
 	inOffice(t, func(t *testing.T, o *office) {
 		curator := o.Clone()
-		o.Must(o.Via(sim.Far(o.Host)).Online(func(ctx context.Context, _ *repo.Repo, client *remote.Client) error {
+		o.Must(o.Via(sim.Far(t.Context(), o.Host)).Online(func(ctx context.Context, _ *repo.Repo, client *remote.Client) error {
 			_, err := client.Amend(ctx, func(v *remote.View, refs history.Refs) (*format.Manifest, error) {
 				rec := &format.Record{Moves: []format.Move{{Ref: format.TagPrefix + "v1", Head: refs[repo.MainBranch]}}}
 				for n := range 4000 {
@@ -55,7 +55,7 @@ func TestALargeRecordGoesInSlicesAndOutlivesItsManifest(t *testing.T) {
 func TestAPoorLinkWritesAShortRollAndEveryPlaceIsFound(t *testing.T) {
 	inOffice(t, func(t *testing.T, o *office) {
 		const first, leaves, each = 1000, 16, 1000
-		o.Must(o.Via(sim.Far(o.Host)).Online(func(ctx context.Context, r *repo.Repo, client *remote.Client) error {
+		o.Must(o.Via(sim.Far(t.Context(), o.Host)).Online(func(ctx context.Context, r *repo.Repo, client *remote.Client) error {
 			must.Get(client.ReadManifest(ctx))
 			var records []*format.Record
 			for n := range uint64(leaves * each) {

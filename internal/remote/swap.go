@@ -106,12 +106,7 @@ func (client *Client) swapUntilKnown(ctx context.Context, q *Request, v *View, n
 	doubtful := false
 	for attempt := 0; ; attempt++ {
 		// The same bytes on the same condition can be applied only once, so an attempt in doubt is simply repeated.
-		// It may also be what makes this one fail, so the manifest is read alongside.
-		// On a poor link it always is, since that spares the loser of a race a round trip.
-		var reading *async.Task[*View]
-		if doubtful || client.RoundTrip() > format.PoorLink {
-			reading = async.Start(func() (*View, error) { return client.ReadManifest(ctx) })
-		}
+		reading := client.readBesideSwap(ctx, doubtful)
 		wasInFlight := q.inFlight
 		version, err := client.sendSwap(ctx, q, v, data)
 		client.Options.Trace("swap to generation %d, %d bytes: %v", next.Generation, len(data), err)
@@ -146,6 +141,21 @@ func (client *Client) swapUntilKnown(ctx context.Context, q *Request, v *View, n
 			return nil, err
 		}
 	}
+}
+
+// readBesideSwap starts to read the manifest, if an earlier attempt in doubt may make this one fail. On a poor link it
+// always does, since that spares the loser of a race a round trip. Otherwise it returns nil.
+func (client *Client) readBesideSwap(ctx context.Context, doubtful bool) *async.Task[*View] {
+	isPoor := client.RoundTrip() > format.PoorLink
+	if !doubtful && !isPoor {
+		return nil
+	}
+	return async.Start(func() (*View, error) {
+		if isPoor {
+			async.Pause(ctx, format.LeastPoll) // the swap gets the connection that is open
+		}
+		return client.ReadManifest(ctx)
+	})
 }
 
 // reasonToStop returns an error unless a swap that has been tried since began is worth another try after a failure.

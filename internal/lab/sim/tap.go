@@ -5,8 +5,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
+	"tabletrail/internal/base/async"
 	"tabletrail/internal/bucket"
 )
 
@@ -95,11 +95,8 @@ func Dying(host bucket.Bucket, requests int) *Tap {
 }
 
 // Far returns a way to a host that has the round trip of a poor link, and so is taken for one.
-func Far(host bucket.Bucket) bucket.Bucket {
-	wait := func(string, string) error {
-		time.Sleep(Poor.RoundTrip)
-		return nil
-	}
+func Far(ctx context.Context, host bucket.Bucket) bucket.Bucket {
+	wait := func(string, string) error { return async.Sleep(ctx, Poor.RoundTrip) }
 	return bucket.Retry(&Tap{Bucket: host, Before: wait}, bucket.RetryOptions{Seed: 1})
 }
 

@@ -297,7 +297,7 @@ func TestAPoorLinkSendsManyFilesUnderShortLists(t *testing.T) {
 			sizes[i] = i + 1
 		}
 		files := owe(ana, sizes...)
-		ana.Must(send(ana.Via(sim.Far(ana.Host))))
+		ana.Must(send(ana.Via(sim.Far(t.Context(), ana.Host))))
 		if lists := count(ana, format.ShipmentsFolder); lists != 2 {
 			t.Errorf("they went under %d lists", lists)
 		}
