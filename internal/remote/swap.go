@@ -104,9 +104,13 @@ func (client *Client) complete(ctx context.Context, v *View, next *format.Manife
 func (client *Client) swapUntilKnown(ctx context.Context, q *Request, v *View, next *format.Manifest, data []byte) (*View, error) {
 	began := time.Now()
 	doubtful := false
+	var reading *async.Task[*View]
+	beside, cancel := context.WithCancel(ctx)
+	defer func() { reading.Join() }()
+	defer cancel()
 	for attempt := 0; ; attempt++ {
 		// The same bytes on the same condition can be applied only once, so an attempt in doubt is simply repeated.
-		reading := client.readBesideSwap(ctx, doubtful)
+		reading = client.readBesideSwap(beside, doubtful)
 		wasInFlight := q.inFlight
 		version, err := client.sendSwap(ctx, q, v, data)
 		client.Options.Trace("swap to generation %d, %d bytes: %v", next.Generation, len(data), err)
