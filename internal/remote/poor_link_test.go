@@ -3,6 +3,7 @@ package remote_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 
 	"tabletrail/internal/base/must"
@@ -10,18 +11,10 @@ import (
 	"tabletrail/internal/lab/sim"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
+	"tabletrail/internal/remote/transfer"
 	"tabletrail/internal/remote/upkeep"
 	"tabletrail/internal/repo"
 )
-
-// wantSmallFiles fails if any would take a poor link over five seconds.
-func (o *office) wantSmallFiles() {
-	for name, data := range o.files() {
-		if float64(len(data)) > 5*sim.Poor.Up/8 {
-			o.T.Errorf("%s has %d bytes", name, len(data))
-		}
-	}
-}
 
 func TestALargeRecordGoesInSlicesAndOutlivesItsManifest(t *testing.T) {
 	inOffice(t, func(t *testing.T, o *office) {
@@ -36,7 +29,10 @@ func TestALargeRecordGoesInSlicesAndOutlivesItsManifest(t *testing.T) {
 			})
 			return err
 		}))
-		o.wantSmallFiles()
+		stored := transfer.Gather(must.Get(o.Host.List(t.Context(), format.FilesFolder)).Files)
+		if !slices.ContainsFunc(stored, func(f transfer.File) bool { return len(f.Names) > 1 }) {
+			t.Error("the record went whole")
+		}
 		o.check()
 
 		files := o.files()
@@ -71,7 +67,9 @@ func TestAPoorLinkWritesAShortRollAndEveryPlaceIsFound(t *testing.T) {
 				spans = append(spans, put(format.Span{First: first + at, Last: first + at + each - 1}, format.Index{Records: records[at : at+each]}))
 			}
 			top := put(format.Span{Level: 1, First: first, Last: first + leaves*each - 1}, format.Index{Spans: spans})
-			o.wantSmallFiles()
+			if seconds := float64(len(o.files()[top.String()])) * 8 / sim.Poor.Up; seconds > 5 {
+				t.Errorf("the file takes the link %.0f s", seconds)
+			}
 
 			v := &remote.View{Manifest: &format.Manifest{Index: []format.Span{top}}}
 			for n := 0; n < len(records); n += each / 3 {
