@@ -50,7 +50,8 @@ func TestALargeRecordGoesInSlicesAndOutlivesItsManifest(t *testing.T) {
 
 func TestAPoorLinkWritesAShortRollAndEveryPlaceIsFound(t *testing.T) {
 	inOffice(t, func(t *testing.T, o *office) {
-		const first, leaves, each = 1000, 16, 1000
+		const first = 1000
+		const leaves, each = 16, 1000
 		o.Must(o.Via(sim.Far(t.Context(), o.Host)).Online(func(ctx context.Context, r *repo.Repo, client *remote.Client) error {
 			must.Get(client.ReadManifest(ctx))
 			var records []*format.Record

@@ -46,7 +46,8 @@ func TestASideBranchIsSavedOnACarrierBeforeAnyPackIsDownloaded(t *testing.T) {
 }
 
 func TestACloneThatWasCutShortGoesOnAfterARestore(t *testing.T) {
-	host, backup, dir := filepath.Join(t.TempDir(), "host"), t.TempDir(), t.TempDir()
+	host := filepath.Join(t.TempDir(), "host")
+	backup, dir := t.TempDir(), t.TempDir()
 	ana := apitest.Founder(t, host, "")
 	ana.Exec("UPDATE t SET note = 'kept' WHERE k = 'a'")
 	ana.SyncWith("origin")
