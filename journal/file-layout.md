@@ -8,7 +8,7 @@ The page seals and the triggers that noted moved keys are gone. I expected to de
 
 The old tests found a wrong value in the new log at once. It took a row that was deleted and typed again for the same row, so Ben's note on the weir landed on the ford. That rule dated from before rows had marks.
 
-The change has costs. An untouched table is compared, where its seal used to be hashed. SQLite can't drop a column that the triggers name. One table can't be exported into such a file, which has one base.
+The change has costs. An untouched table is compared, where its seal used to be hashed, so one edit among 2.1 million rows takes 3.2 s to import and took 0.2 s. Edited rows are held in memory: a million take about 25 s of CPU and 1.1 GB, and took 6 s and 150 MB. SQLite can't drop a column that the triggers name. One table can't be exported into such a file, which has one base.
 
 ## A part is a pure function of a commit
 
@@ -36,4 +36,15 @@ A default style gives a new feature its key before it is saved. In 3.44 a duplic
 
 ## The speed of exports
 
-SPEED
+Half of an export is SQLite's own work, a third is binding values, and a seventh is reading the rows. The rows are now inserted on one core while the next are read on another. A new SQLite file is also no longer copied once it is written.
+
+These are ratios to 0.4.0 for a million rows, as medians of five runs in turn. The machine had four times more work than cores, and runs of one program differed by a third and more. So they don't settle whether the goal of 1.1 is met, nor what each change gave.
+
+| | before | now | now, in CPU time |
+| --- | --- | --- | --- |
+| one table to SQLite | 1.11 | 1.07 | 1.26 |
+| one table to a GeoPackage | 1.17 | 1.06 | 1.14 |
+| `--all` to SQLite | 1.01 | 0.90 | 1.00 |
+| `--all` to a GeoPackage | 1.25 | 1.15 | 1.19 |
+
+Pages of 16 KB gave no clear gain. A virtual table as the source of rows was not built, since the library allocates each text there too.

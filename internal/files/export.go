@@ -232,7 +232,7 @@ func (e *exporter) withAllTables(ctx context.Context, then func() error) error {
 }
 
 // isLogged reports whether the file is laid out as a linked one. That holds cells as they are stored, so revealed ones get labels instead.
-func (e *exporter) isLogged() bool { return e.All && !e.Reveal }
+func (e *exporter) isLogged() bool { return e.All && !e.Reveal && linked.Fits(e.data) == nil }
 
 func (e *exporter) addAllTables(ctx context.Context) (err error) {
 	if e.isLogged() {

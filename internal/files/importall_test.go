@@ -320,3 +320,11 @@ func TestTheSameEditsToTwoTablesEachCountOnce(t *testing.T) {
 		w.expect("SELECT a.n, b.n FROM a, b", "2,2")
 	}
 }
+
+func TestATableWithItsOwnTrailRowComesBack(t *testing.T) {
+	inBothFormats(t, "CREATE TABLE k (trail_row TEXT, n INTEGER); INSERT INTO k VALUES ('a', 1)", func(w whole) {
+		w.inFile("UPDATE k SET n = 2")
+		w.importAll(ImportOptions{})
+		w.expect("SELECT * FROM k", "'a',2")
+	})
+}

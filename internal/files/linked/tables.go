@@ -3,6 +3,7 @@ package linked
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"tabletrail/internal/base/progress"
@@ -14,6 +15,16 @@ import (
 // Tables returns those of a snapshot that a file holds.
 func Tables(data table.Snapshot) []table.Table {
 	return slices.DeleteFunc(data.Tables(), func(t table.Table) bool { return t.IsReserved() })
+}
+
+// Fits says why no linked file can hold some data, if none can.
+func Fits(data table.Snapshot) error {
+	for _, t := range Tables(data) {
+		if t.Keyless() && t.Position(grid.LabelColumn) >= 0 {
+			return fmt.Errorf("%s has no key, so the file needs the name %s for a column of its own: rename that column", t.Name, grid.LabelColumn)
+		}
+	}
+	return nil
 }
 
 // Grids returns Tables as a Describer must give them. One without a key has its hidden keys in trail_row.
@@ -29,7 +40,7 @@ func Grids(ctx context.Context, data table.Snapshot) (grids []grid.Table, err er
 		g.Rows = func(visit func([]value.Value) error) error { return eachRow(ctx, t, g.Count, visit) }
 		grids = append(grids, g)
 	}
-	return grids, nil
+	return grids, Fits(data)
 }
 
 func eachRow(ctx context.Context, t table.Table, count int64, visit func([]value.Value) error) error {

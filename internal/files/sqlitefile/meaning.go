@@ -31,7 +31,7 @@ func (w *writer) keepMeaning(v table.View) (err error) {
 		return err
 	}
 	if needsMore {
-		return w.RowsOf(v.Name, func(t grid.Table) error { return w.storeView(v.Name, t) })
+		return w.storeOrLeaveOut(v)
 	}
 	if w.RowsOf == nil || !w.readsTypedText(v, map[string]bool{}) {
 		return nil
@@ -46,17 +46,34 @@ func (w *writer) keepMeaning(v table.View) (err error) {
 	return failure
 }
 
+// storeOrLeaveOut doesn't let a view that fails in the database keep everybody's tables out of their files.
+func (w *writer) storeOrLeaveOut(v table.View) error {
+	hasRun := false
+	err := w.RowsOf(v.Name, func(t grid.Table) error {
+		hasRun = true
+		return w.storeView(v.Name, t)
+	})
+	if err == nil || hasRun {
+		return err
+	}
+	return cmp.Or(w.conn.GetInterrupt().Err(), w.leaveOut(v, err.Error()))
+}
+
+func (w *writer) leaveOut(v table.View, why string) error {
+	w.Note(setting.Messagef("the view %s is left out: %s", v.Name, why))
+	w.Views = slices.DeleteFunc(slices.Clone(w.Views), func(other table.View) bool { return other == v })
+	return run(w.conn, "DROP VIEW IF EXISTS "+w.plainName(v.Name))
+}
+
 func (w *writer) leaveOutViews() (err error) {
 	defer lite.CatchDepth(&err)
-	for i, v := range w.Views {
+	for _, v := range w.Views {
 		if needsMore, err := w.needsMore(v); err != nil {
 			return err
 		} else if !needsMore {
 			continue
 		}
-		w.Note(setting.Messagef("the view %s needs what only this database has, so it is left out", v.Name))
-		w.Views = slices.Concat(w.Views[:i], w.Views[i+1:])
-		return cmp.Or(run(w.conn, "DROP VIEW IF EXISTS "+w.plainName(v.Name)), w.leaveOutViews()) // others may have read it
+		return cmp.Or(w.leaveOut(v, "it needs what only this database has"), w.leaveOutViews()) // others may have read it
 	}
 	return nil
 }
