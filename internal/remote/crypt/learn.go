@@ -163,7 +163,7 @@ func (b *Bucket) fetchGrant(ctx context.Context, held *ring, id keyID) (*grant, 
 
 func (b *Bucket) errLeftOut(ctx context.Context, f keyFile, own signature.Key) error {
 	leftOut := fmt.Errorf("%w: it has been revoked, or was never invited to the survey that is there. Ask a curator for an invitation. This laptop's own key is %s", ErrNoKey, own)
-	if b.peeks {
+	if b.peeks || b.repo.IsUnfinished() {
 		return leftOut
 	}
 	people, err := rollOf(ctx, b.repo)
