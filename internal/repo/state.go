@@ -79,6 +79,8 @@ type Remote struct {
 	Unchosen bool `json:"unchosen,omitempty"`
 	// Encrypted says that it was asked or found to be so. The laptop then takes no plain manifest from it.
 	Encrypted bool `json:"encrypted,omitempty"`
+	// HostKey names the key that its manifest had when it was last read.
+	HostKey string `json:"host_key,omitempty"`
 	// Branches and Tags are the history.Refs that the host had when it was last fetched from.
 	Branches chunk.Hash `json:"branches,omitzero"`
 	Tags     chunk.Hash `json:"tags,omitzero"`

@@ -69,7 +69,9 @@ func (id keyID) isSound() bool { return id == withChecksum(id[:]) }
 // keysFolder has the key files.
 const keysFolder = "keys/"
 
-func (id keyID) fileName() string { return keysFolder + hex.EncodeToString(id[:]) }
+func (id keyID) String() string { return hex.EncodeToString(id[:]) }
+
+func (id keyID) fileName() string { return keysFolder + id.String() }
 
 // cipherFor returns the cipher of one file.
 func (k hostKey) cipherFor(name string) cipher.AEAD {

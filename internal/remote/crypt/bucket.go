@@ -51,8 +51,9 @@ type host struct {
 	isEncrypted, isSeen bool
 	// isMarked says that the laptop has recorded the remote as encrypted.
 	isMarked bool
-	// manifestKey is that of the last manifest that was read.
+	// manifestKey is that of the last manifest that was read, and notedKey the one that the laptop has recorded.
 	manifestKey keyID
+	notedKey    string
 }
 
 // Wrap returns a laptop's way to one of its remotes. It makes no request. New keys come from random, or if that is nil
@@ -70,6 +71,7 @@ func Wrap(inner bucket.Bucket, r *repo.Repo, remote string, random io.Reader) (*
 	stored := notes.Remotes[remote]
 	b.isWary = notes.Encrypts()
 	b.isMarked = stored.Encrypted
+	b.notedKey = stored.HostKey
 	b.isEncrypted = notes.IsEncrypted(remote)
 	return b, nil
 }
@@ -181,7 +183,7 @@ func (b *Bucket) getManifest(ctx context.Context, opt bucket.GetOptions) (bucket
 	sealed := unframed(got.Data, got.Size)
 	id := idIn(sealed.data)
 	if got, err = b.open(ctx, got, sealed, opt); err == nil && id.isSound() {
-		err = b.mark()
+		err = b.noteManifestKey(ctx, id)
 	}
 	if err != nil {
 		return bucket.Object{}, err
@@ -204,23 +206,6 @@ func (b *Bucket) isPlain(manifest []byte) (bool, error) {
 		return false, fmt.Errorf("%w, though %s should be. A host can be encrypted only while it is empty: check the address, or move the survey's home to a new one", ErrPlain, b.remote)
 	}
 	return err == nil, nil
-}
-
-// mark records that the remote is encrypted, after which the laptop takes no plain manifest from it.
-func (b *Bucket) mark() (err error) {
-	if !b.known().isMarked && !b.peeks {
-		err = b.repo.ChangeMetadata(func(notes *repo.Metadata) error {
-			if stored, ok := notes.Remotes[b.remote]; ok {
-				stored.Encrypted = true
-				notes.Remotes[b.remote] = stored
-			}
-			return nil
-		})
-	}
-	if err == nil {
-		b.locked(func() { b.isMarked, b.isEncrypted = true, true })
-	}
-	return err
 }
 
 // List implements bucket.Bucket. It leaves out the key files.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/remote/format"
@@ -34,8 +33,8 @@ func (b *Bucket) keyToWrite(ctx context.Context) (key *hostKey, err error) {
 	if key = b.chosen(); key != nil {
 		return key, nil
 	}
-	if key, err = b.choose(ctx); err == nil {
-		err = b.mark()
+	if key, err = b.choose(ctx); err == nil && !b.known().isMarked {
+		err = b.mark(key.id())
 	}
 	if err == nil {
 		err = b.supply(ctx, *key)
@@ -52,37 +51,18 @@ func (b *Bucket) chosen() *hostKey {
 	return b.writing
 }
 
-// choose returns the key to write with. It keeps to the last one, unless only another is sound.
 func (b *Bucket) choose(ctx context.Context) (*hostKey, error) {
+	if err := followHome(ctx, b.repo); err != nil {
+		return nil, err
+	}
 	held, notes, err := b.ring()
 	switch {
 	case err != nil:
 		return nil, err
 	case len(held.Newest) == 0:
 		return b.found(ctx, notes)
-	case len(held.Newest) == 1:
-		return &held.Newest[0], nil
 	}
-	rivals, err := held.grants(notes)
-	if err != nil {
-		return nil, err
-	}
-	people, err := rollOf(ctx, b.repo)
-	if err != nil {
-		return nil, err
-	}
-	at := people.best(rivals)
-	if at == 0 {
-		return &held.Newest[0], nil
-	}
-	better := rivals[at].key
-	_, err = changeRing(b.repo, func(held *ring, _ *repo.Metadata) error {
-		if at := slices.Index(held.Newest, better); at > 0 {
-			held.Newest[0], held.Newest[at] = better, held.Newest[0]
-		}
-		return nil
-	})
-	return &better, err
+	return &held.Newest[0], nil
 }
 
 // found makes the survey's first key. Only a new host that was asked to be encrypted gets one: on any other, it would

@@ -104,7 +104,7 @@ func (b *Bucket) learn(ctx context.Context, id keyID) (*hostKey, error) {
 // keep adds a grant to the laptop's ring.
 func (b *Bucket) keep(g *grant) (err error) {
 	if !b.peeks {
-		_, err = changeRing(b.repo, func(held *ring, notes *repo.Metadata) error { return held.add(g, notes) })
+		err = changeRing(b.repo, func(held *ring, notes *repo.Metadata) error { return held.add(g, notes) })
 	}
 	if err == nil {
 		b.hold(g.keys())

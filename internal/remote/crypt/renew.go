@@ -43,6 +43,13 @@ func nextKey(ctx context.Context, r *repo.Repo, guest signature.Key) (*renewal, 
 	if err != nil || !people.curators[own] && guest == "" {
 		return nil, err
 	}
+	return people.nextKey(ctx, r, guest)
+}
+
+func (people *roll) nextKey(ctx context.Context, r *repo.Repo, guest signature.Key) (*renewal, error) {
+	if err := followHome(ctx, r); err != nil {
+		return nil, err
+	}
 	held, notes, err := ringOf(r)
 	if err != nil {
 		return nil, err
@@ -60,7 +67,8 @@ func nextKey(ctx context.Context, r *repo.Repo, guest signature.Key) (*renewal, 
 		wanted.seats = append(wanted.seats, seat{Row: row, through: row})
 	}
 	isTrusted := people.curators[newest[0].maker] || guest != ""
-	if len(wanted.follows) == 1 && isTrusted && wanted.isMetBy(newest[0]) || err != nil {
+	hasRival := len(wanted.follows) > 1 || !slices.ContainsFunc(newest[0].keys(), isHomesKey(notes))
+	if !hasRival && isTrusted && wanted.isMetBy(newest[0]) || err != nil {
 		return nil, err
 	}
 	return &renewal{held.Survey, wanted}, nil
@@ -107,7 +115,10 @@ func Renew(ctx context.Context, client *remote.Client, guest signature.Key) (ren
 	if !renewed {
 		return false, err
 	}
-	return true, b.keep(g)
+	if err := b.keep(g); err != nil {
+		return true, err
+	}
+	return true, b.noteManifestKey(ctx, g.key.id())
 }
 
 // propose returns the grant for the next swap, once the host has its file, or nil if none is due. last may be nil.

@@ -172,6 +172,55 @@ func TestARevokedCuratorsKeyIsNotWrittenWith(t *testing.T) {
 	wantShutOut(thief, stick, since)
 }
 
+func TestAThiefsKeyFromAStickDoesNotReachTheHome(t *testing.T) {
+	g := apitest.NewEncryptedGuild(t, nil)
+	thief := g.Carla
+	ana, ben := g.Member(apitest.AnaName), g.Member(benName)
+	stick := addStick(thief, ana)
+	spare := g.Invite(apitest.CarlaName)
+	thief.Lands("")
+	copied := filesOf(g.Host)
+	carla := must.Get(g.TryJoin(spare))
+	carla.Lands("")
+	must.Get(carla.DB.Revoke(t.Context(), "carla@example.org", must.Get(thief.DB.LaptopKey())))
+	carla.Share()
+	home := filesOf(g.Host)
+
+	restore(g.Host, copied)
+	revoke(thief, "ben@example.org")
+	thief.SyncWith("stick")
+	restore(g.Host, home)
+	onStick := filesOf(stick)
+
+	must.Get(ana.DB.Fetch(t.Context(), "stick"))
+	ana.Send(largeNote("later"))
+	ana.Exec(largeNote("later still"))
+	must.Do(trySync(ana, "stick"))
+	wantShutOut(thief, g.Host, home)
+	wantShutOut(thief, stick, onStick)
+	carla.Send("")
+	ben.Send("")
+}
+
+func TestAHomeUnderAThiefsKeyIsNotFollowed(t *testing.T) {
+	g := apitest.NewEncryptedGuild(t, twoCurators)
+	thief, ana := g.Member(devName), g.Member(apitest.AnaName)
+	g.Member(benName)
+	g.Carla.Lands("")
+	thief.Lands("")
+	backup := filesOf(g.Host)
+	revoke(g.Carla, "dev@example.org")
+	must.Get(ana.DB.Fetch(t.Context(), ""))
+
+	restore(g.Host, backup)
+	revoke(thief, "ben@example.org")
+	forged := filesOf(g.Host)
+	must.Get(ana.DB.RecoverRemote(t.Context(), ""))
+	ana.Send(largeNote("later"))
+	ana.Send(largeNote("later still"))
+	wantShutOut(thief, g.Host, forged)
+}
+
 func TestTheStaffVouchForACuratorWhoHasNoKey(t *testing.T) {
 	g := apitest.NewEncryptedGuild(t, nil)
 	ana, ben := g.Member(apitest.AnaName), g.Member(benName)

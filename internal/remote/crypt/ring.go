@@ -27,6 +27,8 @@ type ring struct {
 	Keys []hostKey
 	// Newest are those that no later one holds. The laptop writes with the first.
 	Newest []hostKey
+	// AtHome is the latest that it has seen on the home's manifest, and has followed. It is zero at first.
+	AtHome hostKey
 	// Invited is what it has from invitations, which serves only to open key files.
 	Invited []Invited
 }
@@ -86,14 +88,15 @@ func ringOf(r *repo.Repo) (*ring, *repo.Metadata, error) {
 	return held, notes, err
 }
 
-// changeRing changes a laptop's ring in one durable step, and returns it.
-func changeRing(r *repo.Repo, change func(*ring, *repo.Metadata) error) (held *ring, err error) {
+// changeRing changes a laptop's ring in one durable step.
+func changeRing(r *repo.Repo, change func(*ring, *repo.Metadata) error) error {
 	own, err := r.OwnKey()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	err = r.ChangeMetadata(func(notes *repo.Metadata) (err error) {
-		if held, err = loadRing(r, notes); err != nil {
+	return r.ChangeMetadata(func(notes *repo.Metadata) error {
+		held, err := loadRing(r, notes)
+		if err != nil {
 			return err
 		}
 		if err := change(held, notes); err != nil {
@@ -106,7 +109,6 @@ func changeRing(r *repo.Repo, change func(*ring, *repo.Metadata) error) (held *r
 		}
 		return notes.Remember(ringNote, wrapped)
 	})
-	return held, err
 }
 
 // add takes in a grant. It is the one to write with only if it holds the key that was.
@@ -195,20 +197,19 @@ func Keep(r *repo.Repo, invited Invited) error {
 	if invited == (Invited{}) {
 		return nil
 	}
-	_, err := changeRing(r, func(held *ring, notes *repo.Metadata) error {
+	return changeRing(r, func(held *ring, notes *repo.Metadata) error {
 		notes.Encrypted = notes.Encrypted || invited.Keys != ""
 		if !slices.Contains(held.Invited, invited) {
 			held.Invited = append(held.Invited, invited)
 		}
 		return nil
 	})
-	return err
 }
 
 // DropPass is for a laptop that is admitted without an invitation. Revoking it may leave that invitation unused, and so
 // among those for which new keys are wrapped.
 func DropPass(r *repo.Repo, pass members.Secret) error {
-	_, err := changeRing(r, func(held *ring, _ *repo.Metadata) error {
+	return changeRing(r, func(held *ring, _ *repo.Metadata) error {
 		for i := range held.Invited {
 			if held.Invited[i].Pass == pass {
 				held.Invited[i].Pass = ""
@@ -216,7 +217,6 @@ func DropPass(r *repo.Repo, pass members.Secret) error {
 		}
 		return nil
 	})
-	return err
 }
 
 // mostInvitedKeys bounds the keys in an invitation. All but the newest serve only to join from a stick that has not heard of it.

@@ -128,14 +128,6 @@ func (people *roll) isSound(g *grant, rivals []*grant) bool {
 	return people.curators[g.maker] && !slices.ContainsFunc(people.seats, letsIn)
 }
 
-// best returns the place of the grant to write with: the first that is sound, or else the first.
-func (people *roll) best(rivals []*grant) int {
-	if len(rivals) == 1 {
-		return 0
-	}
-	return max(slices.IndexFunc(rivals, func(g *grant) bool { return people.isSound(g, rivals) }), 0)
-}
-
 // A wish says what the next key is to hold, who is to have it, and who is not.
 type wish struct {
 	// follows are the grants whose place it takes.
@@ -144,7 +136,7 @@ type wish struct {
 	shutOut map[string]chunk.Hash
 }
 
-// wish returns that for the key after some grants. A row that one of them shuts
+// wish returns that for the key after some grants, the first of which the laptop writes with. A row that one of them shuts
 // out stays out until main has let it in again, since the laptop may have learnt of a key and not of its revocation.
 //
 // Anybody who ever had a key can make up a rival that shuts out everyone. So one with revocations that main lacks is left
@@ -157,7 +149,6 @@ func (people *roll) wish(ctx context.Context, newest []*grant) (w wish, err erro
 		}
 	}
 	w.shutOut = maps.Clone(revoked)
-	current := people.best(newest)
 	for i, g := range newest {
 		more := maps.Clone(g.shutOut)
 		maps.DeleteFunc(more, func(row string, _ chunk.Hash) bool { return !revoked[row].IsZero() })
@@ -165,7 +156,7 @@ func (people *roll) wish(ctx context.Context, newest []*grant) (w wish, err erro
 		if err != nil {
 			return w, err
 		}
-		if i == current || !isAhead || people.curators[g.maker] {
+		if i == 0 || !isAhead || people.curators[g.maker] {
 			w.follows = append(w.follows, g)
 			maps.Copy(w.shutOut, more)
 		}
