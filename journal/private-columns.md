@@ -34,7 +34,7 @@ Those are single runs on a busy machine. Sealing takes two X25519 operations and
 
 ## Wrong guesses
 
-- Sealing and `reveal` seemed to be all that SQL needed. But `SET lat = lat + 1` stored 1, and `WHERE phone = '0123'` found nothing, both without a word. The guard now refuses a sealed operand.
+- Sealing and `reveal` seemed to be all that SQL needed. But `SET lat = lat + 1` stored 1, and `WHERE phone = '0123'` found nothing, both without a word. The guard now refuses a sealed operand. That still left the comparisons that have no operator, such as `DISTINCT`, `UNION`, `USING` and `ORDER BY 1`, which it now refuses too.
 - The tables seemed to be the only place where values rest. The shell's history, the page's drafts and session storage, the copy of an upload, an unpacked zip and the stored answer to a conflict row would all have kept them too.
 - Accepting a value that doesn't fit gives its column the type that the value was written for. For a late value in a column that has become private, that would have made the column public again. It is sealed instead.
 - `join` told the person to delete the invitation, also when that was the spare.

@@ -44,6 +44,53 @@ func TestSQLRefusesWhatNeedsTheValue(t *testing.T) {
 	o.Carla.WantAnswer("SELECT reveal(lat) || reveal(phone) || count(phone) FROM copy", "52.5SECRET-one1")
 }
 
+func TestSQLComparesNoSealedCellsUnasked(t *testing.T) {
+	o := newOffice(t)
+	o.Carla.Exec("INSERT INTO nests VALUES (2, 'elm', 'SECRET-one', 50); CREATE VIEW owners AS SELECT phone AS p FROM nests")
+	for _, script := range []string{
+		"SELECT DISTINCT phone FROM nests",
+		"SELECT DISTINCT * FROM owners",
+		"SELECT DISTINCT * FROM owners, (VALUES (1))",
+		"SELECT DISTINCT coalesce(note, phone) FROM nests",
+		"SELECT DISTINCT * FROM (SELECT note FROM nests UNION ALL SELECT phone FROM nests)",
+		"SELECT 'x' UNION SELECT phone FROM nests",
+		"SELECT phone FROM nests EXCEPT SELECT 'SECRET-one'",
+		"SELECT * FROM owners INTERSECT VALUES ('SECRET-one')",
+		"SELECT 1 FROM nests a JOIN nests b USING (phone)",
+		"SELECT 1 FROM (SELECT 'SECRET-one' AS phone) NATURAL JOIN nests",
+		"SELECT 1 FROM sites, (owners a NATURAL JOIN owners b)",
+		"SELECT 1 FROM sites JOIN nests n ON n.lat",
+		"SELECT phone, count(*) FROM nests GROUP BY 1",
+		"SELECT id FROM nests GROUP BY id HAVING lat",
+		"SELECT * FROM nests ORDER BY 4",
+		"SELECT * FROM nests ORDER BY +4",
+		"SELECT phone FROM nests ORDER BY 1 COLLATE NOCASE",
+		"SELECT phone AS note FROM nests ORDER BY note",
+		"SELECT note AS n FROM nests UNION ALL SELECT p FROM owners ORDER BY n",
+		"SELECT count(*) OVER (PARTITION BY phone) FROM nests",
+		"SELECT rank() OVER w FROM nests WINDOW w AS (ORDER BY lat)",
+		"SELECT (1, 51.5) = (SELECT id, lat FROM nests)",
+		"SELECT 'SECRET-one' IN owners",
+		"DELETE FROM nests WHERE 'SECRET-one' NOT IN (SELECT phone FROM nests)",
+		"CREATE VIEW v AS SELECT DISTINCT phone FROM nests; SELECT * FROM v",
+	} {
+		t.Log(script)
+		fails(o.Carla, script, "its cells are sealed")
+	}
+	for query, want := range map[string]string{
+		"SELECT count(*) FROM (SELECT DISTINCT reveal(phone) FROM nests)":                          "1",
+		"SELECT count(*) FROM (SELECT phone FROM nests UNION ALL SELECT p FROM owners)":            "4",
+		"SELECT count(b.phone) FROM nests a JOIN nests b USING (id)":                               "2",
+		"SELECT id FROM nests NATURAL JOIN (SELECT 'elm' AS note)":                                 "2",
+		"SELECT id FROM (SELECT * FROM nests ORDER BY 2 LIMIT 1)":                                  "2",
+		"SELECT id FROM (SELECT id, reveal(lat) AS lat FROM nests ORDER BY lat LIMIT 1)":           "2",
+		"SELECT id FROM (SELECT * FROM nests UNION ALL SELECT * FROM nests ORDER BY note LIMIT 1)": "2",
+		"SELECT count(*) FROM nests WHERE EXISTS (SELECT * FROM owners)":                           "2",
+	} {
+		o.Carla.WantAnswer(query, want)
+	}
+}
+
 func TestAPrivateColumnIsRenamedUnderAView(t *testing.T) {
 	o := newOffice(t)
 	o.Carla.Lands("CREATE VIEW owners AS SELECT id, phone FROM nests; ALTER TABLE nests RENAME COLUMN phone TO mobile")

@@ -81,7 +81,7 @@ func (r *resolver) origin(e *syntax.Expr, scope *syntax.Scope) (o origin) {
 // returned is origin for a function or a CASE.
 func (r *resolver) returned(e *syntax.Expr, scope *syntax.Scope) (o origin) {
 	for _, passed := range r.origins(passedThrough(e), scope) {
-		if o.kind == 0 {
+		if o.kind == 0 || passed.isSealed() {
 			o = passed
 		}
 	}
@@ -158,6 +158,9 @@ func sharesColumns(s *syntax.Source) bool { return s.Join.Natural || s.Using != 
 // common returns the origin of values that may come from any of several.
 func common(origins []origin) origin {
 	first := origins[0]
+	if len(origins) > 1 && slices.ContainsFunc(origins, origin.isSealed) {
+		return origin{name: first.name, kind: value.KindPrivate}
+	}
 	for _, o := range origins[1:] {
 		if first.isNull {
 			first = origin{name: first.name, kind: o.kind, collation: o.collation, isNull: o.isNull}
