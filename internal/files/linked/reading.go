@@ -64,7 +64,37 @@ func (f *File) read(ctx context.Context, w *repo.Work, facts history.Fields) (*r
 		}
 		r.sheets = append(r.sheets, s)
 	}
-	return r, nil
+	return r, r.holdBackChildren()
+}
+
+// parentsOf returns the sheets that one refers to.
+func (r *reading) parentsOf(s *sheet) []*sheet {
+	return slices.DeleteFunc(slices.Clone(r.sheets), func(parent *sheet) bool {
+		return !slices.ContainsFunc(r.base.Catalog.Links(), func(link *table.Link) bool {
+			return link.Broken == nil && link.Child.ID == s.ID && link.Target.ID == parent.ID
+		})
+	})
+}
+
+// holdBackChildren is for a table that waits. Its keys may mean other rows in the file than in the database, so a table
+// that refers to it waits too if it has new references.
+func (r *reading) holdBackChildren() error {
+	for _, s := range r.sheets {
+		parents := r.parentsOf(s)
+		at := slices.IndexFunc(parents, func(parent *sheet) bool { return parent.refusal != nil })
+		if at < 0 || !s.isPending() {
+			continue
+		}
+		written, err := referencesIn(s, s.held, r.base.Catalog.Links())
+		if err != nil {
+			return err
+		}
+		if len(written.columns) > 0 {
+			s.holdBack(fmt.Errorf("its edits refer to %s", parents[at].Name))
+			return r.holdBackChildren()
+		}
+	}
+	return nil
 }
 
 // findBase sets commit and base, and returns just the tables that the file was given.

@@ -171,12 +171,13 @@ func (set spotSet) hasPassed(key []byte) bool {
 
 // A doubter finds the edits that may have been made on what a refresh has replaced.
 type doubter struct {
+	*reading
 	spots map[table.ID]spotSet
 	links []*table.Link
 }
 
 func (r *reading) newDoubter() (doubter, error) {
-	d := doubter{spots: map[table.ID]spotSet{}, links: r.base.Catalog.Links()}
+	d := doubter{reading: r, spots: map[table.ID]spotSet{}, links: r.base.Catalog.Links()}
 	for _, s := range r.sheets {
 		all, err := s.recall()
 		if err != nil {
@@ -192,6 +193,13 @@ func (r *reading) newDoubter() (doubter, error) {
 
 // mark makes the base unknown at those of a sheet.
 func (d doubter) mark(ctx context.Context, s *sheet, marker *bases.Marker) error {
+	if len(d.spots) == 0 {
+		return nil
+	}
+	mayBeSwept, err := d.mayBeSwept(s)
+	if err != nil {
+		return err
+	}
 	comparer := newComparer(s.Layout)
 	for c, err := range table.DiffByID(tree.Diff(s.taken, s.held)) {
 		columns, readErr := comparer.changed(c)
@@ -202,7 +210,7 @@ func (d doubter) mark(ctx context.Context, s *sheet, marker *bases.Marker) error
 		if c.Old == nil {
 			doubt = bases.Doubt{Name: s.Name, Table: s.Layout, Keys: [][]byte{c.NewKey}, Cells: c.New, Existence: true}
 		}
-		for _, doubt.Column = range d.doubted(s, c, columns) {
+		for _, doubt.Column = range d.doubted(s, c, columns, mayBeSwept) {
 			if err := marker.Mark(ctx, doubt); err != nil {
 				return err
 			}
@@ -211,14 +219,27 @@ func (d doubter) mark(ctx context.Context, s *sheet, marker *bases.Marker) error
 	return nil
 }
 
+// mayBeSwept reports whether a table may have lost rows that its writer never saw: it was emptied or filled again, or a
+// deletion may have cascaded to it.
+func (r *reading) mayBeSwept(s *sheet) (bool, error) {
+	if s.watcher == nil || s.adds || s.held.Root().IsZero() {
+		return true, nil
+	}
+	for _, parent := range r.parentsOf(s) {
+		if n, err := Count(tree.Diff(parent.taken, parent.held)); n.Deleted > 0 || err != nil {
+			return true, err
+		}
+	}
+	return false, nil
+}
+
 // doubted returns those of a change's columns that are in doubt, or -1 for all the row.
-func (d doubter) doubted(s *sheet, c table.RowChange, columns []int) []int {
+func (d doubter) doubted(s *sheet, c table.RowChange, columns []int, mayBeSwept bool) []int {
 	spots, first := d.spots[s.ID], c.ID().First
-	mayBeRefilled := s.watcher == nil || s.adds // and so lack a row just because its writer never saw that
 	switch {
 	case c.Old == nil && spots.has(spotOf(c.NewKey, keyFreed)),
 		c.Old != nil && spots.hasPassed(c.OldKey),
-		c.New == nil && mayBeRefilled && spots.has(spotOf(first, rowCame)),
+		c.New == nil && mayBeSwept && spots.has(spotOf(first, rowCame)),
 		d.namesPassedKey(s, c, columns):
 		return []int{-1}
 	}

@@ -40,7 +40,7 @@ type sheet struct {
 	unsettled []*row
 	// births are those of the new rows, apart from any that an earlier stage has taken in.
 	births []table.Birth
-	// adds says that the log has a row come to a key at which there was none.
+	// adds says that the log has a new row, or one that takes the place of another.
 	adds bool
 
 	// held is the base with all the file's edits, and taken with those that have been taken in before.
@@ -97,12 +97,16 @@ func (s *sheet) read(ctx context.Context, records []record) error {
 		err = s.account(ctx, logged, records)
 	}
 	if _, isRefused := errors.AsType[refusal](err); isRefused {
-		s.refusal = fmt.Errorf("%s: %w", s.Name, err)
-		s.held = s.taken
-		s.rows = nil
+		s.holdBack(err)
 		return nil
 	}
 	return err
+}
+
+// holdBack has all the sheet's edits wait.
+func (s *sheet) holdBack(why error) {
+	s.passOver()
+	s.refusal = fmt.Errorf("%s: %w", s.Name, why)
 }
 
 // replay makes the logged edits, stage by stage, so that new rows get the IDs that they were given then.
@@ -138,7 +142,7 @@ func (s *sheet) play(ctx context.Context, op string, was, values []value.Value) 
 		s.set(r, nil)
 		return nil
 	}
-	s.adds = s.adds || r.values == nil
+	s.adds = s.adds || r.values == nil || op == opInserted
 	key := pick(values, s.key)
 	to := s.nameOf(key)
 	if to == name && r.values == nil && slices.ContainsFunc(key, value.Value.IsNull) { // a trigger may be about to give it a key
@@ -149,6 +153,7 @@ func (s *sheet) play(ctx context.Context, op string, was, values []value.Value) 
 		if err != nil {
 			return err
 		}
+		s.adds = s.adds || other.values != nil
 		s.set(other, nil)
 		s.rows[name], s.rows[to] = &row{key: pack(was)}, r
 	} else if (op == opInserted || r.values == nil) && !s.isPasted(ctx, r, values) {

@@ -210,3 +210,17 @@ func TestAWatchLeavesClashingEditsInTheFile(t *testing.T) {
 	o.want(o.ana, "basin", "sites", "Agua, Gila, Salt")
 	o.wantClash("cell sites [1] basin", "theirs")
 }
+
+func TestChildrenWaitWithTheTableOfTheirParents(t *testing.T) {
+	inBoth(t, func(o *office) {
+		o.edit(`PRAGMA foreign_keys = ON; DELETE FROM notes WHERE n = 1;
+			UPDATE sites SET id = 9 WHERE id = 1; UPDATE sites SET id = 1 WHERE id = 2; UPDATE sites SET id = 2, latitude = 'x' WHERE id = 9`)
+		o.ana.Sync()
+		o.wantTold("visits: its edits refer to sites")
+		o.want(o.ana, "note", "notes", "wet")
+		o.want(o.ana, "id, name, depth", "sites JOIN visits ON id = site", "1 weir 1.5, 2 marsh 0.5, 3 ford 2.0")
+		o.edit("UPDATE sites SET latitude = 33.25 WHERE id = 2")
+		o.share()
+		o.want(o.ben, "id, name, depth", "sites JOIN visits ON id = site", "1 marsh 0.5, 2 weir 1.5, 3 ford 2.0")
+	})
+}

@@ -51,6 +51,15 @@ const recordPrefix = "link:"
 type link struct {
 	Link       string `json:"link"`
 	Generation string `json:"generation"`
+	// Folder is where the database was, if the file is outside it. A copy of the database must leave that file alone.
+	Folder string `json:"folder,omitempty"`
+}
+
+func (ls Links) folderFor(path string) string {
+	if ls.recordName(path) != recordPrefix+filepath.ToSlash(path) {
+		return ""
+	}
+	return origin.FullPath(ls.Repo.Dir)
 }
 
 func (ls Links) recordName(path string) string {
@@ -88,7 +97,7 @@ func (ls Links) recall(path string) (known link, isLinked bool, err error) {
 
 func (ls Links) remember(path string, h linked.Header) error {
 	return ls.Repo.ChangeMetadata(func(notes *repo.Metadata) error {
-		return notes.Remember(ls.recordName(path), link{h.Link, h.Generation}, h.Commit, h.Data)
+		return notes.Remember(ls.recordName(path), link{h.Link, h.Generation, ls.folderFor(path)}, h.Commit, h.Data)
 	})
 }
 
@@ -100,6 +109,9 @@ func (ls Links) with(ctx context.Context, path string, use func(*linked.File) er
 		known, _, err := ls.recall(path)
 		if err != nil {
 			return err
+		}
+		if known.Folder != ls.folderFor(path) {
+			return fmt.Errorf("it was linked to the database in %s: link it again if this one has taken that one's place, or remove the link", known.Folder)
 		}
 		f, err := linked.Open(ctx, path)
 		if err != nil {

@@ -104,7 +104,7 @@ func (ls Links) adopt(ctx context.Context, path string, o Options) error {
 	if isOtherPart || len(o.Points) > 0 && string(layout) != string(f.Options) {
 		return errors.New("it was made with other rows or points: move it away, or choose another name")
 	}
-	if known, _, err := ls.recall(path); known.Link == f.Link || err != nil {
+	if known, _, err := ls.recall(path); known.Link == f.Link && known.Folder == ls.folderFor(path) || err != nil {
 		return err
 	}
 	w, err := ls.Repo.View()

@@ -1,6 +1,7 @@
 package linking_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/ncruces/go-sqlite3"
@@ -22,6 +23,7 @@ func TestNoSideWinsInSilence(t *testing.T) {
 		"a row that had gone": {"DELETE FROM sites WHERE id = 3", "REPLACE INTO sites SELECT * FROM old", "delete sites [3]"},
 		"a row never seen":    {"INSERT INTO sites (id) VALUES (4)", "DELETE FROM sites; INSERT INTO sites SELECT * FROM old", "delete sites [4]"},
 		"the same, rewritten": {"INSERT INTO sites (id) VALUES (4)", rewrite("sites", "SELECT * FROM old"), "delete sites [4]"},
+		"the same, replaced":  {"INSERT INTO sites (id) VALUES (4)", "REPLACE INTO sites (id, name) VALUES (4, 'dam')", "tangle sites [4]"},
 		"a key that passed":   {swaps, "UPDATE sites SET basin = 'for the weir' WHERE id = 1", "cell sites [1] basin"},
 		"a child under it":    {swaps, "INSERT INTO visits (site, day) VALUES (1, '2026-06-01')", `delete visits [1,"2026-06-01"]`},
 	} {
@@ -37,6 +39,25 @@ func TestNoSideWinsInSilence(t *testing.T) {
 				o.share()
 				o.want(o.ben, "id, name, basin", "sites", sites)
 				o.want(o.ben, "site, day, depth", "visits", visits)
+			})
+		})
+	}
+}
+
+func TestADeletionDoesNotSweepAwayARowThatJustCame(t *testing.T) {
+	for name, script := range map[string]string{
+		"a cascade":        "PRAGMA foreign_keys = ON; DELETE FROM sites WHERE id = 1",
+		"an emptied table": "DELETE FROM visits",
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBoth(t, func(o *office) {
+				o.ben.Exec("INSERT INTO visits (site, day) VALUES (1, '2026-06-01')")
+				o.share()
+				o.edit(script)
+				if _, err := o.ana.DB.Commit(o.Context(), "Work"); !errors.Is(err, tabletrail.ErrConflicts) {
+					o.Fatalf("the commit gave %v", err)
+				}
+				o.want(o.ana, "row_key", "trail_conflicts WHERE kind = 'delete'", `[1,"2026-06-01"]`)
 			})
 		})
 	}
