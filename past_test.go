@@ -1,7 +1,11 @@
 package tabletrail_test
 
 import (
+	"bytes"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"tabletrail"
@@ -68,4 +72,58 @@ func answersAt(t *testing.T, db *tabletrail.DB, revision string, queries ...stri
 		}))
 	}
 	return answers
+}
+
+func TestOneOldTableIsReadWithoutBuildingTheOthers(t *testing.T) {
+	dir := t.TempDir()
+	db := must(tabletrail.Init(t.Context(), dir))
+	db.Author = "Ana <ana@example.org>"
+	for _, sql := range []string{
+		`CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT);
+		CREATE TABLE counts (id INTEGER PRIMARY KEY, jar BLOB);
+		INSERT INTO sites VALUES (1, 'Weir'), (2, 'Ford');
+		INSERT INTO counts SELECT value, randomblob(200) FROM generate_series(1, 10000)`,
+		"INSERT INTO sites VALUES (3, 'Mill'); DELETE FROM counts WHERE id % 10 = 0",
+		"UPDATE sites SET name = 'Old weir' WHERE id = 1; DELETE FROM counts WHERE id % 10 = 1",
+	} {
+		must(db.Exec(t.Context(), sql))
+		must(db.Commit(t.Context(), "Work"))
+	}
+	hash := must(must(must(must(db.State()).At(t.Context(), "HEAD~1")).Table("sites")).Hash())
+	must(db.Clean(t.Context()))
+	check(db.Close())
+
+	db = must(tabletrail.Open(dir))
+	defer db.Close()
+	db.Author = "Ana <ana@example.org>"
+	before := bytesUnder(dir)
+	outline := must(must(db.State()).Outline("HEAD~1"))
+	if tables := must(outline.Tables(t.Context())); tables[0].Rows != 9000 || tables[1].Rows != 3 {
+		t.Errorf("the tables had %d and %d rows", tables[0].Rows, tables[1].Rows)
+	}
+	if got := must(outline.TableHash(t.Context(), "sites")); got != hash {
+		t.Errorf("the hash is %s, want %s", got, hash)
+	}
+	file := filepath.Join(t.TempDir(), "sites.csv")
+	must(db.Export(t.Context(), "sites", file, tabletrail.ExportOptions{At: "HEAD~1"}))
+	if grown := bytesUnder(dir) - before; grown > 100_000 {
+		t.Errorf("the folder grew by %d bytes", grown)
+	}
+
+	check(os.WriteFile(file, bytes.Replace(must(os.ReadFile(file)), []byte("Mill"), []byte("Dam"), 1), 0o600))
+	must(db.Import(t.Context(), "sites", file, tabletrail.ImportOptions{Mode: tabletrail.Update}))
+	must(db.Commit(t.Context(), "Rename the mill"))
+	if got := answersAt(t, db, "HEAD", "SELECT count(*) FROM sites WHERE name IN ('Old weir', 'Ford', 'Dam')")[0]; got != "[3]\n" {
+		t.Errorf("of the three names, the merge kept %s", got)
+	}
+}
+
+func bytesUnder(dir string) (size int64) {
+	check(filepath.Walk(dir, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil {
+			size += info.Size()
+		}
+		return err
+	}))
+	return size
 }

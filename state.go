@@ -3,13 +3,10 @@ package tabletrail
 import (
 	"context"
 	"encoding/json"
-	"fmt"
-	"slices"
 
-	"tabletrail/internal/base/seq"
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/laptop/gate"
-	"tabletrail/internal/query/ddl"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
 )
@@ -110,9 +107,9 @@ func (s *Snapshot) Table(name string) (*Table, error) {
 }
 
 // Views returns the names of the views.
-func (s *Snapshot) Views() []string {
-	return seq.Map(s.data.Catalog.Views, func(v table.View) string { return v.Name })
-}
+func (s *Snapshot) Views() []string { return s.outline().Views() }
+
+func (s *Snapshot) outline() *Outline { return &Outline{history.VersionOf(s.data)} }
 
 // ForeignKeys returns those of all tables, with every name spelled as it is declared. It leaves out any whose parent
 // is missing.
@@ -130,23 +127,9 @@ func (s *Snapshot) ForeignKeys() []ForeignKey {
 	return keys
 }
 
-// Statements returns the SQL that would make the named tables and views with their indexes, or all if none is named.
-// The error wraps ErrNoTable.
+// Statements is [Outline.Statements].
 func (s *Snapshot) Statements(names ...string) ([]string, error) {
-	objects := ddl.Objects(s.data.Catalog)
-	sqlOf := func(o ddl.Object) string { return o.SQL }
-	if len(names) == 0 {
-		return seq.Map(objects, sqlOf), nil
-	}
-	var statements []string
-	for _, name := range names {
-		own := slices.DeleteFunc(slices.Clone(objects), func(o ddl.Object) bool { return table.Fold(o.Table) != table.Fold(name) })
-		if len(own) == 0 {
-			return nil, fmt.Errorf("%w: %s", ErrNoTable, name)
-		}
-		statements = append(statements, seq.Map(own, sqlOf)...)
-	}
-	return statements, nil
+	return s.outline().Statements(names...)
 }
 
 // Hash is equal for equal tables, columns, keys and rows, whatever their history.

@@ -17,19 +17,7 @@ func (a *app) hashCommand() *cobra.Command {
 		Example: "  tabletrail hash\n  tabletrail hash --at origin/main --table samples",
 		Args:    cobra.NoArgs,
 		RunE: a.viewing(func(ctx context.Context, state *tabletrail.State, _ []string) error {
-			data, err := state.At(ctx, at)
-			if err != nil {
-				return err
-			}
-			sum := data.Hash
-			if name != "" {
-				t, err := data.Table(name)
-				if err != nil {
-					return err
-				}
-				sum = t.Hash
-			}
-			h, err := sum()
+			h, err := hashAt(ctx, state, at, name)
 			if err != nil {
 				return err
 			}
@@ -39,4 +27,20 @@ func (a *app) hashCommand() *cobra.Command {
 	cmd.Flags().StringVar(&at, "at", "", "hash this `revision` or date, not the working set")
 	cmd.Flags().StringVar(&name, "table", "", "hash one `table`")
 	return cmd
+}
+
+// hashAt returns the hash of one table, or of all if name is empty.
+func hashAt(ctx context.Context, state *tabletrail.State, revision, name string) (tabletrail.Hash, error) {
+	if name == "" {
+		data, err := state.At(ctx, revision)
+		if err != nil {
+			return "", err
+		}
+		return data.Hash()
+	}
+	outline, err := state.Outline(revision)
+	if err != nil {
+		return "", err
+	}
+	return outline.TableHash(ctx, name)
 }

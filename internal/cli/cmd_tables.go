@@ -10,14 +10,14 @@ import (
 )
 
 // tablesAt gives a command the flag --at, and runs it on the tables at that revision or in the working set.
-func (a *app) tablesAt(cmd *cobra.Command, run func(*tabletrail.Snapshot, []string) error) *cobra.Command {
+func (a *app) tablesAt(cmd *cobra.Command, run func(context.Context, *tabletrail.Outline, []string) error) *cobra.Command {
 	at := cmd.Flags().String("at", "", "look at this `revision` or date, not the working set")
 	cmd.RunE = a.viewing(func(ctx context.Context, state *tabletrail.State, args []string) error {
-		data, err := state.At(ctx, *at)
+		data, err := state.Outline(*at)
 		if err != nil {
 			return err
 		}
-		return run(data, args)
+		return run(ctx, data, args)
 	})
 	return cmd
 }
@@ -31,21 +31,21 @@ func (a *app) tablesCommand() *cobra.Command {
 	}, a.listTables)
 }
 
-func (a *app) listTables(data *tabletrail.Snapshot, _ []string) error {
+func (a *app) listTables(ctx context.Context, data *tabletrail.Outline, _ []string) error {
 	type tableJSON struct {
 		Name    string   `json:"table"`
 		Rows    int64    `json:"rows"`
 		Columns []string `json:"columns"`
 		Key     []string `json:"key"`
 	}
+	sizes, err := data.Tables(ctx)
+	if err != nil {
+		return err
+	}
 	tables := []tableJSON{}
 	var lines [][]string
-	for _, t := range data.Tables() {
-		rows, err := t.Count()
-		if err != nil {
-			return err
-		}
-		entry := tableJSON{Name: t.Name, Rows: rows, Key: []string{}}
+	for _, t := range sizes {
+		entry := tableJSON{Name: t.Name, Rows: t.Rows, Key: []string{}}
 		for _, c := range t.Columns {
 			entry.Columns = append(entry.Columns, c.Name)
 		}
@@ -57,7 +57,7 @@ func (a *app) listTables(data *tabletrail.Snapshot, _ []string) error {
 			key = "key " + strings.Join(entry.Key, ", ")
 		}
 		tables = append(tables, entry)
-		lines = append(lines, []string{t.Name, plural(rows, "row"), plural(len(t.Columns), "column"), key})
+		lines = append(lines, []string{t.Name, plural(t.Rows, "row"), plural(len(t.Columns), "column"), key})
 	}
 	views := data.Views()
 	for _, name := range views {
@@ -80,7 +80,7 @@ func (a *app) schemaCommand() *cobra.Command {
 	}, a.printSchema)
 }
 
-func (a *app) printSchema(data *tabletrail.Snapshot, args []string) error {
+func (a *app) printSchema(_ context.Context, data *tabletrail.Outline, args []string) error {
 	statements, err := data.Statements(args...)
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/sqltext"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/files/grid"
@@ -85,7 +86,9 @@ type exporter struct {
 	repo   *repo.Repo
 	format Format
 	branch string
-	data   table.Snapshot
+	// version is what is exported. data has all its tables, unless the export is of one table at a revision.
+	version *history.Version
+	data    table.Snapshot
 	// isCommitted says that all of data is.
 	isCommitted bool
 	record      *origin.Record
@@ -108,7 +111,7 @@ func export(ctx context.Context, r *repo.Repo, name string, o ExportOptions, wri
 	e := &exporter{ExportOptions: o, repo: r}
 	err := e.chooseFormat()
 	if err == nil {
-		err = e.begin(ctx)
+		err = e.begin(ctx, name)
 	}
 	if err == nil {
 		err = e.withTables(ctx, name, func() error { return e.write(ctx, write) })
@@ -154,7 +157,7 @@ func (e *exporter) chooseFormat() (err error) {
 }
 
 // begin finds the version to export.
-func (e *exporter) begin(ctx context.Context) error {
+func (e *exporter) begin(ctx context.Context, name string) error {
 	w, err := e.repo.View()
 	if err != nil {
 		return err
@@ -163,20 +166,40 @@ func (e *exporter) begin(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if e.data, err = w.DataAt(ctx, e.At); err != nil {
+	if e.version, err = w.VersionAt(e.At); err != nil {
 		return err
 	}
-	if e.record, err = origin.NewExport(ctx, w, commit, e.data); err != nil {
+	if e.record, err = e.build(ctx, w, commit, name); err != nil {
 		return err
 	}
 	if who, err := repo.Sign(w.Metadata.Config); err == nil {
 		e.record.Author = who.Author
 	}
-	e.isCommitted = e.data.Hash() == commit.Snapshot
 	e.branch = w.Branch
 	e.record.Path = origin.FullPath(e.Name)
 	e.record.Guarded = !e.Verbatim
 	return nil
+}
+
+// build builds the tables that the export may draw on, and returns their record.
+func (e *exporter) build(ctx context.Context, w *repo.Work, commit *history.Commit, name string) (_ *origin.Record, err error) {
+	if e.At != "" && !e.All && e.Query == "" && e.viewNamed(name) < 0 {
+		t, err := e.version.Named(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		return origin.NewTableExport(commit, t), nil
+	}
+	if e.data, err = w.DataAt(ctx, e.At); err != nil {
+		return nil, err
+	}
+	e.isCommitted = e.data.Hash() == commit.Snapshot
+	return origin.NewExport(ctx, w, commit, e.data)
+}
+
+// viewNamed returns a view's position, or -1.
+func (e *exporter) viewNamed(name string) int {
+	return slices.IndexFunc(e.version.Catalog.Views, func(v table.View) bool { return table.Fold(v.Name) == table.Fold(name) })
 }
 
 // withTables fills in the tables, which can be read while then runs.
@@ -192,7 +215,7 @@ func (e *exporter) withTables(ctx context.Context, name string, then func() erro
 		e.tables = []grid.Table{t}
 		return then()
 	}
-	view := slices.IndexFunc(e.data.Catalog.Views, func(v table.View) bool { return table.Fold(v.Name) == table.Fold(name) })
+	view := e.viewNamed(name)
 	switch {
 	case e.All:
 		return e.withAllTables(ctx, then)
@@ -201,7 +224,7 @@ func (e *exporter) withTables(ctx context.Context, name string, then func() erro
 	case view >= 0:
 		return e.withView(ctx, e.data.Catalog.Views[view].Name, use)
 	}
-	t, err := e.data.Table(name)
+	t, err := e.version.Named(ctx, name)
 	if err != nil {
 		return err
 	}

@@ -184,7 +184,7 @@ func (e *exporter) followPoints(catalog chunk.Hash) error {
 	}
 	named := e.Points
 	e.Points = nil
-	for i, now := range table.LaterNames(first, e.data.Catalog) {
+	for i, now := range table.LaterNames(first, e.version.Catalog) {
 		for _, p := range named {
 			if at := p.in(grid.Of(first.Tables[i])); at != nil {
 				e.Points = append(e.Points, Point{now.Table, now.Columns[at.Longitude], now.Columns[at.Latitude], p.EPSG})

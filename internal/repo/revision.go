@@ -154,3 +154,15 @@ func (w *Work) DataAt(ctx context.Context, revision string) (table.Snapshot, err
 	}
 	return w.Repo.Graph.Snapshot(ctx, c)
 }
+
+// VersionAt is DataAt for a caller that needs only some of the tables.
+func (w *Work) VersionAt(revision string) (*history.Version, error) {
+	if revision == "" {
+		return history.VersionOf(w.Data), nil
+	}
+	c, err := w.Resolve(revision)
+	if err != nil {
+		return nil, err
+	}
+	return w.Repo.Graph.Version(c)
+}

@@ -17,6 +17,7 @@ import (
 type Version struct {
 	Catalog *table.Catalog
 
+	// graph and commit are nil if all tables were there from the start.
 	graph  *Graph
 	commit *Commit
 
@@ -38,6 +39,25 @@ func (g *Graph) Version(c *Commit) (*Version, error) {
 	v := &Version{Catalog: catalog, graph: g, commit: c, tables: map[int]tree.Tree{}, spent: map[int]int{}}
 	g.version.Store(v)
 	return v, nil
+}
+
+// VersionOf returns the Version of tables that are built, and that no commit need have.
+func VersionOf(s table.Snapshot) *Version {
+	v := &Version{Catalog: s.Catalog, tables: map[int]tree.Tree{}}
+	for i, t := range s.Tables() {
+		v.tables[i] = t.Rows
+	}
+	return v
+}
+
+// Named returns the table with a name. The error wraps table.ErrNoTable.
+func (v *Version) Named(ctx context.Context, name string) (table.Table, error) {
+	position := v.Catalog.Position(name)
+	if position < 0 {
+		return table.Table{}, fmt.Errorf("%w: %s", table.ErrNoTable, name)
+	}
+	rows, err := v.Table(ctx, position)
+	return table.Table{Layout: v.Catalog.Tables[position], Rows: rows}, err
 }
 
 // Table returns all rows of the table at a position.

@@ -28,7 +28,7 @@ func cloned(t *testing.T, g *history.Graph, head *history.Commit) (*history.Grap
 	return fresh, counted
 }
 
-// checkVersion compares each row of a commit, and then each table, with those that it was written with.
+// checkVersion compares each row of a commit, and then each table and its size, with those that it was written with.
 func checkVersion(t *testing.T, seed uint64, written, fresh *history.Graph, c *history.Commit) {
 	want := must.Get(written.Snapshot(t.Context(), c))
 	for position, whole := range want.Tables() {
@@ -39,6 +39,12 @@ func checkVersion(t *testing.T, seed uint64, written, fresh *history.Graph, c *h
 			if cells, _, _ := whole.Rows.Get(key); !history.SameRow(got, cells) {
 				t.Fatalf("seed %d, height %d: row %d of %s is %x, want %x", seed, c.Height, k, whole.Name, got, cells)
 			}
+		}
+	}
+	counts := must.Get(must.Get(fresh.Version(c)).Counts(t.Context()))
+	for position, whole := range want.Tables() {
+		if rows := must.Get(whole.Rows.Count()); counts[position] != rows {
+			t.Fatalf("seed %d, height %d: %s has %d rows, want %d", seed, c.Height, whole.Name, counts[position], rows)
 		}
 	}
 	for position, whole := range want.Tables() {

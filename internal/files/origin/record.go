@@ -92,8 +92,7 @@ type Part struct {
 
 // NewExport describes all of data, which is a commit's or the working set on top of it.
 func NewExport(ctx context.Context, w *repo.Work, c *history.Commit, data table.Snapshot) (*Record, error) {
-	id := newExportID()
-	r := &Record{ID: id, Export: id, Time: time.Now().Truncate(time.Second), Catalog: data.Catalog.Hash(), Commit: c.Hash}
+	r := newExport(c, data.Catalog.Hash())
 	committed, err := w.Repo.Graph.Snapshot(ctx, c)
 	if err != nil {
 		return nil, err
@@ -104,6 +103,18 @@ func NewExport(ctx context.Context, w *repo.Work, c *history.Commit, data table.
 		r.Parts = append(r.Parts, Part{Table: t.Name, Rows: t.Rows.Root(), Committed: isCommitted})
 	}
 	return r, nil
+}
+
+// NewTableExport describes one of a commit's tables.
+func NewTableExport(c *history.Commit, t table.Table) *Record {
+	r := newExport(c, c.Catalog)
+	r.Parts = []Part{{Table: t.Name, Rows: t.Rows.Root(), Committed: true}}
+	return r
+}
+
+func newExport(c *history.Commit, catalog chunk.Hash) *Record {
+	id := newExportID()
+	return &Record{ID: id, Export: id, Time: time.Now().Truncate(time.Second), Catalog: catalog, Commit: c.Hash}
 }
 
 // Only returns the record of one of the catalog's tables. That is r itself if it has no parts.
