@@ -50,6 +50,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	op, err := h.route(w, r)
 	status := http.StatusOK
 	if err != nil {
+		w.Header().Set("Server", "tabletrail") // a client checks a lost swap once more on a host that it doesn't know
 		status = writeError(w, r, err)
 	}
 	h.metrics.observe(op, status, time.Since(began))
