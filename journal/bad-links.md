@@ -86,9 +86,9 @@ Another 30 seeds, without the change to the first estimate of the round trip, ga
 
 ## What it doesn't do
 
-- A side branch, a sync with cargo, and the first sync with a host still catch up before they save. They need `main`'s rules, or verdicts, or to learn what the host has.
+[Saving on poor links](poor-links.md) has the wait until `saved`, and the files that are never cut.
+
 - A laptop that is killed between `saved` and `merged` queues its work again. A backlog of under 16 KiB is then sent again too.
-- Laptops that are all on such links have no lander, and each lost swap costs 3.5 s. Twelve of them were saved in 12 s at the median, where one that met no rival and no drop took 6.6.
 - An upload learns only at its end that cleanup has voided it.
 - A clone that is killed every 9 s, at 100 ms and 100 kbit/s, ends, but takes 1.46 times the bytes.
 - Nothing joins the slices of a large pack again.
