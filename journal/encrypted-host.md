@@ -19,7 +19,7 @@ One wrapper around the bucket encrypts each file in blocks that name their key. 
 | An invitation's row records the key that it carries | A new key for each invitation is simpler, and costs every laptop 153 KB each time. With neither, an invitation that crossed a revocation opened nothing. |
 | A key is made once the revocation is on the home's `main` | Made offline, it would reach sticks sooner, but `undo` could take back its reason. |
 | Only curators make keys | Any member would close the gap after a kill, and a whole storm would race to do so. Vouching is the exception, since a curator without a laptop must clone before she can reclaim. |
-| A block under nobody's key is damage, if the manifest can be read | Refusing always would let one planted ticket stop every lander. |
+| A missing key is always a refusal, which names the file | At first a key that no known curator had made counted as damage, so that a planted ticket could stop no lander. But a recovery might then give up honest work. Whoever can plant a ticket can spoil the manifest anyway. |
 
 ## Wrong guesses
 

@@ -125,7 +125,7 @@ type blocks struct {
 	first, size int64
 }
 
-// open returns their text. keyOf returns nil for a key that is nobody's. A block that is damaged gives zeros, and never
+// open returns their text. A block that is damaged gives zeros, and never
 // a byte of its own. The digests by which the protocol names its files then find it, as they find any damage.
 func (b blocks) open(keyOf func(keyID) (*hostKey, error)) (text []byte, isSound bool, err error) {
 	text = make([]byte, 0, len(b.data))
@@ -140,9 +140,7 @@ func (b blocks) open(keyOf func(keyID) (*hostKey, error)) (text []byte, isSound 
 			if err != nil {
 				return nil, false, err
 			}
-			if key != nil {
-				ciphers[id] = key.cipherFor(b.name)
-			}
+			ciphers[id] = key.cipherFor(b.name)
 		}
 		if aead := ciphers[id]; aead != nil {
 			if longer, err := aead.Open(text, nil, block[idSize:], placeOf(number, (number+1)*blockSize >= b.size)); err == nil {

@@ -15,7 +15,6 @@ package crypt
 
 import (
 	"errors"
-	"fmt"
 
 	"tabletrail/internal/bucket"
 )
@@ -26,15 +25,6 @@ var (
 	// ErrPlain means that a host which should be encrypted is not.
 	ErrPlain = errors.New("the host is not encrypted")
 )
-
-// A strayKey is the ErrNoKey of a key that no curator is known to have made.
-type strayKey struct{ error }
-
-func (s strayKey) Unwrap() error { return s.error }
-
-func errStray(format string, args ...any) error {
-	return strayKey{fmt.Errorf("%w: %s", ErrNoKey, fmt.Sprintf(format, args...))}
-}
 
 // A refusal is the error of a write that was not sent, and that is not worth repeating.
 type refusal struct{ error }

@@ -15,22 +15,12 @@ import (
 )
 
 // keyToRead returns the key that a block of a file names.
-//
-// A laptop stores a key's file before it uses the key. So if this laptop can read the manifest, a key that no curator has
-// put there marks junk, and the result is nil. Otherwise anybody who may write could stop every lander with one ticket.
 func (b *Bucket) keyToRead(ctx context.Context, name string, id keyID) (*hostKey, error) {
 	key, err := b.learn(ctx, id)
-	if _, isStray := errors.AsType[strayKey](err); !isStray || name == format.ManifestName {
-		return key, err
-	}
-	manifest, failure := b.getManifest(ctx, bucket.GetOptions{Length: format.MaxManifest})
-	if failure != nil && !errors.Is(failure, bucket.ErrNotFound) {
-		return nil, failure
-	}
-	if _, failure := format.DecodeManifest(manifest.Data); failure != nil && b.key(id) == nil {
+	if errors.Is(err, ErrNoKey) && name != format.ManifestName {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
-	return b.key(id), nil // which the manifest's may have brought
+	return key, err
 }
 
 func (b *Bucket) key(id keyID) *hostKey {
@@ -145,13 +135,14 @@ func (b *Bucket) fetchGrant(ctx context.Context, held *ring, id keyID) (*grant, 
 	if err != nil {
 		return nil, err
 	}
-	lost := errStray("its file %s is missing or can't be read. A laptop that has synced since the last revocation can recover the host", id.fileName())
+	lost := fmt.Errorf("%w: its file %s is missing or can't be read. A laptop that has synced since the last revocation can recover the host", ErrNoKey, id.fileName())
 	if data == nil {
 		return nil, lost
 	}
 	key, ok := held.unlock(f, own)
 	if !ok {
-		return nil, b.errLeftOut(ctx, f, signature.KeyOf(own))
+		return nil, fmt.Errorf("%w: it has been revoked, or was never invited to the survey that is there. Ask a curator for an invitation. This laptop's own key is %s",
+			ErrNoKey, signature.KeyOf(own))
 	}
 	g, ok := f.open(key)
 	if !ok {
@@ -161,21 +152,6 @@ func (b *Bucket) fetchGrant(ctx context.Context, held *ring, id keyID) (*grant, 
 	return g, nil
 }
 
-func (b *Bucket) errLeftOut(ctx context.Context, f keyFile, own signature.Key) error {
-	leftOut := fmt.Errorf("%w: it has been revoked, or was never invited to the survey that is there. Ask a curator for an invitation. This laptop's own key is %s", ErrNoKey, own)
-	if b.peeks || b.repo.IsUnfinished() {
-		return leftOut
-	}
-	people, err := rollOf(ctx, b.repo)
-	switch {
-	case err != nil:
-		return err
-	case people.curators[f.maker]:
-		return leftOut
-	}
-	return strayKey{leftOut}
-}
-
 // requireOurs refuses a grant that is not of this survey, since anybody can wrap a key for a laptop. One that holds a key
 // which the laptop has is from a member. A clone that has none takes the survey as it finds it.
 func (b *Bucket) requireOurs(ctx context.Context, held *ring, g *grant) error {
@@ -183,7 +159,7 @@ func (b *Bucket) requireOurs(ctx context.Context, held *ring, g *grant) error {
 	if b.peeks || len(had) == 0 && b.repo.IsUnfinished() {
 		return nil
 	}
-	other := errStray("it holds another survey, or no curator whom this laptop knows has made the key. Check the address, or ask a curator for an invitation")
+	other := fmt.Errorf("%w: it holds another survey, or no curator whom this laptop knows has made the key. Check the address, or ask a curator for an invitation", ErrNoKey)
 	if len(held.Keys) > 0 && g.survey != held.Survey {
 		return other
 	}

@@ -1,7 +1,9 @@
 package crypt_test
 
 import (
+	"bytes"
 	"errors"
+	"maps"
 	"os"
 	"path/filepath"
 	"testing"
@@ -308,7 +310,7 @@ func TestRecovery(t *testing.T) {
 	}
 }
 
-func TestAPackUnderNobodysKeyIsDamage(t *testing.T) {
+func TestAPackUnderAMissingKeyIsNeverTakenForDamage(t *testing.T) {
 	g, other := apitest.NewEncryptedGuild(t, nil), apitest.NewEncryptedGuild(t, nil)
 	g.Carla.Lands(largeNote("saved"))
 	foreignID := filesOf(other.Host)["manifest"][5:17]
@@ -318,10 +320,24 @@ func TestAPackUnderNobodysKeyIsDamage(t *testing.T) {
 			must.Do(os.WriteFile(filepath.Join(g.Host, name), data, 0o666))
 		}
 	}
-	if found := must.Get(g.Carla.DB.VerifyRemote(t.Context(), "", true)); len(found.Repaired) == 0 {
-		t.Fatalf("the check found %+v", found)
+	before := filesOf(g.Host)
+	_, err := g.Carla.DB.VerifyRemote(t.Context(), "", true)
+	wantNoKey(t, err)
+	apitest.WantError(t, err, "packs/")
+	_, err = g.Carla.DB.RecoverRemote(t.Context(), "")
+	wantNoKey(t, err)
+	if !maps.EqualFunc(before, filesOf(g.Host), bytes.Equal) {
+		t.Error("the host has changed")
 	}
-	wantSound(g.Carla, "")
+	if _, err = g.Carla.DB.CleanRemote(t.Context(), "", tabletrail.CleanOptions{}); err != nil {
+		wantNoKey(t, err)
+	}
+	after := filesOf(g.Host)
+	for name, data := range before {
+		if len(data) > 20_000 && !bytes.Equal(data, after[name]) {
+			t.Errorf("cleanup has taken %s", name)
+		}
+	}
 }
 
 func TestASpareFromBeforeTheFirstSyncOpensTheHost(t *testing.T) {
