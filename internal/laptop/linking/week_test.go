@@ -64,6 +64,10 @@ func TestAWeekEndsWithEveryCellRight(t *testing.T) {
 	if more, err := strconv.Atoi(os.Getenv("TABLETRAIL_WEEKS")); err == nil {
 		seeds = more
 	}
+	days := 7
+	if testing.Short() {
+		days = 2
+	}
 	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			team := apitest.NewTeam(t, 3, weekSurvey)
@@ -78,7 +82,7 @@ func TestAWeekEndsWithEveryCellRight(t *testing.T) {
 			must.Get(w.quinn.Link(t.Context(), w.layers, tabletrail.LinkOptions{}))
 			must.Get(w.rae.Link(t.Context(), w.frames, tabletrail.LinkOptions{}))
 			acts := []func(){w.editInQGIS, w.editInQGIS, w.saveInQGIS, w.workInR, w.workInR, w.editOnPage, func() { w.sync(team[w.IntN(3)]) }}
-			for range 7 {
+			for range days {
 				for range 8 {
 					acts[w.IntN(len(acts))]()
 				}
