@@ -92,3 +92,6 @@ With no limit on words, each mended bug left its sentence in the manual. Without
 A case went if the program refuses or asks there, and says why. It stayed if a user could lose work or trust a wrong answer without knowing of it. Flags were left to `--help`, and the pages about the inside moved to `docs/inside/`.
 
 Those pages now have 35,700 words, and the aim was 33,000. The estimate had overlooked how much is contract: the stored formats take 6,800 words, and the commands with their JSON fields 2,100. The 30 questions above have not been put to the shorter manual.
+
+Another model then read each page beside its old text. Little that mattered had gone. More often a shortened sentence had lost what its "it" stood for, or a new feature had made an old sentence false.
+`sync --watch` "never commits", though it now commits a linked file's edits, and an analyst "needs no invitation", though an encrypted host takes one. No example runs such sentences, so only reading finds them.

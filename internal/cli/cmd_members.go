@@ -82,7 +82,8 @@ func (a *app) revokeCommand() *cobra.Command {
 		Use:   "revoke MAIL [--key KEY]",
 		Short: "Shut out a person, or one laptop",
 		Long: `Revoke all of a person's laptops and invitations, or with --key one laptop under every name that it has. Whatever
-arrives from those from now on waits for a curator. They can still read, until their key to the bucket is withdrawn.`,
+arrives from those from now on waits for a curator. Unless the host is encrypted, they can still read it until their
+key to the bucket is withdrawn.`,
 		Example: "  tabletrail members revoke ana@example.org\n  tabletrail members revoke ana@example.org --key 3f9a61c07be2d418",
 		Args:    cobra.ExactArgs(1),
 		RunE: a.inDB(func(ctx context.Context, db *tabletrail.DB, args []string) error {

@@ -1,5 +1,5 @@
 // Package crypt encrypts a host. It wraps the host's bucket, so the protocol above it sees only plain files.
-// docs/threat-model.md says whom that stops, and docs/format.md has the bytes.
+// docs/threat-model.md says whom that stops, and docs/inside/format.md has the bytes.
 //
 // A survey has a line of host keys. Each has a key file on the host, which gives it to the members' laptops, and holds
 // all earlier keys. Every block of every other file names its key. Four rules keep a revoked laptop out:

@@ -45,7 +45,7 @@ function askRevoke(member) {
   const body = [
     h("p", {}, "Whatever arrives from there from now on waits for a curator. Work that has landed stays."),
     admitted.length > 0 && admitted.length + invitations > 1 && labelled("Revoke", which, whereTheKeyIs),
-    h("p", "muted", "They can still read the survey, until their key to the bucket is withdrawn."),
+    h("p", "muted", "Unless the host is encrypted, they can still read the survey until their key to the bucket is withdrawn."),
     now.rules.values.names !== "proved" && h("p", "callout", "Have names proved first, in the rules under Review. Until then anybody may use any name, so nobody can be revoked."),
   ];
   async function action() {
