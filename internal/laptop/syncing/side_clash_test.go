@@ -4,7 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"testing"
 
 	"tabletrail"
@@ -12,18 +12,39 @@ import (
 	"tabletrail/internal/lab/apitest"
 )
 
+// A countdown holds up all its callers while atZero runs, since a slow request is sent again and would overtake it.
+type countdown struct {
+	mu     sync.Mutex
+	left   int
+	atZero func()
+}
+
+func (c *countdown) set(left int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.left = left
+}
+
+func (c *countdown) tick() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.left--; c.left == 0 {
+		c.atZero()
+	}
+}
+
 // Ana cures a clash on a side branch just before Ben's sync reads the manifest for the first, second or third time.
 func TestSyncWhoseClashIsCuredMeanwhileReportsItsOwnCommit(t *testing.T) {
-	for reads := range int32(3) {
+	for reads := range 3 {
 		const url = "s3://surveys/rivers"
 		_, bucket := apitest.NewBucket(t)
 		ana := apitest.Founder(t, url, apitest.Serve(t, bucket))
 		ana.Commit("CREATE TABLE notes (k TEXT PRIMARY KEY, v TEXT); INSERT INTO notes VALUES ('weir', '')")
 		ana.Sync()
-		var untilCure atomic.Int32
+		cure := &countdown{atZero: func() { ana.Sync() }}
 		ben := apitest.CloneAs(t, "ben", url, apitest.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if strings.HasSuffix(r.URL.Path, "/manifest") && untilCure.Add(-1) == 0 {
-				ana.Sync()
+			if strings.HasSuffix(r.URL.Path, "/manifest") {
+				cure.tick()
 			}
 			bucket.ServeHTTP(w, r)
 		})))
@@ -35,8 +56,9 @@ func TestSyncWhoseClashIsCuredMeanwhileReportsItsOwnCommit(t *testing.T) {
 		ana.Commit("UPDATE notes SET v = 'wet'")
 
 		own := must.Get(ben.DB.Status(t.Context())).Head.String()
-		untilCure.Store(reads + 1)
+		cure.set(reads + 1)
 		report, err := ben.DB.Sync(t.Context(), tabletrail.SyncOptions{})
+		cure.set(0)
 		if reads > 0 && errors.Is(err, tabletrail.ErrConflicts) {
 			continue
 		}
