@@ -187,10 +187,15 @@ func TestBadRowsOfEveryTableAreListed(t *testing.T) {
 	inBothFormats(t, survey, func(w whole) {
 		w.inFile(`UPDATE notes SET n = 'many' WHERE n IS NULL; UPDATE sites SET seen = 'noon' WHERE id = 2; UPDATE counts SET n = -1 WHERE sp = 'rail';
 			INSERT INTO counts (site, sp, n) VALUES (9, 'teal', 1)`)
-		w.refuseAll(ImportOptions{}, "2 problems", "sites, row 2: seen", "'many'")
+		for range 2 {
+			w.refuseAll(ImportOptions{}, "2 problems", "sites, row 2: seen", "'many'")
+			w.colleague("UPDATE counts SET n = n + 1 WHERE sp <> 'rail'")
+		}
 		w.inFile("UPDATE sites SET seen = NULL WHERE id = 2; UPDATE notes SET n = 2")
 		w.importAll(ImportOptions{})
 		w.expect("SELECT kind, table_name FROM trail_conflicts ORDER BY 1", "'check','counts' 'foreign_key','counts'")
+		w.sql("UPDATE trail_conflicts SET take = 'ours'")
+		w.expect("SELECT * FROM counts", "1,'ibis',4 1,'rail',13 2,'coot',7")
 	})
 }
 
@@ -309,6 +314,25 @@ func TestPointsAndTheirColumnsFollowEachOther(t *testing.T) {
 		w.importAll(ImportOptions{})
 		w.expect("SELECT lon, lat FROM sites", c[1])
 	}
+}
+
+func TestNoEditOfALargeTableGoesUnseen(t *testing.T) {
+	inBothFormats(t, `CREATE TABLE a (id TEXT PRIMARY KEY, n INTEGER, long TEXT); CREATE TABLE b (id TEXT PRIMARY KEY, n INTEGER, long TEXT);
+		WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < 3001) INSERT INTO a SELECT i, 0, hex(zeroblob(iif(i % 500, 10, 9000))) FROM s;
+		INSERT INTO b SELECT * FROM a`, func(w whole) {
+		for table, isLogged := range map[string]bool{"a": true, "b": false} {
+			for _, edit := range []string{"n = 1 WHERE id = '1'", "n = 1 WHERE id = '999'", "long = substr(long, 2) || 'F' WHERE id = '1500'"} {
+				edited := w.copyAs("edited")
+				conn := must.Get(sqlite3.Open(w.path(edited.name)))
+				must.Get(conn.Config(sqlite3.DBCONFIG_ENABLE_TRIGGER, isLogged))
+				w.ok(conn.Exec("UPDATE " + table + " SET " + edit))
+				w.ok(conn.Close())
+				if done := edited.importAll(ImportOptions{DryRun: true}); done.Changed != 1 || done.Added+done.Deleted != 0 {
+					w.Errorf("%s in %s: %+v", edit, table, done)
+				}
+			}
+		}
+	})
 }
 
 func TestTheSameEditsToTwoTablesEachCountOnce(t *testing.T) {
