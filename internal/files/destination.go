@@ -73,7 +73,10 @@ func (e *exporter) fillWhole(ctx context.Context, path string) (err error) {
 		return err
 	}
 	describe := func(context.Context, linked.Header, table.Snapshot) (sqlitefile.Whole, error) { return *e.whole, nil }
-	return linked.Create(ctx, path, &header, e.data, describe)
+	if err := linked.Create(ctx, path, &header, e.data, describe); err != nil {
+		return err
+	}
+	return linked.SumPages(ctx, path, e.data)
 }
 
 func (e *exporter) toStream(ctx context.Context, w io.Writer) error {

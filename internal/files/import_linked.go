@@ -102,7 +102,7 @@ func (im *importer) takeByLog(ctx context.Context, data *io.SectionReader) (isLo
 		return false, err
 	}
 	defer j.file.Close()
-	file, err := linked.Travelled(j.file.Conn())
+	file, err := linked.Travelled(j.file)
 	isOwn := func(t sqlitefile.Exported) bool {
 		return t.ID == l.ID && (im.Sheet == "" || table.Fold(im.Sheet) == table.Fold(t.Name))
 	}

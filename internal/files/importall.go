@@ -76,7 +76,7 @@ func (j *wholeImport) run(ctx context.Context) (err error) {
 		return err
 	}
 	j.noteOthers(exported)
-	file, err := linked.Travelled(j.file.Conn())
+	file, err := linked.Travelled(j.file)
 	if errors.Is(err, linked.ErrNotLinked) {
 		err = j.takeLabelled(ctx, exported)
 	} else if err == nil {

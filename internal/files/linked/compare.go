@@ -26,8 +26,8 @@ func (s *sheet) compare(ctx context.Context) (err error) {
 	if at := slices.IndexFunc(s.key, func(i int) bool { return s.names[i] == "" }); at >= 0 {
 		return refuse("it was written again without the column %s, which says which row is which", s.layer.Columns[s.key[at]])
 	}
-	if s.isComplete {
-		err = s.lookUp()
+	if s.isComplete && !s.isBulk {
+		_, err = s.lookUp()
 	} else {
 		err = s.scan(ctx)
 	}
@@ -52,33 +52,38 @@ func (s *sheet) selectRows() string {
 
 func (s *sheet) whereKey() string { return " WHERE " + list(pick(s.names, s.key), "@ IS ?", " AND ") }
 
-func (s *sheet) lookUp() error {
+// lookUp reads those of rows that have not been found yet, and counts the ones that are there.
+func (s *sheet) lookUp() (n int64, err error) {
 	if len(s.rows) == 0 {
-		return nil
+		return 0, nil
 	}
 	stmt, err := lite.Prepare(s.file.conn, s.selectRows()+s.whereKey())
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer stmt.Close()
 	for _, name := range slices.Sorted(maps.Keys(s.rows)) {
+		if s.rows[name].isFound {
+			continue
+		}
 		err := query(stmt, s.rows[name].key.values(), func(found []value.Value) error {
 			if s.nameOf(pick(found, s.key)) != name { // a collation takes it for equal
 				return nil
 			}
+			n++
 			return s.observe(name, found)
 		})
 		if err != nil {
-			return err
+			return n, err
 		}
 	}
-	return nil
+	return n, nil
 }
 
 // observe notes a row of selectRows. A second one under a key is new.
 func (s *sheet) observe(name string, found []value.Value) error {
 	values, rowid := found[:len(found)-1], found[len(found)-1].Int()
-	if r := s.rows[name]; r != nil && r.isFound {
+	if r := s.rows[name]; r != nil && r.isFound && r.rowid != rowid {
 		name = fmt.Sprint(unreadKey, "row ", rowid)
 	}
 	r, err := s.rowAt(name, nil)
@@ -93,64 +98,97 @@ func (s *sheet) observe(name string, found []value.Value) error {
 	return nil
 }
 
-// scan compares every row of the table.
+// A scanner compares a table's rows with held.
+type scanner struct {
+	*sheet
+	task *progress.Task
+	seed maphash.Seed
+	// unchanged has a hash of the key of each row that is as in held, and not in rows. seen counts all.
+	unchanged []uint64
+	seen      int64
+}
+
+// scan compares every row of the table that may have changed.
 func (s *sheet) scan(ctx context.Context) error {
-	count, err := s.Rows.Count()
+	count, err := s.held.Count()
 	if err != nil {
 		return err
 	}
-	task := progress.Start(ctx, "comparing "+s.Name, progress.Rows, count)
-	defer task.End()
-	if err := s.noteRepeatedKeys(); err != nil {
+	c := &scanner{sheet: s, task: progress.Start(ctx, "comparing "+s.Name, progress.Rows, count), seed: maphash.MakeSeed()}
+	defer c.task.End()
+	repeats, err := s.noteRepeatedKeys()
+	if err != nil {
 		return err
 	}
-	seed := maphash.MakeSeed()
-	var unchanged []uint64
-	var found, key []value.Value
-	isEmpty := true
-	err = sqlitefile.Each(s.file.conn, s.selectRows(), func(stmt *sqlite3.Stmt) error {
-		task.Add(1)
-		isEmpty = false
-		found = lite.AppendRow(found[:0], stmt)
-		key = key[:0]
-		for _, i := range s.key {
-			key = append(key, found[i])
-		}
-		name := s.nameOf(key)
-		if is, err := s.isAsInBase(name, found); is || err != nil {
-			unchanged = append(unchanged, maphash.String(seed, name[1:]))
+	pages := division{changed: everyRow}
+	if !repeats {
+		pages = s.divide()
+	}
+	c.unchanged = make([]uint64, 0, max(0, count-pages.intactRows))
+	if err := c.read(pages.changed); err != nil {
+		return err
+	}
+	if pages.intact != nil {
+		named, err := s.lookUp()
+		if err != nil || c.unmet(count) == pages.intactRows-named {
 			return err
 		}
-		return s.observe(name, found)
-	})
-	if err != nil {
+	}
+	if err := c.read(pages.intact); err != nil {
 		return err
 	}
-	if isEmpty && s.watcher == nil && !s.held.Root().IsZero() {
+	switch {
+	case s.watcher != nil && c.unmet(count) == 0:
+		return nil
+	case s.watcher == nil && c.seen == 0 && count > 0:
 		return refuse("it was made again and left empty, as by a program that has failed or not finished")
 	}
-	return s.noteMissing(seed, unchanged, count)
+	return c.noteMissing()
 }
 
 // noteRepeatedKeys has scan observe each row whose key another has too.
-func (s *sheet) noteRepeatedKeys() error {
+func (s *sheet) noteRepeatedKeys() (repeats bool, err error) {
 	if s.watcher != nil && !s.Keyless() { // its definition allows none
-		return nil
+		return false, nil
 	}
 	key := commas(pick(s.names, s.key))
 	sql := fmt.Sprintf("SELECT %s FROM %s GROUP BY %[1]s HAVING count(*) > 1", key, sqltext.Quote(s.name))
-	return sqlitefile.Each(s.file.conn, sql, func(stmt *sqlite3.Stmt) error {
+	err = sqlitefile.Each(s.file.conn, sql, func(stmt *sqlite3.Stmt) error {
+		repeats = true
 		_, err := s.rowAt(s.nameOf(lite.AppendRow(nil, stmt)), nil)
 		return err
 	})
+	return repeats, err
 }
 
-// isAsInBase reports whether a row that the log doesn't name is just as it was written.
-func (s *sheet) isAsInBase(name string, found []value.Value) (bool, error) {
+func (c *scanner) read(spans []span) (err error) {
+	var found, key []value.Value
+	for i := 0; i < len(spans) && err == nil; i++ {
+		err = sqlitefile.Each(c.file.conn, c.selectRows()+spans[i].where(), func(stmt *sqlite3.Stmt) error {
+			c.task.Add(1)
+			c.seen++
+			found = lite.AppendRow(found[:0], stmt)
+			key = key[:0]
+			for _, i := range c.key {
+				key = append(key, found[i])
+			}
+			name := c.nameOf(key)
+			if is, err := c.isAsHeld(name, found); is || err != nil {
+				c.unchanged = append(c.unchanged, maphash.String(c.seed, name[1:]))
+				return err
+			}
+			return c.observe(name, found)
+		})
+	}
+	return err
+}
+
+// isAsHeld reports whether a row that is not in rows is just as held has it.
+func (s *sheet) isAsHeld(name string, found []value.Value) (bool, error) {
 	if s.rows[name] != nil {
 		return false, nil
 	}
-	key, cells, err := s.inBase(name)
+	key, cells, err := s.inHeld(name)
 	if cells == nil {
 		return false, err
 	}
@@ -158,23 +196,31 @@ func (s *sheet) isAsInBase(name string, found []value.Value) (bool, error) {
 	return err == nil && slices.EqualFunc(spelled, found[:len(spelled)], same), err
 }
 
-// noteMissing adds to rows those of the base, which has count, that are neither there yet nor unchanged.
-func (s *sheet) noteMissing(seed maphash.Seed, unchanged []uint64, count int64) error {
-	for _, r := range s.rows {
-		if r.from != nil {
+// unmet counts those of held's rows, which are count, that are neither in rows nor unchanged.
+func (c *scanner) unmet(count int64) int64 {
+	for _, r := range c.rows {
+		if r.cells != nil {
 			count--
 		}
 	}
-	if count == int64(len(unchanged)) && s.watcher != nil {
-		return nil
+	return count - int64(len(c.unchanged))
+}
+
+// noteMissing adds them to rows.
+func (c *scanner) noteMissing() error {
+	met := c.unchanged
+	for _, r := range c.rows {
+		if r.cells != nil {
+			met = append(met, maphash.Bytes(c.seed, r.storedKey))
+		}
 	}
-	slices.Sort(unchanged)
-	cursor := s.Rows.Sweeper()
+	slices.Sort(met)
+	cursor := c.held.Sweeper()
 	for ok := cursor.Seek(nil); ok; ok = cursor.Next() {
-		if _, found := slices.BinarySearch(unchanged, maphash.Bytes(seed, cursor.Key())); found {
+		if _, found := slices.BinarySearch(met, maphash.Bytes(c.seed, cursor.Key())); found {
 			continue
 		}
-		if _, err := s.rowAt(storedKey+string(cursor.Key()), nil); err != nil {
+		if _, err := c.rowAt(storedKey+string(cursor.Key()), nil); err != nil {
 			return err
 		}
 	}

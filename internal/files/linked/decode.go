@@ -77,13 +77,13 @@ func (s *sheet) keyPart(n int, v value.Value) (value.Value, error) {
 	return value.Blob(key), nil
 }
 
-// inBase returns the base's row under the key with a name. The cells are nil if there is none.
-func (s *sheet) inBase(name string) (key, cells []byte, err error) {
+// inHeld returns the row under the key with a name. The cells are nil if there is none.
+func (s *sheet) inHeld(name string) (key, cells []byte, err error) {
 	if name[:1] != storedKey {
 		return nil, nil, nil
 	}
 	key = []byte(name[1:])
-	cells, _, err = s.finder.Get(key)
+	cells, _, err = s.latest.Get(key)
 	return key, cells, err
 }
 
@@ -92,11 +92,14 @@ func (s *sheet) encode(ctx context.Context, r *row) (key, cells []byte, err erro
 	if r.values == nil {
 		return nil, nil, nil
 	}
+	return s.encodeValues(ctx, r, r.values.values())
+}
+
+func (s *sheet) encodeValues(ctx context.Context, r *row, now []value.Value) (key, cells []byte, err error) {
 	values, was, err := s.startOf(r)
 	if err != nil {
 		return nil, nil, err
 	}
-	now := r.values.values()
 	for i, c := range s.Columns {
 		if s.names[i] == "" || same(was[i], now[i]) {
 			continue
@@ -200,7 +203,7 @@ func (s *sheet) keyOf(r *row, values []value.Value) ([]byte, error) {
 	}
 	if s.Keyless() {
 		key := r.key.values()
-		if owner := s.rows[s.nameOf(key)]; key[0].IsNull() || owner != r {
+		if owner := s.rows[s.nameOf(key)]; key[0].IsNull() || owner != nil && owner != r {
 			return value.AppendKey(nil, value.Blob(seed()[:16])), nil
 		}
 		part, err := s.keyPart(0, key[0])

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"time"
@@ -30,6 +31,8 @@ type File struct {
 
 	conn    *sqlite3.Conn
 	objects objects
+	// bytes, if they are set, have all that conn reads.
+	bytes io.ReaderAt
 	// hasEditor says that another program had the file open with a write-ahead log, as QGIS has while it edits.
 	hasEditor bool
 }
@@ -61,9 +64,9 @@ func Open(ctx context.Context, path string) (*File, error) {
 	return f, nil
 }
 
-// Travelled returns the file that a connection reads. Its log is not trusted to be complete.
-func Travelled(conn *sqlite3.Conn) (*File, error) {
-	f := &File{conn: conn}
+// Travelled returns the file that a reader has open. Its log is not trusted to be complete.
+func Travelled(r *sqlitefile.Reader) (*File, error) {
+	f := &File{conn: r.Conn(), bytes: r.Bytes()}
 	err := f.load()
 	f.Distrust()
 	return f, err

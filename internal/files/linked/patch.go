@@ -75,7 +75,7 @@ func (r *refresher) patch(ctx context.Context, s *sheet, changes tree.Changes) e
 			return err
 		}
 	}
-	if r.Rows == before && len(s.rows) == 0 {
+	if r.Rows == before && len(s.rows) == 0 && !s.isBulk {
 		return nil
 	}
 	return s.layer.Touch(r.conn)

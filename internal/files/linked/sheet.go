@@ -32,6 +32,8 @@ type sheet struct {
 	names, present []string
 	// isComplete says that the log is believed to name every row that was edited.
 	isComplete bool
+	// isBulk says that plain edits are only in held, and not in rows.
+	isBulk bool
 
 	// rows has those that differ from the base, or may, by the name of their key in the file. One that was deleted stays,
 	// since it may be pasted back.
@@ -45,6 +47,9 @@ type sheet struct {
 
 	// held is the base with all the file's edits, and taken with those that have been taken in before.
 	held, taken tree.Tree
+	// edited is held with the plain edits since it was settled, and latest looks in that.
+	edited *tree.Editor
+	latest *tree.Finder
 	// unknown are the keys at which nothing says what was taken.
 	unknown [][]byte
 	// fresh and unlogged are for the record of the rest.
@@ -86,7 +91,8 @@ func refuse(format string, args ...any) error { return refusal{fmt.Errorf(format
 // read works out the sheet's edits.
 func (s *sheet) read(ctx context.Context, records []record) error {
 	s.isComplete = s.name == "" || s.watcher != nil && s.file.objects.hasLog() && s.print == s.file.Tables[s.ID].Print
-	s.held, s.taken = s.Rows, s.Rows
+	s.taken = s.Rows
+	s.hold(s.Rows)
 	s.unlogged = s.env.Trees.Open(chunk.Hash{}).Edit()
 	err := s.replay(ctx, records)
 	logged := s.held
@@ -103,6 +109,12 @@ func (s *sheet) read(ctx context.Context, records []record) error {
 	return err
 }
 
+func (s *sheet) hold(rows tree.Tree) {
+	s.held = rows
+	s.edited = rows.Edit()
+	s.latest = s.edited.Finder()
+}
+
 // holdBack has all the sheet's edits wait.
 func (s *sheet) holdBack(why error) {
 	s.passOver()
@@ -115,17 +127,30 @@ func (s *sheet) replay(ctx context.Context, records []record) error {
 	if err != nil {
 		return err
 	}
+	count, err := s.Rows.Count()
+	if err != nil {
+		return err
+	}
+	s.isBulk = isBulk(len(entries), count)
 	for _, stage := range stages(entries, records) {
 		s.taken = s.held
 		s.births = nil
 		if s.fresh = lastIDs(stage); s.fresh == nil {
 			continue
 		}
-		err := s.eachEdit(stage, func(op string, key, values []value.Value) error { return s.play(ctx, op, key, values) })
+		birth := table.DerivedBirth(binary.AppendVarint(nil, stage[0].id))
+		err := s.eachEdit(stage, func(op string, key, values []value.Value) error {
+			if s.isBulk {
+				if isPlain, err := s.playPlain(ctx, op, s.nameOf(key), values, birth); isPlain || err != nil {
+					return err
+				}
+			}
+			return s.play(ctx, op, key, values)
+		})
 		if err != nil {
 			return err
 		}
-		if err := s.settle(ctx, table.DerivedBirth(binary.AppendVarint(nil, stage[0].id))); err != nil {
+		if err := s.settle(ctx, birth); err != nil {
 			return err
 		}
 	}
@@ -186,17 +211,31 @@ func (s *sheet) rowAt(name string, key []value.Value) (*row, error) {
 	if r := s.rows[name]; r != nil {
 		return r, nil
 	}
-	r := &row{key: pack(key)}
+	r, err := s.rowInHeld(name)
+	r.key = pack(key)
 	s.rows[name] = r
-	stored, cells, err := s.inBase(name)
-	if cells == nil {
+	if r.cells == nil || err != nil {
 		return r, err
 	}
-	r.from, r.storedKey = stored, stored
-	r.cells = cells
-	r.id = table.IDOf(stored, cells)
-	spelled, err := s.spell(stored, cells)
+	spelled, err := s.spell(r.storedKey, r.cells)
 	r.values = pack(spelled)
+	if s.isBulk && err == nil {
+		err = s.takeBackPlain(r)
+	}
+	return r, err
+}
+
+// rowInHeld returns a row that is not in rows, without the file's spelling of it.
+func (s *sheet) rowInHeld(name string) (*row, error) {
+	key, cells, err := s.inHeld(name)
+	if cells == nil {
+		return &row{}, err
+	}
+	r := &row{storedKey: key, cells: cells, id: table.IDOf(key, cells)}
+	_, isOld, err := s.finder.Get(key)
+	if isOld {
+		r.from = key
+	}
 	return r, err
 }
 
@@ -213,6 +252,9 @@ func (s *sheet) set(r *row, values packed) {
 
 // settle brings held up to date. A row that can't be read stays there as it was. New rows get this birth.
 func (s *sheet) settle(ctx context.Context, birth table.Birth) (err error) {
+	if s.held, err = s.edited.Flush(ctx); err != nil {
+		return err
+	}
 	edits := map[string][]byte{}
 	var written []*row
 	for _, r := range s.unsettled {
@@ -225,8 +267,7 @@ func (s *sheet) settle(ctx context.Context, birth table.Birth) (err error) {
 			edits[string(r.storedKey)] = nil
 		}
 		if cells != nil && r.id.First == "" {
-			r.id = table.RowID{Birth: birth, First: string(key)}
-			s.births = slices.Compact(append(s.births, birth))
+			s.bear(r, key, birth)
 		}
 		r.storedKey, r.cells = key, table.WithID(key, cells, r.id)
 		if cells != nil {
@@ -240,8 +281,17 @@ func (s *sheet) settle(ctx context.Context, birth table.Birth) (err error) {
 		}
 		edits[string(r.storedKey)] = r.cells
 	}
-	s.held, err = apply(ctx, s.held, edits)
+	held, err := apply(ctx, s.held, edits)
+	if err == nil {
+		s.hold(held)
+	}
 	return err
+}
+
+// bear gives a new row its ID.
+func (s *sheet) bear(r *row, key []byte, birth table.Birth) {
+	r.id = table.RowID{Birth: birth, First: string(key)}
+	s.births = slices.Compact(append(s.births, birth))
 }
 
 func (s *sheet) requireFree(key []byte, edits map[string][]byte) (err error) {

@@ -133,7 +133,10 @@ func (r *reading) version(ctx context.Context, rows func(*sheet) tree.Tree) (tab
 	written := map[table.ID]*references{}
 	for i := 0; i < len(r.sheets) && err == nil; i++ {
 		s := r.sheets[i]
-		written[s.ID], err = referencesIn(s, rows(s), r.base.Catalog.Links())
+		written[s.ID] = &references{}
+		if r.mayCascade(s, rows) {
+			written[s.ID], err = referencesIn(s, rows(s), r.base.Catalog.Links())
+		}
 	}
 	stands := func(link *table.Link, child []byte) bool {
 		own := written[link.Child.ID]
@@ -144,6 +147,13 @@ func (r *reading) version(ctx context.Context, rows func(*sheet) tree.Tree) (tab
 		data, err = cascade.Follow(ctx, data, id, written[id].parents, stands)
 	}
 	return data, err
+}
+
+// mayCascade reports whether a table is at either end of a foreign key whose parents were edited.
+func (r *reading) mayCascade(s *sheet, rows func(*sheet) tree.Tree) bool {
+	isEdited := func(parent *sheet) bool { return rows(parent).Root() != parent.Rows.Root() }
+	isToIt := func(link *table.Link) bool { return link.Broken == nil && link.Target.ID == s.ID }
+	return slices.ContainsFunc(r.base.Catalog.Links(), isToIt) || slices.ContainsFunc(r.parentsOf(s), isEdited)
 }
 
 // references are the edits of one table that bear on foreign keys.
