@@ -16,14 +16,28 @@ type Stands func(link *table.Link, child []byte) bool
 
 // Follow returns some tables, which have the changes to one of them, with the children of those rows in step.
 func Follow(ctx context.Context, data table.Snapshot, parent table.ID, changes []rowops.Change, stands Stands) (table.Snapshot, error) {
+	return follower{stands: stands, audits: true}.follow(ctx, data, parent, changes)
+}
+
+// FollowUnchecked is Follow for one side of a merge, which makes a conflict row of whatever breaks a constraint.
+func FollowUnchecked(ctx context.Context, data table.Snapshot, parent table.ID, changes []rowops.Change, stands Stands) (table.Snapshot, error) {
+	return follower{stands: stands}.follow(ctx, data, parent, changes)
+}
+
+type follower struct {
+	stands Stands
+	audits bool
+}
+
+func (f follower) follow(ctx context.Context, data table.Snapshot, parent table.ID, changes []rowops.Change) (table.Snapshot, error) {
 	for _, link := range data.Catalog.Links() {
 		if len(changes) == 0 || link.Target == nil || link.Broken != nil || link.Target.ID != parent {
 			continue
 		}
 		editor := data.Edit()
-		children, err := childrenOf(ctx, editor, link, changes, stands)
+		children, err := childrenOf(ctx, editor, link, changes, f.stands)
 		if err == nil && len(children) > 0 {
-			data, err = moveChildren(ctx, data, editor, link.Child, children, stands)
+			data, err = f.moveChildren(ctx, data, editor, link.Child, children)
 		}
 		if err != nil {
 			return data, err
@@ -77,16 +91,16 @@ func withParent(editor *table.Editor, link *table.Link, key []byte, parent []val
 }
 
 // moveChildren makes some changes to one table all at once, since they may swap keys, and follows them further.
-func moveChildren(ctx context.Context, data table.Snapshot, editor *table.Editor, l *table.Layout, children []rowops.Change, stands Stands) (table.Snapshot, error) {
+func (f follower) moveChildren(ctx context.Context, data table.Snapshot, editor *table.Editor, l *table.Layout, children []rowops.Change) (table.Snapshot, error) {
 	before := data.At(data.Catalog.Position(l.Name)).Rows
 	err := writeAtOnce(editor, l, children)
 	if err == nil {
 		data, err = editor.Snapshot(ctx)
 	}
 	if err == nil {
-		data, err = Follow(ctx, data, l.ID, children, stands)
+		data, err = f.follow(ctx, data, l.ID, children)
 	}
-	if err == nil {
+	if err == nil && f.audits {
 		err = data.Audit(ctx, l.Name, before, int64(len(children)))
 	}
 	return data, err

@@ -144,7 +144,7 @@ func (r *reading) version(ctx context.Context, rows func(*sheet) tree.Tree) (tab
 	}
 	for i := 0; i < len(r.sheets) && err == nil; i++ {
 		id := r.sheets[i].ID
-		data, err = cascade.Follow(ctx, data, id, written[id].parents, stands)
+		data, err = cascade.FollowUnchecked(ctx, data, id, written[id].parents, stands)
 	}
 	return data, err
 }

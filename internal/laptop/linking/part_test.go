@@ -86,3 +86,11 @@ func TestADeletionThatReachesOutsideAPartIsRefused(t *testing.T) {
 		o.want(o.ana, "site, name", "crews LEFT JOIN visits ON crew = name", "3 both")
 	})
 }
+
+func TestChildrenThatWereLeftOutFollowACorrectedKey(t *testing.T) {
+	t.Parallel()
+	o := newOffice(t, "gila.gpkg", tabletrail.LinkOptions{Only: []string{"sites WHERE basin = 'Gila'"}, Without: []string{"visits"}})
+	o.edit("UPDATE sites SET id = 7 WHERE id = 1")
+	o.share()
+	o.want(o.ben, "site, depth", "visits", "2 0.5, 3 2.0, 7 1.5")
+}
