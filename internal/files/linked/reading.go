@@ -118,16 +118,27 @@ func (r *reading) findBase(ctx context.Context, db *repo.Repo, h Header) (writte
 		return written, err
 	}
 	r.edge = part.EdgeOf(r.base, written)
-	// To the merge, the rows outside a part are then newer work, which no edit of the file can overwrite or orphan unasked.
-	for _, t := range written.Tables() {
-		if t.Rows, err = stored(ctx, db.Env, t.Rows); err != nil {
-			return written, err
+	r.base, err = narrowed(ctx, r.base, written)
+	return written, err
+}
+
+// narrowed returns all the tables with just the rows of a part. To the merge, the others are then newer work, which no edit
+// of the file can overwrite or orphan unasked.
+func narrowed(ctx context.Context, all, part table.Snapshot) (_ table.Snapshot, err error) {
+	for _, t := range Tables(all) {
+		t.Rows = all.Env.Trees.Open(chunk.Hash{})
+		if at := part.Catalog.PositionOf(t.ID); at >= 0 {
+			t = part.At(at)
+			t.Rows, err = stored(ctx, all.Env, t.Rows)
 		}
-		if r.base, err = r.base.With(t); err != nil {
-			return written, err
+		if err == nil {
+			all, err = all.With(t)
+		}
+		if err != nil {
+			return all, err
 		}
 	}
-	return written, nil
+	return all, nil
 }
 
 var errUncommitted = errors.New("it began as changes that were not committed, so only the laptop that made it can take its edits in")

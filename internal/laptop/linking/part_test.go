@@ -94,3 +94,14 @@ func TestChildrenThatWereLeftOutFollowACorrectedKey(t *testing.T) {
 	o.share()
 	o.want(o.ben, "site, depth", "visits", "2 0.5, 3 2.0, 7 1.5")
 }
+
+func TestSwappedKeysDoNotHandOverChildrenThatWereLeftOut(t *testing.T) {
+	t.Parallel()
+	o := newOffice(t, "all.sqlite", tabletrail.LinkOptions{})
+	o.ana.Commit("CREATE TABLE owners (name TEXT PRIMARY KEY, site INTEGER REFERENCES sites); INSERT INTO owners VALUES ('Ito', 1)")
+	o.path += ".gpkg"
+	must.Get(o.ana.DB.Link(o.Context(), o.path, tabletrail.LinkOptions{Without: []string{"owners"}}))
+	o.edit("UPDATE sites SET id = id + 10 WHERE id < 3; UPDATE sites SET id = 13 - id WHERE id > 10")
+	o.wantClash("tangle sites [1]", "ours")
+	o.want(o.ana, "owners.name, sites.name", "owners JOIN sites ON id = site", "Ito weir")
+}
