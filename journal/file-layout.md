@@ -4,11 +4,25 @@
 
 ## An export of all is a linked file that nobody refreshes
 
-The page seals and the triggers that noted moved keys are gone. I expected to delete the import by labels too. It stays, for the files of 0.4.0 and for `--reveal`, whose cells are not the stored ones. The trigger that scatters a plain file's keys stays as well. Scripts write `INSERT INTO samples VALUES (…)`, so that file can have no `fid`, and its key must remain the rowid.
+The triggers that noted moved keys are gone. I expected to delete the import by labels too. It stays, for the files of 0.4.0 and for `--reveal`, whose cells are not the stored ones. The trigger that scatters a plain file's keys stays as well. Scripts write `INSERT INTO samples VALUES (…)`, so that file can have no `fid`, and its key must remain the rowid.
 
 The old tests found a wrong value in the new log at once. It took a row that was deleted and typed again for the same row, so Ben's note on the weir landed on the ford. That rule dated from before rows had marks.
 
-The change has costs. An untouched table is compared, where its seal used to be hashed, so one edit among 2.1 million rows takes 3.2 s to import and took 0.2 s. Edited rows are held in memory: a million take about 25 s of CPU and 1.1 GB, and took 6 s and 150 MB. SQLite can't drop a column that the triggers name. One table can't be exported into such a file, which has one base.
+The change has costs. SQLite can't drop a column that the triggers name. One table can't be exported into such a file, which has one base.
+
+## The speed of imports
+
+At first an import compared every row, and held each edited one in memory. These are seconds of CPU and peak memory for `import --all` of 100,000 sites and 2 million samples, on a busy machine.
+
+| edits | labelled file | log, at first | now |
+| --- | --- | --- | --- |
+| one site | 0.36 s | 2.6 s | 0.25 s |
+| one sample | 3.8 s | 3.0 s | 0.28 s |
+| a million samples | 7.1 s, 197 MB | 29 s, 1,171 MB | 14 to 15 s, 240 MB |
+
+The first two gain from a sum of each page of rows, so that only changed pages are compared. The labelled file had one for each table. Trusting the log would be quicker still, but would miss an edit that was made with the triggers off. A file that has been refreshed, vacuumed or converted is still compared whole.
+
+The third gains from writing plain edits straight into the tree. My first version left a row's earlier edits there when a later one changed its key. A short log and a long one then gave it different IDs, although one grows into the other. Deleted and moved rows are still held in memory. Of the time that remains, a quarter replays the log, a sixth compares the table, and a third finds the differences between trees, which the counts and the merge each do again.
 
 ## A part is a pure function of a commit
 

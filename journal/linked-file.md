@@ -39,7 +39,7 @@ A script reads 5, a refresh writes Ben's 7, and the script writes 6. The log is 
 
 So the file keeps a hash of each cell, row and key that a refresh replaced. An edit there has an unknown base, and the merge asks unless the sides agree. That covers a data frame which lacks a new row or still has a deleted one, and a child that is added under a key which has passed to another parent.
 
-The price is a needless question when somebody knowingly corrects a colleague's recent correction. It is asked once for a cell, and `--reloaded` clears the record. Edits of new rows and of other cells pass. The record lasts 30 days, since otherwise every cell that was ever corrected would ask. A data frame that is kept for longer is not covered.
+The price is a needless question when somebody knowingly corrects a colleague's correction. It is asked once for a cell, and `--reloaded` clears the record. Edits of new rows and of other cells pass. The record at first lasted 30 days, to spare questions, but a data frame that was kept for longer then won unasked. Now it has no clock. It takes 8 bytes for each cell that was ever replaced and each key that came or went, and at most twice that before it is merged. A copy without edits drops it, since no program has read that, and a hash of a small key would tell a contractor which row had left.
 
 ## Wrong guesses
 

@@ -25,8 +25,8 @@ A copy of the file can go anywhere, and import --all takes its edits in on any l
 
 Without a FILE, it lists the linked files. With one that is linked already, it refreshes that.
 
-A program may write what it read before a refresh. So for 30 days, an edit of a value that a refresh has replaced is
-a conflict row. --reloaded ends that early: give it when every program has been closed, or will read the file again.`,
+A program may write what it read before a refresh. So an edit of a value that a refresh has replaced is
+a conflict row. --reloaded ends that: give it when every program has been closed, or will read the file again.`,
 		Example: `  tabletrail link survey.gpkg
   tabletrail link gila.gpkg --only "sites WHERE watershed = 'Gila'" --without owners
   tabletrail link survey.gpkg --copy for-ben.gpkg

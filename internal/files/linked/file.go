@@ -33,8 +33,6 @@ type File struct {
 	objects objects
 	// bytes, if they are set, have all that conn reads.
 	bytes io.ReaderAt
-	// hasEditor says that another program had the file open with a write-ahead log, as QGIS has while it edits.
-	hasEditor bool
 }
 
 // ErrMissing means that there is no file at a path.
@@ -45,13 +43,12 @@ func Open(ctx context.Context, path string) (*File, error) {
 	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
 		return nil, ErrMissing
 	}
-	_, noLog := os.Stat(path + "-wal")
 	conn, err := sqlitefile.Connect(ctx, path)
 	if err != nil {
 		return nil, plain(err)
 	}
 	conn.SetInterrupt(ctx)
-	f := &File{conn: conn, hasEditor: noLog == nil}
+	f := &File{conn: conn}
 	err = conn.Exec(fmt.Sprintf(`PRAGMA busy_timeout = %d; PRAGMA foreign_keys = OFF; PRAGMA secure_delete = ON; PRAGMA legacy_alter_table = ON;
 		PRAGMA cache_size = -65536; BEGIN; SELECT count(*) FROM sqlite_schema`, patience.Milliseconds()))
 	if err == nil {
@@ -136,9 +133,31 @@ func (h *Header) install(conn *sqlite3.Conn, whole sqlitefile.Whole, tables []ta
 }
 
 // CopyTo writes the file, with all that a log beside it holds, to a path that is empty or missing.
-func (f *File) CopyTo(path string) error {
+// No program has read the copy, so it needn't know what refreshes have replaced, unless it has edits already.
+func (f *File) CopyTo(ctx context.Context, path string) error {
 	if err := f.conn.Exec("COMMIT"); err != nil {
 		return plain(err)
 	}
-	return plain(sqlitefile.Run(f.conn, "VACUUM INTO ?", value.Text(path)))
+	if err := sqlitefile.Run(f.conn, "VACUUM INTO ?", value.Text(path)); err != nil {
+		return plain(err)
+	}
+	copied, err := Open(ctx, path)
+	if err != nil {
+		return err
+	}
+	defer copied.Close()
+	if isEdited, err := copied.mayBeEdited(); isEdited || err != nil {
+		return plain(err)
+	}
+	return plain(errors.Join(copied.forgetAll(), copied.conn.Exec("COMMIT")))
+}
+
+// mayBeEdited reports whether the log has an entry, or some table is not logged.
+func (f *File) mayBeEdited() (bool, error) {
+	triggers, err := f.number("SELECT count(*) FROM sqlite_schema WHERE type = 'trigger' AND name GLOB '" + logTable + "_*'")
+	if !f.objects.hasLog() || triggers != int64(len(events)*len(f.Tables)) {
+		return true, err
+	}
+	isEdited, err := f.number("SELECT EXISTS (SELECT 1 FROM " + logTable + ")")
+	return isEdited != 0, err
 }

@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/ncruces/go-sqlite3"
 
@@ -177,7 +175,10 @@ func (r *refresher) write(ctx context.Context) error {
 	if err := r.withViews(ctx, jobs); err != nil {
 		return err
 	}
-	if err := errors.Join(r.forgetOld(), r.next.seal(r.conn, Tables(r.target))); err != nil {
+	if r.Reloaded {
+		err = r.forgetAll()
+	}
+	if err := errors.Join(err, r.next.seal(r.conn, Tables(r.target))); err != nil {
 		return err
 	}
 	return r.conn.Exec("COMMIT")
@@ -295,7 +296,7 @@ func (r *refresher) noteReplaced(ctx context.Context, j job) error {
 	if err != nil {
 		return err
 	}
-	return remember(r.conn, j.to.ID, spots)
+	return r.remember(j.to.ID, spots)
 }
 
 // keepWaiting begins the new log with the rows that can't be read. The job must leave them alone.
@@ -331,15 +332,4 @@ func (r *refresher) keepWaiting(j job) error {
 		}
 	}
 	return nil
-}
-
-// forgetOld drops the spots that no program can still have in mind.
-func (r *refresher) forgetOld() error {
-	switch {
-	case r.Reloaded:
-		return r.conn.Exec("DELETE FROM " + replacedTable)
-	case r.hasEditor:
-		return nil
-	}
-	return r.conn.Exec(fmt.Sprint("DELETE FROM ", replacedTable, " WHERE at < ", time.Now().Add(-memory).Unix()))
 }

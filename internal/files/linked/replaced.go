@@ -5,9 +5,10 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/fnv"
+	"maps"
 	"slices"
-	"time"
 
 	"github.com/ncruces/go-sqlite3"
 
@@ -24,9 +25,7 @@ import (
 const (
 	replacedTable  = "trail_replaced"
 	replacedIndex  = replacedTable + "_tables"
-	createReplaced = "CREATE TABLE IF NOT EXISTS " + replacedTable + " (at INTEGER, tbl TEXT, spots BLOB)"
-	// memory is how long a spot is remembered once no editor has the file open.
-	memory = 30 * 24 * time.Hour
+	createReplaced = "CREATE TABLE IF NOT EXISTS " + replacedTable + " (merged INTEGER, tbl TEXT, spots BLOB)"
 	// mostSpots is how many go in one row.
 	mostSpots = 1 << 16
 )
@@ -107,24 +106,51 @@ func packSpots(spots []spot) value.Value {
 	return value.Blob(packed)
 }
 
-func remember(conn *sqlite3.Conn, id table.ID, spots []spot) error {
+// remember adds to a table's spots. Now and then it merges them, so that a cell which keeps changing has just one.
+func (f *File) remember(id table.ID, spots []spot) error {
+	if len(spots) == 0 {
+		return nil
+	}
+	if err := f.writeSpots(id, spots, false); err != nil {
+		return err
+	}
+	const mostRows = 1000
+	own := " FROM " + replacedTable + " WHERE tbl = " + value.Text(string(id)).String()
+	isDue, err := f.number(fmt.Sprint("SELECT sum(iif(merged, -1, 1) * length(spots)) > 0 OR sum(NOT merged) > ", mostRows, own))
+	if isDue == 0 || err != nil {
+		return err
+	}
+	all, err := f.recall(id)
+	if err == nil {
+		err = f.conn.Exec("DELETE" + own)
+	}
+	if err != nil {
+		return err
+	}
+	return f.writeSpots(id, setOf(all), true)
+}
+
+func (f *File) writeSpots(id table.ID, spots []spot, areMerged bool) error {
+	sql := fmt.Sprintf("INSERT INTO %s (merged, tbl, spots) VALUES (%t, ?, ?)", replacedTable, areMerged)
 	for some := range slices.Chunk(spots, mostSpots) {
-		err := sqlitefile.Run(conn, "INSERT INTO "+replacedTable+" (at, tbl, spots) VALUES (?, ?, ?)",
-			value.Int(time.Now().Unix()), value.Text(string(id)), packSpots(some))
-		if err != nil {
+		if err := sqlitefile.Run(f.conn, sql, value.Text(string(id)), packSpots(some)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+func (f *File) forgetAll() error {
+	return f.conn.Exec(createReplaced + "; DELETE FROM " + replacedTable)
+}
+
 // recall returns a table's spots, by the row that has them.
-func (s *sheet) recall() (map[int64][]spot, error) {
+func (f *File) recall(id table.ID) (map[int64][]spot, error) {
 	all := map[int64][]spot{}
-	if s.file.objects.table(replacedTable) == nil {
-		return all, nil
+	if columns, err := columnsOf(f.conn, replacedTable); columns == nil {
+		return all, err
 	}
-	return all, sqlitefile.Each(s.file.conn, "SELECT _rowid_, spots FROM "+replacedTable+" WHERE tbl = "+value.Text(string(s.ID)).String(), func(stmt *sqlite3.Stmt) error {
+	return all, sqlitefile.Each(f.conn, "SELECT _rowid_, spots FROM "+replacedTable+" WHERE tbl = "+value.Text(string(id)).String(), func(stmt *sqlite3.Stmt) error {
 		var spots []spot
 		for packed := stmt.ColumnRawBlob(1); len(packed) >= 8; packed = packed[8:] {
 			spots = append(spots, spot(binary.LittleEndian.Uint64(packed)))
@@ -147,7 +173,7 @@ func (s *sheet) forgetEdited(ctx context.Context) error {
 		edited = append(edited, spotOf(c.Key, keyFreed))
 	}
 	slices.Sort(edited)
-	all, err := s.recall()
+	all, err := s.file.recall(s.ID)
 	for id, spots := range all {
 		if left := slices.DeleteFunc(spots, spotSet(edited).has); len(left) < len(spots) && err == nil {
 			err = sqlitefile.Run(s.file.conn, "UPDATE "+replacedTable+" SET spots = ? WHERE _rowid_ = ?", packSpots(left), value.Int(id))
@@ -158,6 +184,14 @@ func (s *sheet) forgetEdited(ctx context.Context) error {
 
 // A spotSet is in order.
 type spotSet []spot
+
+func setOf(all map[int64][]spot) (set spotSet) {
+	for _, row := range slices.Sorted(maps.Keys(all)) {
+		set = append(set, all[row]...)
+	}
+	slices.Sort(set)
+	return slices.Compact(set)
+}
 
 func (set spotSet) has(s spot) bool {
 	_, found := slices.BinarySearch(set, s)
@@ -179,14 +213,13 @@ type doubter struct {
 func (r *reading) newDoubter() (doubter, error) {
 	d := doubter{reading: r, spots: map[table.ID]spotSet{}, links: r.base.Catalog.Links()}
 	for _, s := range r.sheets {
-		all, err := s.recall()
+		all, err := s.file.recall(s.ID)
 		if err != nil {
 			return d, err
 		}
-		for _, spots := range all {
-			d.spots[s.ID] = append(d.spots[s.ID], spots...)
+		if len(all) > 0 {
+			d.spots[s.ID] = setOf(all)
 		}
-		slices.Sort(d.spots[s.ID])
 	}
 	return d, nil
 }

@@ -124,7 +124,10 @@ func (ls Links) Copy(ctx context.Context, name, to string) error {
 	if err != nil {
 		return err
 	}
-	if err := ls.with(ctx, path, func(f *linked.File) error { return writeNew(to, f.CopyTo) }); err != nil {
+	err = ls.with(ctx, path, func(f *linked.File) error {
+		return writeNew(to, func(draft string) error { return f.CopyTo(ctx, draft) })
+	})
+	if err != nil {
 		return fmt.Errorf("can't copy %s to %s: %w", name, to, err)
 	}
 	return nil

@@ -2,6 +2,7 @@ package linking_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/ncruces/go-sqlite3"
@@ -90,17 +91,36 @@ func TestACellIsAskedAboutOnce(t *testing.T) {
 	})
 }
 
-func TestReplacedValuesAreForgottenOnlyWithoutAnEditor(t *testing.T) {
+func TestReplacedValuesAreRememberedOnceEach(t *testing.T) {
 	inBoth(t, func(o *office) {
 		o.ana.Commit("UPDATE sites SET basin = 'Verde'")
 		editor := must.Get(sqlite3.Open(o.path))
-		must.Do(editor.Exec("PRAGMA journal_mode = WAL; UPDATE trail_replaced SET at = at - 31 * 86400"))
-		o.ana.Commit("DELETE FROM notes")
+		must.Do(editor.Exec("PRAGMA journal_mode = WAL; SELECT count(*) FROM sites"))
+		for range 10 {
+			o.ana.Commit("UPDATE sites SET name = name || '!'")
+		}
+		o.wantInFile("SELECT sum(length(spots)) / 8 BETWEEN 6 AND 12 FROM trail_replaced", "1")
 		must.Do(editor.Exec("UPDATE sites SET basin = 'Agua' WHERE id = 1"))
 		must.Do(editor.Close())
 		o.wantClash("cell sites [1] basin", "theirs")
-		o.edit("UPDATE sites SET basin = 'Agua'")
-		o.share()
-		o.want(o.ben, "basin", "sites", "Agua, Agua, Agua")
+	})
+}
+
+func TestACopyKnowsWhatWasReplacedOnlyIfItHasEdits(t *testing.T) {
+	inBoth(t, func(o *office) {
+		o.ana.Commit("UPDATE sites SET basin = 'Verde'")
+		for i, c := range []struct{ script, rows string }{
+			{"SELECT 1", "0"},
+			{rewrite("notes", "SELECT * FROM notes"), "1"},
+			{"UPDATE sites SET basin = 'Agua'", "1"},
+		} {
+			o.edit(c.script)
+			to := fmt.Sprint(o.path, i)
+			must.Do(o.ana.DB.CopyLink(o.Context(), o.path, to))
+			if got := ask(to, "SELECT count(*) FROM trail_replaced"); got != c.rows {
+				o.Fatalf("after %s, the copy has %s rows of replaced places", c.script, got)
+			}
+			must.Get(o.ana.DB.Link(o.Context(), o.path, tabletrail.LinkOptions{}))
+		}
 	})
 }
