@@ -34,7 +34,8 @@ func SumPages(ctx context.Context, path string, data table.Snapshot) error {
 	err = f.conn.Exec("CREATE TABLE " + pagesTable + " (tbl TEXT, sums BLOB)")
 	for _, t := range Tables(data) {
 		var sums []byte
-		if o := f.objects.table(t.Name); err == nil {
+		if err == nil {
+			o := f.objects.table(t.Name)
 			sumOf := f.summer(t.ID, o)
 			err = sqlitefile.EachLeaf(bytes, o.page, func(leaf sqlitefile.Leaf) {
 				if leaf.IsWhole() {

@@ -128,7 +128,8 @@ func varint(bytes []byte) (n int64) {
 		if i == longestVarint-1 {
 			return n<<8 | int64(b)
 		}
-		if n = n<<7 | int64(b&0x7f); b < 0x80 {
+		n = n<<7 | int64(b&0x7f)
+		if b < 0x80 {
 			break
 		}
 	}
