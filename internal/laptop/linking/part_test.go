@@ -35,19 +35,20 @@ func TestAPartHasNoTraceOfTheRest(t *testing.T) {
 	inBothParts(t, func(o *office) {
 		o.wantNoTrace("ford", "Salt", "2026-03-03", "wet")
 		o.ben.Exec(`CREATE VIEW tagged AS SELECT uuid(), name FROM sites; CREATE VIEW above AS SELECT * FROM tagged;
-			CREATE VIEW said AS SELECT message FROM trail_log; CREATE TABLE wages (name TEXT); INSERT INTO wages VALUES ('Zoe');
+			CREATE VIEW said AS SELECT message FROM trail_log; CREATE TABLE wages (name TEXT); INSERT INTO wages VALUES ('Zoe Whitlock');
+			UPDATE notes SET note = 'waterlogged' WHERE note = 'wet';
 			WITH RECURSIVE s(n) AS (SELECT 10 UNION ALL SELECT n + 1 FROM s WHERE n < 900)
 			INSERT INTO sites (id, name, basin) SELECT n, iif(n % 3, 'leaves', 'stays') || n || hex(zeroblob(n % 7 * 400)), 'Gila' FROM s`)
-		o.edit("UPDATE sites SET name = 'mire' WHERE id = 2")
+		o.edit("UPDATE sites SET name = 'quagmire' WHERE id = 2")
 		o.share()
 		o.wantInFile("SELECT name FROM deep", "weir")
 		o.ben.Exec("UPDATE sites SET basin = 'Salt' WHERE id = 2 OR name LIKE 'leaves%'")
 		o.share()
-		o.wantNoTrace("ford", "Salt", "Zoe", "marsh", "mire", "2026-03-02", "leaves")
+		o.wantNoTrace("ford", "Salt", "Zoe Whitlock", "waterlogged", "marsh", "quagmire", "2026-03-02", "leaves")
 		o.ben.Exec("ALTER TABLE notes RENAME TO remarks; ALTER TABLE sites RENAME basin TO river; UPDATE sites SET river = NULL WHERE id > 1")
 		o.share()
 		o.wantInFile("SELECT name, river FROM sites", "weir Gila")
-		o.wantNoTrace("ford", "wet", "stays")
+		o.wantNoTrace("ford", "waterlogged", "stays")
 	})
 }
 
