@@ -122,16 +122,16 @@ func appendColumns(dst wire.Writer, chunks []Chunk) []byte {
 	var others wire.Writer
 	var refs refWriter
 	var commits commitWriter
+	places := map[chunk.Hash]int{} // of the commits
 	for i, p := range pieces {
 		sorts = append(sorts, int64(p.sort))
 		refs.add(i, &p)
 		switch p.sort {
 		case sortOther:
-			others = append(others, byte(p.kind))
-			others.Count(len(p.payload))
-			others.Raw(p.payload)
+			appendOther(&others, pieces[:i+1], places)
 		case sortCommit:
 			commits.add(p.kind, p.payload)
+			places[p.Hash] = i
 		}
 	}
 	var w column.Writer
@@ -206,9 +206,7 @@ func (b *rebuilder) next() {
 	var o outline
 	switch sort {
 	case sortOther:
-		copy(data, b.others.Raw(1))
-		data = append(data, b.others.Raw(b.others.Count())...)
-		b.r.Require(b.others.OK())
+		data = b.appendOther(data)
 	case sortCommit:
 		data = b.commits.appendPayload(data)
 	case sortInner:

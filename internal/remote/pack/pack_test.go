@@ -210,6 +210,27 @@ func correctedTexts(t testing.TB, r *rand.Rand, rows, length int) []Chunk {
 	return treeOf(t, entries)
 }
 
+func TestARecordNamesCommitsOfItsPackInAFewBytes(t *testing.T) {
+	chunks := randomHistory(t, rand.New(rand.NewPCG(1, 3)))
+	record := chunk.AppendHeader(nil, chunk.KindRecord, chunk.Hash{})
+	commits := 0
+	for _, c := range chunks {
+		if chunk.Kind(c.Data[0]).IsCommit() {
+			record = append(append(record, "main"[:commits%3]...), c.Hash[:]...)
+			commits++
+		}
+	}
+	without := must.Get(Encode(chunks))
+	chunks = append(chunks, named(record))
+	data := must.Get(Encode(chunks))
+	if !sameChunks(must.Get(Decode(data, Max, "the pack")), chunks) {
+		t.Error("the record came back changed")
+	}
+	if added := len(data) - len(without); added > commits*chunk.HashSize/2 {
+		t.Errorf("naming %d commits took %d bytes", commits, added)
+	}
+}
+
 func TestATextThatIsCorrectedIsWrittenOnce(t *testing.T) {
 	const rows, length = 100, 500
 	chunks := correctedTexts(t, rand.New(rand.NewPCG(1, 0)), rows, length)
