@@ -106,6 +106,11 @@ func TestOneOldTableIsReadWithoutBuildingTheOthers(t *testing.T) {
 	}
 	file := filepath.Join(t.TempDir(), "sites.csv")
 	must(db.Export(t.Context(), "sites", file, tabletrail.ExportOptions{At: "HEAD~1"}))
+	var printed bytes.Buffer
+	must(db.ExportQueryTo(t.Context(), "SELECT name FROM sites WHERE id = 1", &printed, tabletrail.ExportOptions{At: "HEAD~1"}))
+	if printed.String() != "name\nWeir\n" {
+		t.Errorf("the query's export is %q", &printed)
+	}
 	if grown := bytesUnder(dir) - before; grown > 100_000 {
 		t.Errorf("the folder grew by %d bytes", grown)
 	}

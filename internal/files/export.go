@@ -86,7 +86,7 @@ type exporter struct {
 	repo   *repo.Repo
 	format Format
 	branch string
-	// version is what is exported. data has all its tables, unless the export is of one table at a revision.
+	// version is what is exported. data has all its tables, if build finds that they are needed.
 	version *history.Version
 	data    table.Snapshot
 	// isCommitted says that all of data is.
@@ -183,12 +183,16 @@ func (e *exporter) begin(ctx context.Context, name string) error {
 
 // build builds the tables that the export may draw on, and returns their record.
 func (e *exporter) build(ctx context.Context, w *repo.Work, commit *history.Commit, name string) (_ *origin.Record, err error) {
-	if e.At != "" && !e.All && e.Query == "" && e.viewNamed(name) < 0 {
+	switch {
+	case e.At == "" || e.All:
+	case e.Query == "" && e.viewNamed(name) < 0:
 		t, err := e.version.Named(ctx, name)
 		if err != nil {
 			return nil, err
 		}
-		return origin.NewTableExport(commit, t), nil
+		return origin.NewPartialExport(commit, t), nil
+	case e.Passing: // the query builds what it reads, and its result never comes back
+		return origin.NewPartialExport(commit), nil
 	}
 	if e.data, err = w.DataAt(ctx, e.At); err != nil {
 		return nil, err
@@ -222,7 +226,7 @@ func (e *exporter) withTables(ctx context.Context, name string, then func() erro
 	case e.Query != "":
 		return e.withResult(ctx, cmp.Or(name, "query"), e.Query, use)
 	case view >= 0:
-		return e.withView(ctx, e.data.Catalog.Views[view].Name, use)
+		return e.withView(ctx, e.version.Catalog.Views[view].Name, use)
 	}
 	t, err := e.version.Named(ctx, name)
 	if err != nil {

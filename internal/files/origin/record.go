@@ -105,10 +105,12 @@ func NewExport(ctx context.Context, w *repo.Work, c *history.Commit, data table.
 	return r, nil
 }
 
-// NewTableExport describes one of a commit's tables.
-func NewTableExport(c *history.Commit, t table.Table) *Record {
+// NewPartialExport describes some of a commit's tables.
+func NewPartialExport(c *history.Commit, tables ...table.Table) *Record {
 	r := newExport(c, c.Catalog)
-	r.Parts = []Part{{Table: t.Name, Rows: t.Rows.Root(), Committed: true}}
+	for _, t := range tables {
+		r.Parts = append(r.Parts, Part{Table: t.Name, Rows: t.Rows.Root(), Committed: true})
+	}
 	return r
 }
 
