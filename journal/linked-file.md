@@ -47,6 +47,7 @@ The price is a needless question when somebody knowingly corrects a colleague's 
 - A rewritten table was compared by key alone, so swapped keys passed for edits. The guard of other imports now makes such rows new. Their halves could at first be answered apart, which could leave the weir there twice.
 - One copy's digests made its untouched sibling seem to take those edits back.
 - A second intake listed the first one's births again. The commit then took a corrected key for a new row.
+- Births that come from the log seemed to make the record of an import needless. But a row that gets another key before its first commit loses its ID, so two laptops that took one file doubled it. Keeping the ID would send the replaced key, which may be a person's number. So an intake that adds rows records an import, and the merge holds such twins as it does for any export.
 - Deleting a row that a refresh had brought was in doubt only if the table also gained a key. `REPLACE` gains none, and neither does a cascade. Asking about every such deletion would stop the removal of a crew's duplicate, so a plain `DELETE` still passes.
 - The tables that a part leaves out kept their rows in the merge's base. So a swap of two sites handed over their unseen owners, and a corrected key was refused for orphans that were only outside.
 - A copy of the database's folder shared the files outside it. It took their edits, and left them on a commit that the original lacked.

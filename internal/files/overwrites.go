@@ -215,6 +215,9 @@ func (o *overwriting) mayUndo(change tree.Change) bool {
 }
 
 func (o *overwriting) importsInto(fields history.Fields) bool {
+	if fields.Marks(history.TagLinked, o.layout.ID) { // a file's logged edits are work by hand
+		return false
+	}
 	imports, _ := fields.Imports() // one that can't be read makes it work by hand, which asks more
 	return slices.ContainsFunc(imports, func(i history.Import) bool { return i.Table == o.layout.ID })
 }

@@ -151,7 +151,8 @@ func (n *Metadata) noteTakenBack(commits []*history.Commit) error {
 // discarded, since no commit has that.
 func (w *Work) notesOf(ctx context.Context, open *conflict.Open) (chunk.Hash, error) {
 	notes, err := open.Notes(ctx, w.Data)
-	if err != nil || len(w.Facts.Tagged(history.TagTakenBack)) == 0 && !w.Facts.HasImports() {
+	tookFile := w.Facts.HasImports() || len(w.Facts.Tagged(history.TagLinked)) > 0
+	if err != nil || len(w.Facts.Tagged(history.TagTakenBack)) == 0 && !tookFile {
 		return notes, err
 	}
 	committed, err := w.Repo.Graph.Snapshot(ctx, w.Head)

@@ -8,6 +8,7 @@ import (
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
+	"tabletrail/internal/files/origin"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
@@ -70,6 +71,20 @@ func (s *sheet) field(ctx context.Context, now table.ID) (history.Field, error) 
 		f.Trees = []chunk.Hash{digests.Root()}
 	}
 	return f, err
+}
+
+// withBirths returns some facts with those of a sheet's new rows. now is the table's present ID.
+//
+// Every laptop gives these rows the same IDs, but one that gets another key before its first commit loses its ID.
+// The record of an import then lets a merge find its twin.
+func (s *sheet) withBirths(facts history.Fields, now table.ID) history.Fields {
+	if len(s.births) == 0 {
+		return facts
+	}
+	for _, birth := range s.births {
+		facts = facts.WithStem(birth.Stem())
+	}
+	return facts.With(history.Import{Table: now, ID: origin.NewID(), Export: s.file.Generation, IsCopy: true}.Field())
 }
 
 // stages cuts a log where one intake ended and another began. The last stage is what none has taken, and may be empty.

@@ -94,10 +94,7 @@ func (e *Edits) Take(ctx context.Context, w *repo.Work, source string, who repo.
 		if record, err = s.field(ctx, id); err != nil {
 			return outcome, err
 		}
-		w.Facts = w.Facts.With(record)
-		for _, birth := range s.births {
-			w.Facts = w.Facts.WithStem(birth.Stem())
-		}
+		w.Facts = s.withBirths(w.Facts.With(record), id)
 	}
 	return outcome, nil
 }

@@ -56,6 +56,29 @@ func TestTwoLaptopsImportOneFile(t *testing.T) {
 	})
 }
 
+func TestARowThatOneImporterRenumbersIsNotDoubledUnasked(t *testing.T) {
+	inBoth(t, func(o *office) {
+		o.edit("INSERT INTO visits (site, day, depth) VALUES (1, '2026-06-01', 3)")
+		o.importAll(o.ben, o.copyOf(o.path))
+		o.ben.Exec("UPDATE visits SET day = '2026-06-02' WHERE depth = 3")
+		o.ana.Sync()
+		o.ben.WantHeld(2)
+		o.ana.Sync()
+		o.want(o.ana, "day", "visits WHERE depth = 3", "2026-06-01")
+	})
+}
+
+func TestADiscardedValueOfAFileIsInNoCommit(t *testing.T) {
+	inBoth(t, func(o *office) {
+		away := o.copyOf(o.path)
+		edit(away, "UPDATE sites SET basin = 'a secret' WHERE id = 1")
+		o.ben.Commit("UPDATE sites SET basin = 'Verde' WHERE id = 1")
+		o.importAll(o.ben, away)
+		o.settle(o.ben, "cell sites [1] basin", "ours")
+		o.want(o.ben, "ours, theirs", "trail_resolutions", "Verde (not kept)")
+	})
+}
+
 func TestUnloggedEditsOfACopyAreTakenOnce(t *testing.T) {
 	inBoth(t, func(o *office) {
 		away := o.copyOf(o.path)
