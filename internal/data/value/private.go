@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/base64"
 	"fmt"
+	"regexp"
 	"strings"
 	"unique"
 )
@@ -114,6 +115,11 @@ func (s Sealed) Value() Value {
 
 // LooksSealed reports whether a value starts as a sealed cell does. No plain value of a PRIVATE column may.
 func LooksSealed(v Value) bool { return v.class == ClassText && strings.HasPrefix(v.b, sealedPrefix) }
+
+var quotedSealed = regexp.MustCompile(`['"]` + sealedPrefix + `\w+:\w+:[\w-]+['"]`)
+
+// HideSealed puts one word for each sealed cell that a text has in the quotes of SQL or JSON.
+func HideSealed(text string) string { return quotedSealed.ReplaceAllString(text, "(private)") }
 
 // SealedOf reads a sealed cell.
 func SealedOf(v Value) (s Sealed, ok bool) {

@@ -22,7 +22,7 @@ func (d decision) note() string {
 	if d.text("column_name") != "" && d.Fate == "" {
 		place += " " + d.text("column_name")
 	}
-	return "decided: " + place + ": " + d.Commit.Author + " " + d.outcome()
+	return "decided: " + place + ": " + d.Commit.Author + " " + value.HideSealed(d.outcome())
 }
 
 func (d decision) outcome() string {

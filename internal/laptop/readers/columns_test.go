@@ -48,6 +48,11 @@ func TestSQLComparesNoSealedCellsUnasked(t *testing.T) {
 	o := newOffice(t)
 	o.Carla.Exec("INSERT INTO nests VALUES (2, 'elm', 'SECRET-one', 50); CREATE VIEW owners AS SELECT phone AS p FROM nests")
 	for _, script := range []string{
+		"SELECT 1 FROM nests a, nests b WHERE a.phone IS b.phone",
+		"SELECT a.p IS NOT DISTINCT FROM b.p FROM owners a, owners b",
+		"SELECT (a.id, a.phone) IS (b.id, b.phone) FROM nests a, nests b",
+		"SELECT phone IS coalesce(NULL, lat) FROM nests",
+		"DELETE FROM nests WHERE phone IS NOT (SELECT phone FROM nests WHERE id = 1)",
 		"SELECT DISTINCT phone FROM nests",
 		"SELECT DISTINCT * FROM owners",
 		"SELECT DISTINCT * FROM owners, (VALUES (1))",
@@ -78,6 +83,9 @@ func TestSQLComparesNoSealedCellsUnasked(t *testing.T) {
 		fails(o.Carla, script, "its cells are sealed")
 	}
 	for query, want := range map[string]string{
+		"SELECT count(*) FROM nests WHERE phone IS NULL OR NULL IS lat OR phone ISNULL":            "0",
+		"SELECT count(*) FROM owners WHERE p IS NOT NULL AND p IS DISTINCT FROM (NULL)":            "2",
+		"SELECT count(*) FROM owners a, owners b WHERE reveal(a.p) IS reveal(b.p)":                 "4",
 		"SELECT count(*) FROM (SELECT DISTINCT reveal(phone) FROM nests)":                          "1",
 		"SELECT count(*) FROM (SELECT phone FROM nests UNION ALL SELECT p FROM owners)":            "4",
 		"SELECT count(b.phone) FROM nests a JOIN nests b USING (id)":                               "2",
@@ -106,6 +114,7 @@ func TestAClashIsShownToReadersAndSettledSealed(t *testing.T) {
 	o.ana.Send("UPDATE nests SET phone = 'SECRET-theirs', lat = 52, note = 'OPEN'")
 	must.Get(o.Carla.DB.Review(t.Context(), tabletrail.ReviewOptions{}))
 	o.Carla.Exec("UPDATE trail_conflicts SET take = 'ours' WHERE reveal(ours) = reveal(theirs)")
+	o.Carla.WantAnswer("SELECT count(*) FROM trail_conflicts WHERE base IS NOT ours", "1")
 	var sides []string
 	for c, err := range must.Get(o.Carla.DB.State()).Conflicts(t.Context()) {
 		must.Do(err)
@@ -118,6 +127,20 @@ func TestAClashIsShownToReadersAndSettledSealed(t *testing.T) {
 	o.Carla.WantAnswer(phones, "SECRET-settled")
 	o.ana.Lands("")
 	o.wantNothingPlain("OPEN")
+}
+
+func TestNewsOfADecisionHasNoPrivateCell(t *testing.T) {
+	o := newOffice(t)
+	o.ana.Lands("INSERT INTO nests (id, phone) VALUES (2, 'SECRET-two')")
+	o.Carla.Lands("")
+	o.Carla.Lands("UPDATE nests SET phone = 'SECRET-ours'; DELETE FROM nests WHERE id = 2")
+	o.ana.Send("UPDATE nests SET phone = 'SECRET-theirs'")
+	must.Get(o.Carla.DB.Review(t.Context(), tabletrail.ReviewOptions{}))
+	o.Carla.Lands("UPDATE trail_conflicts SET take = 'base'")
+	told := fmt.Sprint(o.ana.Send("").News)
+	if !strings.Contains(told, "chose (private); yours was (private)") || !strings.Contains(told, `"phone":(private)`) || strings.Contains(told, "sealed:") {
+		t.Error(told)
+	}
 }
 
 // shownTo returns a phone as a row, blame and a diff have it, and how many rows a search for it finds.

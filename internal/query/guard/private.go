@@ -15,7 +15,7 @@ import (
 )
 
 // A private cell is random text to SQLite, so lat + 1 would be 1 and phone = '0123' never true. It may be shown, copied,
-// counted, and compared by IS with NULL or another such cell. All else needs reveal.
+// counted, and compared by IS with NULL. All else needs reveal.
 
 // sealedOperands refuses an expression that would take a sealed cell for its value.
 func (p *guarding) sealedOperands(e *syntax.Expr, scope *syntax.Scope) {
@@ -47,8 +47,10 @@ func (p *guarding) needsNoValue(e *syntax.Expr, scope *syntax.Scope) bool {
 		name := table.Fold(e.Name())
 		return name == "reveal" || name == "typeof" || name == "count" && !e.Call.Distinct || strings.HasPrefix(name, "trail_")
 	}
-	hasValue := func(o origin) bool { return !o.isNull && !o.isSealed() }
-	return slices.Contains([]string{"IS", "IS NOT", "ISNULL", "NOTNULL"}, e.Op) && !slices.ContainsFunc(p.origins(e.Args, scope), hasValue)
+	if e.Op == "IS" || e.Op == "IS NOT" {
+		return slices.ContainsFunc(p.origins(e.Args, scope), func(o origin) bool { return o.isNull })
+	}
+	return e.Op == "ISNULL" || e.Op == "NOTNULL"
 }
 
 // sealedClauses refuses to filter, group, sort or tell rows apart by a sealed cell.
