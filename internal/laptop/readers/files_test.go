@@ -77,6 +77,22 @@ func TestALinkedFileKeepsNoTypedValue(t *testing.T) {
 	o.Carla.WantAnswer(phones, "SECRET-typed SECRET-added")
 }
 
+func TestALinkedCopyFromBeforeAColumnWasPrivateLeavesNoPlainValue(t *testing.T) {
+	o := newOffice(t)
+	path := filepath.Join(t.TempDir(), "survey.sqlite")
+	tablet := filepath.Join(t.TempDir(), "tablet.sqlite")
+	must.Get(o.ana.DB.Link(t.Context(), path, tabletrail.LinkOptions{}))
+	must.Do(o.ana.DB.CopyLink(t.Context(), path, tablet))
+	o.Carla.Lands("ALTER TABLE nests ALTER COLUMN note TYPE PRIVATE(office)")
+	o.ana.Lands("")
+	editSQLite(tablet, "INSERT INTO nests (id, note) VALUES (2, 'SECRET-copy')")
+	must.Get(o.ana.DB.ImportAll(t.Context(), tablet, tabletrail.ImportOptions{}))
+	o.ana.Lands(apitest.Note("OPEN"))
+	o.wantNothingPlain("OPEN")
+	o.Carla.Lands("")
+	o.Carla.WantAnswer("SELECT reveal(note) FROM nests WHERE id = 2", "SECRET-copy")
+}
+
 func TestASealedExportIsTypedOver(t *testing.T) {
 	o := newOffice(t)
 	path := filepath.Join(t.TempDir(), "nests.csv")
