@@ -135,7 +135,7 @@ type JoinOptions struct {
 // Join clones the survey of an invitation into dir, and opens it. The copy signs commits with the person's name. Their key is
 // kept in this user's own settings folder. If it is cut short, the same call goes on from where it was. If dir holds a copy
 // already, Join is Accept. It writes nothing to the host: the invitation is used up when the person's first work lands.
-// The error may wrap ErrUsedInvitation or ErrRevokedInvitation.
+// The error may wrap ErrUsedInvitation or ErrRevokedInvitation. A used spare still gives a copy that reads, but admits no laptop.
 func Join(ctx context.Context, inv Invitation, dir string, o JoinOptions) (*DB, error) {
 	if db, err := opened(repo.Open(dir, repoOptions())); err == nil {
 		if err := db.Accept(ctx, inv); err != nil {

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"github.com/spf13/cobra"
-	"slices"
 
 	"tabletrail"
 )
@@ -31,17 +30,13 @@ An invitation admits one laptop: the first whose work lands with it.`,
 				return err
 			}
 			a.tellWhatLandedWrongly(db)
-			remotes, _ := db.Remotes() // they only choose a note
-			isEncrypted := slices.ContainsFunc(remotes, func(r tabletrail.Remote) bool { return r.Encrypted })
 			_ = db.Remember() // the page then just doesn't offer it
 			if err := db.Close(); err != nil {
 				return err
 			}
 			result := map[string]string{"folder": dir, "name": inv.Name, "email": inv.Email}
-			if inv.Spare && isEncrypted {
-				a.tell("A spare lets only one laptop read an encrypted host. Sync, and then make a new one with 'tabletrail readers add --spare'.")
-			}
 			if inv.Spare {
+				a.tell("A spare admits only its first laptop. A later one reads, and needs an invitation or 'tabletrail members reclaim' to write.")
 				return a.report(result, "joined as %s, in %s. Put the spare back in its safe place, since it still holds the keys of private columns", inv.Name, dir)
 			}
 			return a.report(result, "joined as %s, in %s. You can delete the invitation now", inv.Name, dir)

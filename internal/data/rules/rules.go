@@ -51,6 +51,8 @@ type Rules struct {
 	// NamesProved says that work waits unless a key of its author's made it. Members lists the keys.
 	NamesProved bool
 	Members     members.Roster
+	// Rows has the text of all the table's rows, those of the readers too, if the rules were read from a snapshot.
+	Rows map[string]string
 	// Waived says that no rule applies, not even one that has held the work before.
 	Waived bool
 

@@ -40,6 +40,7 @@ func Of(data table.Snapshot) (Rules, error) {
 	r.Members = members.RosterOf(data)
 	r.catalog = data.Catalog
 	set, err := Stored(data)
+	r.Rows = set
 	for name, text := range set {
 		_ = r.parse(name, text) // Prepare keeps this release from committing such a row
 	}

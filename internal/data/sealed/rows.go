@@ -37,7 +37,7 @@ func Read(data table.Snapshot) (*Groups, error) {
 	}
 	all := &Groups{byName: map[string]*Group{}}
 	for _, name := range slices.Sorted(maps.Keys(rows)) {
-		if group, kind, ok := splitName(name); ok && strings.HasSuffix(name, "/"+idOf([]byte(rows[name]))) {
+		if group, kind, ok := splitName(name); ok && isNamedFor(name, rows[name]) {
 			all.Make(group).readRow(kind, rows[name])
 		}
 	}
@@ -50,6 +50,18 @@ func Read(data table.Snapshot) (*Groups, error) {
 	}
 	return all, nil
 }
+
+// Spares returns those of all the groups that are stored with some rules, even the revoked ones.
+func Spares(inForce rules.Rules) (spares []Holder) {
+	for name, text := range inForce.Rows {
+		if _, kind, ok := splitName(name); ok && kind == spareRow && isNamedFor(name, text) {
+			spares = appendRead(spares, text)
+		}
+	}
+	return spares
+}
+
+func isNamedFor(name, text string) bool { return strings.HasSuffix(name, "/"+idOf([]byte(text))) }
 
 // HasGroups reports whether Read would find any.
 func HasGroups(data table.Snapshot) (bool, error) {

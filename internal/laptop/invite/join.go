@@ -95,7 +95,7 @@ func requireFirstCommit(r *repo.Repo, inv Invitation, carrier string) error {
 
 // keepPass has an invitation vouch for this laptop's key, and keeps that for the person's first commit. If names are
 // proved, it refuses one that the survey is known to have no use for. A laptop that has not just fetched may be wrong to
-// think that it is admitted.
+// think that it is admitted. A spare that another laptop has used vouches for no key, and only opens the host as it is now.
 func keepPass(ctx context.Context, r *repo.Repo, inv Invitation, hasFetched bool) error {
 	if inv.Pass == "" {
 		return crypt.Keep(r, inv.invited())
@@ -110,13 +110,14 @@ func keepPass(ctx context.Context, r *repo.Repo, inv Invitation, hasFetched bool
 	}
 	row := members.Join(pass, inv.author(), key)
 	isAdmitted, err := checkJoin(ctx, r, row)
-	if err == nil {
+	onlyReads := inv.Spare && errors.Is(err, members.ErrUsedInvitation)
+	if err == nil || onlyReads {
 		err = crypt.Keep(r, inv.invited())
 	}
-	if err == nil && isAdmitted && hasFetched {
+	if err == nil && (isAdmitted || onlyReads) && hasFetched {
 		err = crypt.DropPass(r, inv.Pass)
 	}
-	if err != nil {
+	if err != nil || onlyReads {
 		return err
 	}
 	return r.ChangeMetadata(func(n *repo.Metadata) error { return n.KeepInvitation(row, isAdmitted) })

@@ -353,3 +353,46 @@ func TestASpareFromBeforeTheFirstSyncOpensTheHost(t *testing.T) {
 		return tabletrail.Join(t.Context(), must.Get(tabletrail.ReadInvitation(spare)), dir, tabletrail.JoinOptions{From: host})
 	}))
 }
+
+func TestAUsedSpareOpensTheHostUntilItIsRevoked(t *testing.T) {
+	g := apitest.NewEncryptedGuild(t, twoCurators)
+	dev := g.Member(devName)
+	ordinary := g.Invite(benName)
+	must.Get(g.TryJoin(ordinary)).Lands(apitest.Note("ben"))
+	g.Member(apitest.MalloryName)
+	g.Carla.Lands("")
+	path := filepath.Join(t.TempDir(), "safe")
+	must.Get(g.Carla.DB.AddReader(t.Context(), "office", "carla@example.org", path))
+	g.Carla.Lands("CREATE TABLE nests (id INTEGER PRIMARY KEY, phone PRIVATE(office))")
+	spare := must.Get(tabletrail.ReadInvitation(path))
+
+	second := must.Get(g.TryJoin(spare))
+	second.Lands(apitest.Note("second laptop"))
+	must.Get(second.DB.Revoke(t.Context(), "carla@example.org", must.Get(g.Carla.DB.LaptopKey())))
+	second.Share()
+	second.Lands("INSERT INTO nests VALUES (1, 'later')")
+	wantNoKey(t, trySync(g.Carla, ""))
+	_, err := g.TryJoin(ordinary)
+	wantNoKey(t, err)
+
+	third := must.Get(g.TryJoin(spare))
+	third.WantAnswer("SELECT reveal(phone) FROM nests", "later")
+	_, err = third.DB.Revoke(t.Context(), "ben@example.org", "")
+	apitest.WantError(t, err, "this laptop")
+	revoke(second, "mal@example.org")
+	second.Lands(apitest.Note("next key"))
+	wantNoKey(t, trySync(third, "")) // it has not kept the spare
+	must.Do(third.DB.Accept(t.Context(), spare))
+	third.SyncWith("origin")
+	wantNotes(third, "next key")
+
+	dev.Lands("")
+	must.Get(dev.DB.Revoke(t.Context(), "carla@example.org", must.Get(second.DB.LaptopKey())))
+	dev.Share()
+	before := filesOf(g.Host)
+	dev.Lands(largeNote("after the theft"))
+	wantShutOut(second, g.Host, before)
+	wantShutOut(third, g.Host, before)
+	_, err = g.TryJoin(spare)
+	wantNoKey(t, err)
+}

@@ -8,6 +8,7 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/rules"
+	"tabletrail/internal/data/sealed"
 	"tabletrail/internal/members"
 	"tabletrail/internal/members/audit"
 	"tabletrail/internal/members/signature"
@@ -29,7 +30,7 @@ type seat struct {
 	members.Row
 	// through is the row of the invitation that it depends on, or else its own.
 	through members.Row
-	// isSpent is set for an invitation that a laptop has used.
+	// isSpent is set for an invitation that a laptop has used. A spare is never spent: revoking that laptop revokes it too.
 	isSpent bool
 }
 
@@ -111,7 +112,11 @@ func rollUnder(r *repo.Repo, trusted rules.Rules, head chunk.Hash) (*roll, error
 	}
 	people := &roll{graph: r.Graph, head: head, curators: map[signature.Key]bool{own: !trusted.NamesProved}}
 	people.seats, err = seatsOf(trusted.Members)
-	for _, s := range people.seats {
+	spares := sealed.Spares(trusted)
+	for i, s := range people.seats {
+		if slices.Contains(spares, sealed.Holder{Address: s.Address, Key: s.Key, IsSpare: true}) {
+			people.seats[i].isSpent = false
+		}
 		if s.Kind != members.Invitation && !s.isRevoked() && trusted.Trusts(s.Address) {
 			people.curators[s.Laptop()] = true
 		}
