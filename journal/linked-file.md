@@ -41,6 +41,37 @@ So the file keeps a hash of each cell, row and key that a refresh replaced. An e
 
 The price is a needless question when somebody knowingly corrects a colleague's correction. It is asked once for a cell, and `--reloaded` clears the record. Edits of new rows and of other cells pass. The record at first lasted 30 days, to spare questions, but a data frame that was kept for longer then won unasked. Now it has no clock. It takes 8 bytes for each cell that was ever replaced and each key that came or went, and at most twice that before it is merged. A copy without edits drops it, since no program has read that, and a hash of a small key would tell a contractor which row had left.
 
+## Two saves of one file
+
+Ana imports a copy that has made a 1 a 6. Ben, who has not synced, imports a later save that has put the 1 back. His import changed nothing, so it was not recorded, and her 6 stayed. An import that only agreed with the tables left no record either, so the same copy could later undo a correction.
+
+Now an intake is committed even if it changes no cell. Only a log in which no row was changed twice and none differs needs no record, so a script that writes the same values again makes no commit. A refresh no longer tries a merge to see whether it may drop edits: it waits for their record.
+
+| what the merge does with two records of one log | |
+| --- | --- |
+| Let the longer log win | The other side's 6 may by then be a person's own word. |
+| Record the places that the log wrote, as a download does | It is exact, but would share the key of a row that was typed by mistake and deleted again. |
+| Clash if both are of one export | Separate copies on separate laptops are ordinary work. |
+| Clash if they share an entry, or one has unlogged edits that the other may have had | Chosen. The base is unknown in all that either commit wrote in that table. |
+
+So the later save's further edits are held too, as are those of two copies in which a program rewrote the same table. A file without a log still has the first fault, since a save that takes back its only edit equals an untouched copy. CSV and XLSX exports have both.
+
+## References, with foreign keys off
+
+A script adds a visit at site 1, and then swaps sites 1 and 2. Having the visit follow would be right for that script, and wrong for one that renumbers the children first and the parents afterwards. Their logs are alike, so the visit clashes. Clashing at every key that passed would stop a swap with foreign keys on. So the order counts: a reference is in doubt only if a parent left its key after it was written.
+
+Two more faults were found beside that one. A reference that a cascade had changed and the script had put back counted as unwritten, and so followed after all. And the children of a deleted site passed to the site that was given its number.
+
+## A `DELETE` of a row that nobody saw
+
+`DELETE ... WHERE id NOT IN (...)` also takes a row that a refresh brought after the script had read the table. Its entry is the same as if somebody had picked that row in QGIS. Asking always would stop each removal of a colleague's row, however old. Asking only about recent rows, or when several go, is a guess that still lets some through. The statement deletes the same rows in any shared database, and in `tabletrail sql`. So that is the rule. The commit counts the rows, and a revert brings them back.
+
+## Kills, and an edited header
+
+`strace` killed 28 syncs at chosen system calls, with 3,002 edits in the file and 6,000 rows to refresh, in both journal modes. Four died while the intake read the file, and 17 with a journal or a WAL left beside it. In some runs the file was then edited again. The next sync made every one right, in the file and on another laptop.
+
+Widening a part's condition in `trail_link` did make its import delete the rows that it had never had. The header now has a checksum of its base and its part. That stops a slip, but not a forger, since making a file leaves no commit that could vouch for it.
+
 ## Wrong guesses
 
 - I took a row that is deleted and added under one key for that row, as the prototype did for cut and paste. A colleague's note on the weir then landed on the ford. The two must now be equal.

@@ -88,7 +88,7 @@ func (p page) uncommitted(s *tabletrail.Status, links []tabletrail.Link) {
 	} else if s.Clean && !slices.ContainsFunc(links, isEdited) {
 		p.line("nothing to commit")
 	} else if !s.Clean && len(s.Merging) == 0 {
-		p.line("uncommitted changes that a diff doesn't show, such as additions to a count that is back at its old number, a row in the place of an equal one, or a source's download")
+		p.line("uncommitted changes that a diff doesn't show, such as additions to a count that is back at its old number, a row in the place of an equal one, a source's download, or a file's edits that change nothing")
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"tabletrail/internal/data/conflict"
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/counts"
 	"tabletrail/internal/data/table"
 )
@@ -100,12 +101,12 @@ func (w *Work) confirmAdditions(ctx context.Context, open *conflict.Open) error 
 }
 
 // dropIdleFacts is for tables that may equal the head's. Then only additions to their counts are left to commit,
-// and the downloads of sources.
+// the downloads of sources, and the intakes of linked files.
 func (w *Work) dropIdleFacts() (err error) {
 	if w.Data.Hash() == w.Head.Snapshot {
-		downloads := w.idleDownloads()
+		ofFiles := w.idleDownloads().With(w.Facts.Tagged(history.TagLinked)...)
 		w.Facts, err = counts.Confirm(context.Background(), counts.Only(w.Facts), w.Data, w.Data)
-		w.Facts = w.Facts.With(downloads...)
+		w.Facts = w.Facts.With(ofFiles...)
 	}
 	if !w.Dirty() {
 		w.Facts = nil

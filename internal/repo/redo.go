@@ -20,6 +20,9 @@ func (w *Work) Redo(ctx context.Context, earlier *Work) (clashed bool, err error
 	if rival, err := w.hasRivalImport(earlier); rival || err != nil {
 		return rival, err // only commits say whether two files brought the same rows
 	}
+	if rival, err := w.hasRivalIntake(earlier); rival || err != nil {
+		return rival, err // or which edits of one file each side has taken back
+	}
 	edited := merge.Version{Commit: earlier.Head, Data: &earlier.Data, Facts: earlier.Facts}
 	result, err := conflict.Apply(ctx, w.Repo.Graph, merge.Version{Commit: earlier.Head}, merge.Version{Commit: w.Head}, edited, "")
 	if err != nil || result.Conflicts > 0 {
@@ -57,6 +60,22 @@ func (w *Work) hasRivalImport(earlier *Work) (bool, error) {
 		}
 	}
 	return false, nil
+}
+
+// hasRivalIntake reports whether the branch has gained edits of a linked file that an earlier state had taken too, uncommitted.
+func (w *Work) hasRivalIntake(earlier *Work) (bool, error) {
+	own, err := earlier.Facts.Intakes()
+	if len(own) == 0 {
+		return false, err
+	}
+	isOwn := func(other history.Intake) bool { return slices.ContainsFunc(own, other.MayShareEdits) }
+	gained, err := w.taggedSince(earlier.Head, history.TagLinked)
+	for _, c := range gained {
+		if others, err := c.Fields.Intakes(); slices.ContainsFunc(others, isOwn) || err != nil {
+			return err == nil, err
+		}
+	}
+	return false, err
 }
 
 // importedInto returns the tables of a catalog for which some fields record an import.

@@ -208,5 +208,5 @@ func (w *Work) saveFacts(s *State) (err error) {
 
 // Dirty reports whether the working set differs from the head. A count that was added to does, whatever its number.
 func (w *Work) Dirty() bool {
-	return w.Data.Hash() != w.Head.Snapshot || counts.Recorded(w.Facts) || len(w.Facts.Tagged(history.TagDownload)) > 0
+	return w.Data.Hash() != w.Head.Snapshot || counts.Recorded(w.Facts) || len(w.Facts.Tagged(history.TagDownload))+len(w.Facts.Tagged(history.TagLinked)) > 0
 }

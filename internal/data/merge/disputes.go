@@ -2,6 +2,7 @@ package merge
 
 import (
 	"context"
+	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/bases"
@@ -36,17 +37,14 @@ func (m *Merger) markDisputes(ctx context.Context, src *source, marker *bases.Ma
 			return err
 		}
 	}
-	if len(src.bases) == 0 || !dispute.Possible(src.brought) {
+	hasIntake := func(c *history.Commit) bool { return len(c.Fields.Tagged(history.TagLinked)) > 0 }
+	if len(src.bases) == 0 || !dispute.Possible(src.brought) && !slices.ContainsFunc(src.brought, hasIntake) {
 		return nil
-	}
-	own, err := m.since.Between(dispute.Deciders(), m.graph.Ancestry(src.bases...), m.known)
-	if err != nil {
-		return err
 	}
 	sides := dispute.Merge{
 		Graph: m.graph, Memory: m.disputes, Base: src.base, Marker: marker, Guarded: m.guarded,
 		Common:  m.graph.Ancestry(src.bases...),
-		Commits: [3][]*history.Commit{Ours: own, Theirs: src.brought},
+		Commits: [3][]*history.Commit{Theirs: src.brought},
 		Heads:   [3]*history.Commit{Ours: m.ours.Commit, Theirs: src.theirs.Commit},
 		Tips:    [3][]*history.Commit{Ours: m.heads(), Theirs: {src.theirs.Commit}},
 	}
@@ -56,14 +54,21 @@ func (m *Merger) markDisputes(ctx context.Context, src *source, marker *bases.Ma
 		}
 		return m.since.Between(filter, sides.Common, m.known)
 	}
+	sides.Moves = func(from, to *history.Commit, delta table.Delta) ([][]table.KeyChange, error) {
+		return m.movesBetween(ctx, from, to, delta)
+	}
+	if err := sides.MarkIntakes(ctx); err != nil || !dispute.Possible(src.brought) {
+		return err
+	}
+	own, err := m.since.Between(dispute.Deciders(), m.graph.Ancestry(src.bases...), m.known)
+	if err != nil {
+		return err
+	}
 	held, err := sides.Overtakable(src.bases)
 	if err != nil {
 		return err
 	}
 	sides.Commits[Ours] = history.Union(own, held)
-	sides.Moves = func(from, to *history.Commit, delta table.Delta) ([][]table.KeyChange, error) {
-		return m.movesBetween(ctx, from, to, delta)
-	}
 	src.asked, err = sides.Mark(ctx)
 	return err
 }

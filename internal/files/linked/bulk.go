@@ -42,6 +42,7 @@ func (s *sheet) playPlain(ctx context.Context, op, name string, values []value.V
 		s.adds = true
 		s.bear(r, key, birth)
 	}
+	s.mayTakeBack = s.mayTakeBack || !table.SameCells(r.cells, cells)
 	return true, s.edited.Put(key, table.WithID(key, cells, r.id))
 }
 

@@ -35,6 +35,8 @@ type Header struct {
 	Commit chunk.Hash `json:"commit"`
 	Data   chunk.Hash `json:"data"`
 	Part   part.Spec  `json:"part,omitzero"`
+	// Check shows whether the base or the part has been edited. The rows that the file never had would then seem deleted.
+	Check chunk.Hash `json:"check"`
 	// Options are for the Describer. Any names in them are those of the First catalog.
 	First   chunk.Hash      `json:"first"`
 	Options json.RawMessage `json:"options,omitempty"`
@@ -65,8 +67,14 @@ func readHeader(conn *sqlite3.Conn, objects objects) (h Header, err error) {
 		return h, errors.New("a later release of tabletrail made it: upgrade this one")
 	case err != nil || h.Generation == "" || h.Tables == nil:
 		return h, fmt.Errorf("its table %s is damaged", headerTable)
+	case h.Check != h.check():
+		return h, fmt.Errorf("its table %s has been edited, so nothing says which rows the file began with: put that back as it was", headerTable)
 	}
 	return h, nil
+}
+
+func (h *Header) check() chunk.Hash {
+	return chunk.Sum(fmt.Appendf(nil, "%s %s %s %q %q %q", h.Link, h.Commit, h.Data, h.Part.Only, h.Part.With, h.Part.Without))
 }
 
 // seal ends the writing of a file whose log is empty. It begins a generation, and lets the triggers record.
@@ -99,6 +107,7 @@ func highestIDs(conn *sqlite3.Conn) (map[string]int64, error) {
 }
 
 func (h *Header) write(conn *sqlite3.Conn) error {
+	h.Check = h.check()
 	text, err := json.Marshal(h)
 	if err != nil {
 		return err

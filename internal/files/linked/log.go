@@ -182,13 +182,18 @@ func (s *sheet) readLog() (entries []entry, err error) {
 }
 
 // eachEdit passes to visit what each of some entries says. The values are valid only during the call.
-func (s *sheet) eachEdit(entries []entry, visit func(op string, key, values []value.Value) error) error {
+func (s *sheet) eachEdit(entries []entry, visit func(e entry, op string, key, values []value.Value) error) error {
+	if len(entries) == 0 {
+		return nil
+	}
 	sql := fmt.Sprintf("SELECT op, %s FROM %s WHERE tbl = %s AND seq BETWEEN %d AND %d ORDER BY seq",
 		list(cellNames(len(s.key)+len(s.layer.Columns)), logTable+".@", ", "), logTable, value.Text(string(s.ID)), entries[0].seq, entries[len(entries)-1].seq)
 	var row []value.Value
 	return sqlitefile.Each(s.file.conn, sql, func(stmt *sqlite3.Stmt) error {
 		row = lite.AppendRow(row[:0], stmt)
 		cells := row[1:]
-		return visit(string(row[0].Bytes()), cells[:len(s.key)], cells[len(s.key):])
+		e := entries[0]
+		entries = entries[1:]
+		return visit(e, string(row[0].Bytes()), cells[:len(s.key)], cells[len(s.key):])
 	})
 }

@@ -11,24 +11,10 @@ import (
 	"tabletrail/internal/files/origin"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
-	"tabletrail/internal/storage/tree"
-	"tabletrail/internal/storage/wire"
 )
 
-// A record says which edits of one table a commit took in.
-//
-//	generation | the table's ID in the base | whether a program had rewritten it | IDs of entries
-//
-// A copy of the file may go its own way after any transaction, so it has the last entry of each millisecond. Its one tree has
-// a digest of each row that differed from what the log says, by key.
-type record struct {
-	isRewritten bool
-	ids         []int64
-	digests     tree.Tree
-}
-
 // readRecords returns, by table and oldest first, the records of a generation in the head's history and in some facts.
-func readRecords(w *repo.Work, base *history.Commit, generation string, facts history.Fields) (map[table.ID][]record, error) {
+func readRecords(w *repo.Work, base *history.Commit, generation string, facts history.Fields) (map[table.ID][]history.Intake, error) {
 	commits, err := w.Repo.Graph.Ancestry(base).MissingOf(history.Tagged(history.TagLinked), w.Head)
 	if err != nil {
 		return nil, err
@@ -37,40 +23,27 @@ func readRecords(w *repo.Work, base *history.Commit, generation string, facts hi
 	for _, c := range commits {
 		fields = append(fields, c.Fields...)
 	}
-	records := map[table.ID][]record{}
-	for _, f := range fields.With(facts...).Tagged(history.TagLinked) {
-		in := wire.NewReader(f.Bytes)
-		if in.Text() != generation {
-			continue
+	intakes, err := fields.With(facts...).Intakes()
+	records := map[table.ID][]history.Intake{}
+	for _, i := range intakes {
+		if i.Log.Generation == generation {
+			records[i.Log.Table] = append(records[i.Log.Table], i)
 		}
-		id := table.ID(in.Text())
-		r := record{isRewritten: in.Bool(), digests: w.Repo.Env.Trees.Open(append(slices.Clip(f.Trees), chunk.Hash{})[0])}
-		for in.More() {
-			r.ids = append(r.ids, in.Int())
-		}
-		if err := in.End("the record of a linked file"); err != nil {
-			return nil, err
-		}
-		records[id] = append(records[id], r)
 	}
-	return records, nil
+	return records, err
 }
 
 // field returns the record of all that is new in a sheet. now is the table's present ID.
 func (s *sheet) field(ctx context.Context, now table.ID) (history.Field, error) {
-	var out wire.Writer
-	out.Text(s.file.Generation)
-	out.Text(string(s.ID))
-	out.Bool(s.watcher == nil)
-	for _, id := range s.fresh {
-		out.Int(id)
-	}
-	f := history.Field{Tag: history.TagLinked, Table: now, Bytes: out}
 	digests, err := s.unlogged.Flush(ctx)
-	if !digests.Root().IsZero() {
-		f.Trees = []chunk.Hash{digests.Root()}
+	intake := history.Intake{
+		Log:         history.FileLog{Generation: s.file.Generation, Table: s.ID},
+		Into:        now,
+		IsRewritten: s.watcher == nil,
+		Entries:     lastIDs(s.entries[s.takenEntries:]),
+		Unlogged:    digests.Root(),
 	}
-	return f, err
+	return intake.Field(), err
 }
 
 // withBirths returns some facts with those of a sheet's new rows. now is the table's present ID.
@@ -88,10 +61,10 @@ func (s *sheet) withBirths(facts history.Fields, now table.ID) history.Fields {
 }
 
 // stages cuts a log where one intake ended and another began. The last stage is what none has taken, and may be empty.
-func stages(entries []entry, records []record) (all [][]entry) {
+func stages(entries []entry, records []history.Intake) (all [][]entry) {
 	takers := map[int64]int{}
 	for i, r := range slices.Backward(records) {
-		for _, id := range r.ids {
+		for _, id := range r.Entries {
 			takers[id] = i
 		}
 	}
@@ -137,13 +110,13 @@ func (s *sheet) digest(key, cells []byte) []byte {
 
 // lastDigests returns, by key, the digest that the latest of some records has. It leaves out those that must have come from
 // another copy of the file.
-func (s *sheet) lastDigests(records []record) (map[string][]byte, error) {
+func (s *sheet) lastDigests(records []history.Intake) (map[string][]byte, error) {
 	digests := map[string][]byte{}
 	for _, r := range records {
-		if r.isRewritten && s.watcher != nil {
+		if r.IsRewritten && s.watcher != nil {
 			continue
 		}
-		cursor := r.digests.Cursor()
+		cursor := s.env.Trees.Open(r.Unlogged).Cursor()
 		for ok := cursor.Seek(nil); ok; ok = cursor.Next() {
 			if !s.isComplete || s.rows[storedKey+string(cursor.Key())] != nil {
 				digests[string(cursor.Key())] = slices.Clone(cursor.Value())

@@ -99,7 +99,7 @@ func (r *refresher) plan(ctx context.Context, db *repo.Repo) (isDue bool, err er
 		return true, err
 	}
 	r.Findings = r.findings()
-	return true, r.requireTaken(ctx, w)
+	return true, r.requireTaken()
 }
 
 // isIdle reports whether nothing has happened to the file or to the branch.
@@ -117,18 +117,14 @@ func (r *refresher) isIdle(head table.Snapshot) (isIdle bool, err error) {
 }
 
 // requireTaken returns an error if the file has anything that the head lacks, apart from single rows that wait.
-func (r *refresher) requireTaken(ctx context.Context, w *repo.Work) error {
+func (r *refresher) requireTaken() error {
 	if slices.ContainsFunc(r.sheets, func(s *sheet) bool { return s.refusal != nil }) {
 		return errWaiting
 	}
-	if !r.isPending() {
-		return nil
-	}
-	outcome, err := r.merge(ctx, w, "", repo.Authorship{})
-	if err == nil && (outcome.Conflicts > 0 || w.Data.Hash() != r.next.Data) {
+	if r.isPending() {
 		return ErrEdited
 	}
-	return err
+	return nil
 }
 
 var errWaiting = errors.New("that would overwrite edits which can't be taken in as they are")
@@ -164,7 +160,7 @@ func (r *refresher) write(ctx context.Context) error {
 	if err := r.emptyLog(); err != nil {
 		return err
 	}
-	held, err := r.tables(func(s *sheet) tree.Tree { return s.held })
+	held, err := r.tables(asHeld)
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/sqlitefile"
@@ -52,8 +53,13 @@ type sheet struct {
 	latest *tree.Finder
 	// unknown are the keys at which nothing says what was taken.
 	unknown [][]byte
-	// fresh and unlogged are for the record of the rest.
-	fresh    []int64
+	// entries are the log, and takenEntries counts those at its start that have been taken in.
+	entries      []entry
+	takenEntries int
+	// mayTakeBack says that the others may have undone an edit of their own. A copy may still have that edit, so they are
+	// recorded even if they leave every row as it was.
+	mayTakeBack bool
+	// unlogged has the digests for the record.
 	unlogged *tree.Editor
 	// refusal is set if none of the table can be read.
 	refusal error
@@ -89,7 +95,7 @@ type refusal struct{ error }
 func refuse(format string, args ...any) error { return refusal{fmt.Errorf(format, args...)} }
 
 // read works out the sheet's edits.
-func (s *sheet) read(ctx context.Context, records []record) error {
+func (s *sheet) read(ctx context.Context, records []history.Intake) error {
 	s.isComplete = s.name == "" || s.watcher != nil && s.file.objects.hasLog() && s.print == s.file.Tables[s.ID].Print
 	s.taken = s.Rows
 	s.hold(s.Rows)
@@ -122,7 +128,7 @@ func (s *sheet) holdBack(why error) {
 }
 
 // replay makes the logged edits, stage by stage, so that new rows get the IDs that they were given then.
-func (s *sheet) replay(ctx context.Context, records []record) error {
+func (s *sheet) replay(ctx context.Context, records []history.Intake) error {
 	entries, err := s.readLog()
 	if err != nil {
 		return err
@@ -132,14 +138,18 @@ func (s *sheet) replay(ctx context.Context, records []record) error {
 		return err
 	}
 	s.isBulk = isBulk(len(entries), count)
-	for _, stage := range stages(entries, records) {
+	s.entries = entries
+	all := stages(entries, records)
+	s.takenEntries = len(entries) - len(all[len(all)-1])
+	for _, stage := range all {
 		s.taken = s.held
 		s.births = nil
-		if s.fresh = lastIDs(stage); s.fresh == nil {
+		s.mayTakeBack = false
+		if len(stage) == 0 {
 			continue
 		}
 		birth := table.DerivedBirth(binary.AppendVarint(nil, stage[0].id))
-		err := s.eachEdit(stage, func(op string, key, values []value.Value) error {
+		err := s.eachEdit(stage, func(_ entry, op string, key, values []value.Value) error {
 			if s.isBulk {
 				if isPlain, err := s.playPlain(ctx, op, s.nameOf(key), values, birth); isPlain || err != nil {
 					return err
@@ -243,6 +253,7 @@ func (s *sheet) set(r *row, values packed) {
 	if values == nil && r.values != nil {
 		r.last = r.values
 	}
+	s.mayTakeBack = s.mayTakeBack || r.isUnsettled && !bytes.Equal(r.values, values)
 	r.values = values
 	if !r.isUnsettled {
 		r.isUnsettled = true
@@ -321,12 +332,12 @@ func apply(ctx context.Context, rows tree.Tree, edits map[string][]byte) (tree.T
 
 // account deals with the rows that differ from what the log says, now or when the file was taken in before. One that is
 // as it was then has been taken. If it is not, nothing says whether this is a later save or another copy.
-func (s *sheet) account(ctx context.Context, logged tree.Tree, records []record) error {
+func (s *sheet) account(ctx context.Context, logged tree.Tree, records []history.Intake) error {
 	digests, err := s.lastDigests(records)
 	if err != nil {
 		return err
 	}
-	lostLog := !s.file.objects.hasLog() && slices.ContainsFunc(records, func(r record) bool { return r.ids != nil })
+	lostLog := !s.file.objects.hasLog() && slices.ContainsFunc(records, func(r history.Intake) bool { return r.Entries != nil })
 	for c, err := range tree.Diff(logged, s.held) {
 		if err != nil {
 			return err
@@ -356,7 +367,9 @@ func (s *sheet) account(ctx context.Context, logged tree.Tree, records []record)
 }
 
 // isPending reports whether the sheet has edits that are yet to be taken in.
-func (s *sheet) isPending() bool { return s.held.Root() != s.taken.Root() || len(s.unknown) > 0 }
+func (s *sheet) isPending() bool {
+	return s.held.Root() != s.taken.Root() || len(s.unknown) > 0 || s.mayTakeBack
+}
 
 // waiting returns the rows that can't be read, in order.
 func (s *sheet) waiting() (rows []*row) {

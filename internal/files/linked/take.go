@@ -3,13 +3,10 @@ package linked
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/bases"
-	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
-	"tabletrail/internal/files/cascade"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/tree"
 )
@@ -50,6 +47,8 @@ func (s *sheet) passOver() {
 	s.held = s.taken
 	s.rows = nil
 	s.unknown = nil
+	s.entries = s.entries[:s.takenEntries]
+	s.mayTakeBack = false
 	s.refusal = nil
 }
 
@@ -100,9 +99,13 @@ func (e *Edits) Take(ctx context.Context, w *repo.Work, source string, who repo.
 }
 
 func (r *reading) merge(ctx context.Context, w *repo.Work, source string, who repo.Authorship) (repo.MergeOutcome, error) {
-	base, baseErr := r.version(ctx, func(s *sheet) tree.Tree { return s.taken })
-	theirs, theirsErr := r.version(ctx, func(s *sheet) tree.Tree { return s.held })
+	base, movedBefore, baseErr := r.version(ctx, asTaken)
+	theirs, moved, theirsErr := r.version(ctx, asHeld)
 	err := errors.Join(baseErr, theirsErr)
+	moved = append(moved, movedBefore...) // a parent may have moved back
+	for i := 0; i < len(moved) && err == nil; i++ {
+		err = errors.Join(r.doubtOvertaken(moved[i]), r.doubtAdopted(ctx, moved[i], base))
+	}
 	if err == nil {
 		base, err = r.withDoubts(ctx, w.Repo.Graph, base)
 	}
@@ -112,83 +115,27 @@ func (r *reading) merge(ctx context.Context, w *repo.Work, source string, who re
 	return w.MergeData(ctx, r.commit, base, theirs, source, who)
 }
 
+// A save is a sheet's rows, and the entries that led to them.
+type save struct {
+	rows    tree.Tree
+	entries []entry
+}
+
+// A moment picks one save of each sheet.
+type moment func(*sheet) save
+
+func asTaken(s *sheet) save { return save{s.taken, s.entries[:s.takenEntries]} }
+func asHeld(s *sheet) save  { return save{s.held, s.entries} }
+
 // tables returns the base with other rows in the file's tables.
-func (r *reading) tables(rows func(*sheet) tree.Tree) (data table.Snapshot, err error) {
+func (r *reading) tables(at moment) (data table.Snapshot, err error) {
 	data = r.base
 	for i := 0; i < len(r.sheets) && err == nil; i++ {
-		if s := r.sheets[i]; rows(s).Root() != s.Rows.Root() {
-			data, err = data.With(table.Table{Layout: s.Layout, Rows: rows(s)})
+		if s := r.sheets[i]; at(s).rows.Root() != s.Rows.Root() {
+			data, err = data.With(table.Table{Layout: s.Layout, Rows: at(s).rows})
 		}
 	}
 	return data, err
-}
-
-// version is tables, with the children of moved rows in step. Most programs leave foreign keys off, so the file's own may
-// not have followed. A reference that the file has written stands.
-func (r *reading) version(ctx context.Context, rows func(*sheet) tree.Tree) (table.Snapshot, error) {
-	data, err := r.tables(rows)
-	written := map[table.ID]*references{}
-	for i := 0; i < len(r.sheets) && err == nil; i++ {
-		s := r.sheets[i]
-		written[s.ID] = &references{}
-		if r.mayCascade(s, rows) {
-			written[s.ID], err = referencesIn(s, rows(s), r.base.Catalog.Links())
-		}
-	}
-	stands := func(link *table.Link, child []byte) bool {
-		own := written[link.Child.ID]
-		return !rowops.Cascades(link) || own != nil && overlap(own.columns[string(child)], link.ChildColumns)
-	}
-	for i := 0; i < len(r.sheets) && err == nil; i++ {
-		id := r.sheets[i].ID
-		data, err = cascade.FollowUnchecked(ctx, data, id, written[id].parents, stands)
-	}
-	return data, err
-}
-
-// mayCascade reports whether a table is at either end of a foreign key whose parents were edited.
-func (r *reading) mayCascade(s *sheet, rows func(*sheet) tree.Tree) bool {
-	isEdited := func(parent *sheet) bool { return rows(parent).Root() != parent.Rows.Root() }
-	isToIt := func(link *table.Link) bool { return link.Broken == nil && link.Target.ID == s.ID }
-	return slices.ContainsFunc(r.base.Catalog.Links(), isToIt) || slices.ContainsFunc(r.parentsOf(s), isEdited)
-}
-
-// references are the edits of one table that bear on foreign keys.
-type references struct {
-	// parents are the rows that have changed in columns which others refer to.
-	parents []rowops.Change
-	// columns has, by key, all that was written in the rows in which a reference was.
-	columns map[string][]int
-}
-
-func referencesIn(s *sheet, rows tree.Tree, links []*table.Link) (*references, error) {
-	var referring, referred []int
-	for _, link := range links {
-		if link.Child.ID == s.ID {
-			referring = append(referring, link.ChildColumns...)
-		}
-		if link.Broken == nil && link.Target.ID == s.ID {
-			referred = append(referred, link.TargetColumns...)
-		}
-	}
-	found := &references{columns: map[string][]int{}}
-	comparer := newComparer(s.Layout)
-	for c, err := range table.DiffByID(tree.Diff(s.Rows, rows)) {
-		columns, readErr := comparer.changed(c)
-		if err := errors.Join(err, readErr); err != nil {
-			return nil, err
-		}
-		if c.New != nil && overlap(columns, referring) {
-			found.columns[string(c.NewKey)] = slices.Clone(columns)
-		}
-		if c.New != nil && c.Old != nil && overlap(columns, referred) {
-			found.parents = append(found.parents, rowops.Change{
-				Was: rowops.Row{Key: slices.Clone(c.OldKey), Data: slices.Clone(c.Old)},
-				Now: rowops.Row{Key: slices.Clone(c.NewKey), Data: slices.Clone(c.New)},
-			})
-		}
-	}
-	return found, nil
 }
 
 // withDoubts returns the base of the merge, made unknown wherever nothing says what an edit was made on.

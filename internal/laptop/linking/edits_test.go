@@ -36,7 +36,7 @@ func TestSyncCommitsEditsWithoutAMessage(t *testing.T) {
 
 func TestEditsThatChangeNothingMakeNoCommit(t *testing.T) {
 	inBoth(t, func(o *office) {
-		o.edit("UPDATE visits SET depth = depth, at = replace(at, 'T', ' '); INSERT INTO sites (id) VALUES (9); DELETE FROM sites WHERE id = 9")
+		o.edit("UPDATE visits SET depth = depth, at = replace(at, 'T', ' ')")
 		if _, err := o.ana.DB.Commit(o.Context(), "Work"); !errors.Is(err, tabletrail.ErrNothingToCommit) {
 			o.Fatal(err)
 		}
