@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/files/grid"
 	"tabletrail/internal/files/linked"
@@ -47,7 +48,7 @@ func DescribeLinks(r *repo.Repo, runAt func(revision string) Runner, note func(s
 			return whole, err
 		}
 		o := ExportOptions{All: true, Plain: true, Points: layout.Points, Run: runAt(h.Commit.String())}
-		e := &exporter{ExportOptions: o, repo: r, format: layout.Format, data: data}
+		e := &exporter{ExportOptions: o, repo: r, format: layout.Format, version: history.VersionOf(data), data: data}
 		if e.tables, err = linked.Grids(ctx, data); err != nil {
 			return whole, err
 		}

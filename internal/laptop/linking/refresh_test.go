@@ -219,3 +219,10 @@ func TestAHalfWrittenFileIsRolledBack(t *testing.T) {
 		o.want(o.ben, "basin", "sites", "Gila, Salt, Verde")
 	})
 }
+
+func TestNamedPointsFollowARenamedColumn(t *testing.T) {
+	t.Parallel()
+	o := newOffice(t, "survey.gpkg", tabletrail.LinkOptions{Points: []tabletrail.Point{{Table: "sites", Longitude: "longitude", Latitude: "latitude"}}})
+	o.ana.Commit("ALTER TABLE sites RENAME latitude TO upward")
+	o.wantInFile("SELECT upward, geom NOTNULL FROM sites WHERE id = 1", "33.25 1")
+}
