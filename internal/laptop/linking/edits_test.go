@@ -3,6 +3,8 @@ package linking_test
 import (
 	"context"
 	"errors"
+	"os"
+	"strings"
 	"testing"
 
 	"tabletrail"
@@ -222,5 +224,20 @@ func TestChildrenWaitWithTheTableOfTheirParents(t *testing.T) {
 		o.edit("UPDATE sites SET latitude = 33.25 WHERE id = 2")
 		o.share()
 		o.want(o.ben, "id, name, depth", "sites JOIN visits ON id = site", "1 marsh 0.5, 2 weir 1.5, 3 ford 2.0")
+	})
+}
+
+func TestAPassedDeadlineLeavesNoFileBehindInSilence(t *testing.T) {
+	inBoth(t, func(o *office) {
+		old := o.copyOf(o.path)
+		o.ana.Commit("DELETE FROM notes")
+		must.Do(os.Rename(old, o.path))
+		o.told = nil
+		ctx, cancel := context.WithTimeout(o.Context(), 0)
+		defer cancel()
+		_, _ = o.ana.DB.Commit(ctx, "Late")                               // which has nothing to commit
+		if !strings.Contains(strings.Join(o.told, ""), "not refreshed") { // as on a machine that stalls
+			o.wantInFile("SELECT count(*) FROM notes", "0")
+		}
 	})
 }

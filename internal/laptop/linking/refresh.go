@@ -3,6 +3,7 @@ package linking
 import (
 	"context"
 	"errors"
+	"time"
 
 	"tabletrail/internal/files"
 	"tabletrail/internal/files/linked"
@@ -11,7 +12,7 @@ import (
 
 // Refresh brings each linked file up to the head of the current branch, as far as it can.
 func (ls Links) Refresh(ctx context.Context) {
-	if !ls.Any() || ctx.Err() != nil {
+	if !ls.Any() || errors.Is(ctx.Err(), context.Canceled) {
 		return
 	}
 	w, err := ls.Repo.View()
@@ -19,10 +20,27 @@ func (ls Links) Refresh(ctx context.Context) {
 		return
 	}
 	for _, path := range ls.paths(w.Metadata) {
-		if report := ls.refresh(ctx, path, linked.RefreshOptions{}); report.Behind != nil || report.Written > 0 || len(report.Sentences()) > 0 {
+		if report := ls.refreshWithGrace(ctx, path); report.Behind != nil || report.Written > 0 || len(report.Sentences()) > 0 {
 			ls.Tell(report)
 		}
 	}
+}
+
+// refreshWithGrace goes on a little past a deadline, since the command has moved the branch and may well report success.
+func (ls Links) refreshWithGrace(ctx context.Context, path string) Report {
+	const grace = 10 * time.Second
+	if ctx.Err() == nil {
+		report := ls.refresh(ctx, path, linked.RefreshOptions{})
+		if report.Behind == nil || ctx.Err() == nil {
+			return report
+		}
+	}
+	if errors.Is(ctx.Err(), context.Canceled) {
+		return Report{Path: path, Behind: ctx.Err()}
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), grace)
+	defer cancel()
+	return ls.refresh(ctx, path, linked.RefreshOptions{})
 }
 
 func (ls Links) refresh(ctx context.Context, path string, o linked.RefreshOptions) Report {
