@@ -49,6 +49,7 @@ func raceFlags(cmd *cobra.Command, sc *fleet.Scenario) {
 	f.IntVar(&sc.Markers, "markers", sc.Markers, "tickets that were deleted before the run, each of which slows listings of its folder")
 	f.BoolVar(&sc.Returner, "returner", sc.Returner, "make one laptop the absent one of the old survey that --reuse names")
 	f.Float64Var(&sc.Lids, "lids", sc.Lids, "share of laptops that are switched off for good once they are saved")
+	f.BoolVar(&sc.Office, "office", false, "add a caught-up machine on a quick link, which runs sync --watch --land")
 	f.IntVar(&sc.Photos.Every, "photos-every", sc.Photos.Every, "give one laptop in this many photos to send")
 	f.IntVar(&sc.Photos.Each, "photos", 20, "photos of each such laptop")
 	f.Int64Var(&sc.Photos.Bytes, "photo-bytes", 3e6, "size of each photo")

@@ -110,6 +110,9 @@ func TestAgainstTheRealProgram(t *testing.T) {
 		"photos": func(t *testing.T) {
 			b.check(t, 4, 0, 0, "fresh-storm --laptops 4 --photos-every 2 --photos 3 --photo-bytes 400000 --gc 0s --verify"+small)
 		},
+		"office": func(t *testing.T) {
+			b.check(t, 4, 0, 0, "fresh-storm --laptops 4 --office"+small)
+		},
 		"every lid closed": func(t *testing.T) { b.check(t, 0, 0, 0, "storm --laptops 11 --behind 3 --writers 1 --lids 1"+small) },
 		"stale":            func(t *testing.T) { b.check(t, 2, 0, 0, "morning --laptops 2 --behind 2 --stale --writers 1"+small) },
 		"morning, played and then cached": func(t *testing.T) {

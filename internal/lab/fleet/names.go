@@ -28,6 +28,9 @@ func writerName(n int) string { return fmt.Sprint("writer-", n) }
 func (r *run) staff() ([]string, error) {
 	plan, err := r.plan()
 	names := []string{janitor, "judge", "founder"}
+	if r.Office {
+		names = append(names, officeMachine)
+	}
 	for n := range mostWriters {
 		names = append(names, writerName(n))
 	}

@@ -18,7 +18,7 @@ func (s Summary) String() string {
 		if len(g.Outcomes) > 0 {
 			g.describeLaptops(&out)
 		} else {
-			g.describeStep(&out, i == 0)
+			g.describeStep(&out, i == 0 || len(s.Groups[i-1].Outcomes) > 0)
 		}
 	}
 	if s.Correct {

@@ -35,6 +35,7 @@ type Report struct {
 type race struct {
 	crew
 	members     []*member
+	office      *member // nil if this part has none
 	witnesses   survey.Witnesses
 	epoch       time.Time // from which the times of calls count, in all parts
 	lastSwapper atomic.Pointer[member]
@@ -50,10 +51,12 @@ func (c crew) race(ctx context.Context, zero time.Time) (Report, error) {
 		return report, err
 	}
 	debug.FreeOSMemory() // the plan is large, and collecting it later would delay the links
+	var laptops, extras sync.WaitGroup
+	officeHours, closeOffice := context.WithCancel(ctx)
+	extras.Go(func() { r.keepOffice(officeHours) })
 	opened := r.awaitWindow(ctx, zero)
 
 	racing, stopWatching := watchMachine(ctx, c.Work, c.MinFree)
-	var laptops, extras sync.WaitGroup
 	extras.Go(func() { r.tellProgress(racing) })
 	extras.Go(func() { r.killSwappers(racing) })
 	var lost error
@@ -76,9 +79,13 @@ func (c crew) race(ctx context.Context, zero time.Time) (Report, error) {
 	}
 	laptops.Wait()
 	report.Machine = stopWatching()
+	closeOffice()
 	extras.Wait()
 	for _, m := range r.members {
 		m.addTo(&report)
+	}
+	if r.office != nil {
+		r.office.addTo(&report)
 	}
 	return report, errors.Join(lost, context.Cause(ctx))
 }
@@ -133,16 +140,27 @@ func (r *race) enrol(ctx context.Context) error {
 			m.closesLid = true
 			m.sample.Group += ", closed on saved"
 		}
-		if m.wire, err = r.wires.of(b.Name); err != nil {
+		settings.Drops = r.Link.Drops.Of(i)
+		if err := r.connect(m, settings, limits); err != nil {
 			return err
 		}
-		settings.Drops = r.Link.Drops.Of(i)
-		m.wire.Reset(settings, limits)
-		m.laptop.Endpoint = m.wire.URL()
-		m.wire.OnSwap(func() { r.lastSwapper.Store(m) })
 		r.members = append(r.members, m)
 	}
+	if err := r.enrolOffice(ctx, limits); err != nil {
+		return err
+	}
 	return forEach(ctx, r.members, func(ctx context.Context, m *member) error { return m.findWork(ctx) })
+}
+
+// connect puts a member on its own link, and shapes that.
+func (r *race) connect(m *member, settings link.Settings, limits *link.Limits) (err error) {
+	if m.wire, err = r.wires.of(m.laptop.Name); err != nil {
+		return err
+	}
+	m.wire.Reset(settings, limits)
+	m.laptop.Endpoint = m.wire.URL()
+	m.wire.OnSwap(func() { r.lastSwapper.Store(m) })
+	return nil
 }
 
 // newMember returns the nth laptop of the fleet, counted from 1, and the link that it is to have.

@@ -45,6 +45,9 @@ type Scenario struct {
 	EdgeEvery int           `json:"edge_every,omitempty"`    // one laptop in this many is on EDGE
 	KillEvery time.Duration `json:"kill_every_ns,omitempty"` // the laptop that made the last swap is killed
 
+	// Office adds a machine that is caught up, and runs `sync --watch --land`.
+	Office bool `json:"office,omitempty"`
+
 	// LoseLeader freezes the leader of the bucket's nodes in the middle of the window, if the run has started them.
 	LoseLeader bool `json:"lose_leader,omitempty"`
 
