@@ -244,7 +244,7 @@ func (c *collection) keep(p *pack, dead []byte, changed bool) error {
 	}
 	c.packs = append(c.packs, info)
 	// It shares the files of p, and is never closed.
-	masked := &pack{packInfo: info, dir: p.dir, opened: p.opened, index: p.index, dead: dead, check: p.check}
+	masked := &pack{packInfo: info, dir: p.dir, opened: p.opened, scattered: p.scattered, index: p.index, dead: dead, check: p.check}
 	masked.directory.Store(p.directory.Load())
 	masked.frugal.Store(p.frugal.Load())
 	c.kept = append(c.kept, masked)

@@ -25,7 +25,7 @@ func (p *pack) entry(i int) entry {
 
 // readIndex returns len(buf) bytes of the index.
 func (p *pack) readIndex(buf []byte, at int) []byte {
-	if n, _ := p.opened[0].ReadAt(buf, p.IndexAt+int64(at)); n < len(buf) {
+	if n, _ := p.scattered.ReadAt(buf, p.IndexAt+int64(at)); n < len(buf) {
 		return p.index[at:][:len(buf)]
 	}
 	return buf

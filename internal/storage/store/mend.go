@@ -158,7 +158,7 @@ func (v *view) mendedSources(fsys disk.FS) sources {
 			mendBit(frame, crc32.ChecksumIEEE)
 			index = slices.Clip(frame[:len(index)])
 		}
-		all = append(all, &pack{packInfo: p.packInfo, dir: p.dir, opened: p.opened, index: index, check: p.check})
+		all = append(all, &pack{packInfo: p.packInfo, dir: p.dir, opened: p.opened, scattered: p.scattered, index: index, check: p.check})
 	}
 	return all
 }

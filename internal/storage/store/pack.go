@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"io/fs"
 	"iter"
 	"path/filepath"
@@ -71,6 +72,8 @@ type pack struct {
 	opened                       []disk.File // as in files
 	index, storedDirectory, dead []byte
 	unmap                        []func()
+	// scattered reads single records and entries.
+	scattered io.ReaderAt
 	// frugal is set if the index is read from the file, and not from its mapping.
 	frugal atomic.Bool
 	// broken is why the pack can't be used at all. It then seems empty, so that the store can still be repaired.
@@ -100,7 +103,9 @@ func openPack(fsys disk.FS, dir string, info packInfo) (*pack, error) {
 		p.broken = err
 		return p, nil
 	}
+	p.scattered = disk.Scattered(p.opened[0], info.size())
 	if info.HasDirectory {
+		disk.Prefetch(p.opened[0], info.size()-info.directorySize(), info.directorySize())
 		size := int(info.Count) * entrySize
 		p.storedDirectory = p.index[size:]
 		p.index = p.index[:size]
@@ -178,10 +183,10 @@ func (p *pack) record(e entry, buf *[]byte) ([]byte, error) {
 	if err := p.checkExtent(e.extent); err != nil {
 		return nil, err
 	}
-	if record := p.ahead.find(p.opened[0], e.extent, p.IndexAt); record != nil {
+	if record := p.ahead.find(p.scattered, e.extent, p.IndexAt); record != nil {
 		return record, nil
 	}
-	return readSpan(p, p.opened[0], e.extent, buf)
+	return readSpan(p, p.scattered, e.extent, buf)
 }
 
 func (p *pack) entries() iter.Seq[entry] {
