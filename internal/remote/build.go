@@ -22,6 +22,8 @@ const (
 	mostBuildCores = 3
 	// leastAhead is the least time that building ahead must be able to save.
 	leastAhead = 400 * time.Millisecond
+	// A second pass costs at least one part in passShare of the whole build, and must be able to save as much.
+	passShare = 4
 	// A download is built at its end, while the laptop fetches or waits for the rest, if it has leastUnbuilt bytes and
 	// is restShare times as large as that rest.
 	leastUnbuilt = 256 << 10
@@ -43,8 +45,11 @@ func (p *pace) isTimeToBuild() bool {
 	}
 	arrived := p.arrived.Load()
 	left := time.Duration(float64(time.Since(p.began)) * float64(p.total-arrived) / float64(arrived))
-	cores := min(runtime.GOMAXPROCS(0), mostBuildCores)
-	return left >= leastAhead && left <= time.Duration(p.entered)*buildPerByte/time.Duration(cores)
+	return left >= max(leastAhead, buildTime(p.total)/passShare) && left <= buildTime(p.entered)
+}
+
+func buildTime(bytes int64) time.Duration {
+	return time.Duration(bytes) * buildPerByte / time.Duration(min(runtime.GOMAXPROCS(0), mostBuildCores))
 }
 
 // A builder builds the head of one branch, beside the downloads that bring it.
