@@ -169,7 +169,7 @@ func (d *draft) record(e entry, buf *[]byte) ([]byte, error) {
 	if copied {
 		return *buf, nil
 	}
-	if record := d.ahead.find(d.spool.file, e.extent, written); record != nil {
+	if record := d.ahead.find(d.spool.file, e.extent, written, buf); record != nil {
 		return record, nil
 	}
 	return readSpan(d, d.spool.file, e.extent, buf)

@@ -183,7 +183,7 @@ func (p *pack) record(e entry, buf *[]byte) ([]byte, error) {
 	if err := p.checkExtent(e.extent); err != nil {
 		return nil, err
 	}
-	if record := p.ahead.find(p.scattered, e.extent, p.IndexAt); record != nil {
+	if record := p.ahead.find(p.scattered, e.extent, p.IndexAt, buf); record != nil {
 		return record, nil
 	}
 	return readSpan(p, p.scattered, e.extent, buf)

@@ -22,7 +22,7 @@ func TestReadAheadGivesTheFilesBytesWithFewReads(t *testing.T) {
 				at.off = int64(len(file) - off)
 			}
 			end := min(int64(len(file)), at.off+3*blockSize) // a draft's file grows
-			record := ahead.find(bytes.NewReader(file[:end]), at, end)
+			record := ahead.find(bytes.NewReader(file[:end]), at, end, new([]byte))
 			if record == nil {
 				alone++
 			} else if !bytes.Equal(record, file[at.off:][:at.size]) {
