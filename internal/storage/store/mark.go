@@ -8,10 +8,12 @@ import (
 	"tabletrail/internal/storage/chunk"
 )
 
-// bits has a bit for each entry of a pack.
+// bits is a set of small numbers that goroutines share.
 type bits []atomic.Uint32
 
-func (b bits) set(i int) (first bool) { return b[i/32].Or(1<<(i%32))&(1<<(i%32)) == 0 }
+func newBits(size int) bits { return make(bits, size/32+1) }
+
+func (b bits) set(i int) (first bool) { return !b.has(i) && b[i/32].Or(1<<(i%32))&(1<<(i%32)) == 0 }
 func (b bits) has(i int) bool         { return b[i/32].Load()&(1<<(i%32)) != 0 }
 
 // A marker finds the one copy to keep of each live chunk. It reads only those that have references, and patches.
@@ -19,90 +21,59 @@ type marker struct {
 	packs []*pack
 	all   sources
 	live  []bits
-	// sketches are nil if any index is damaged.
-	sketches []sketch
+	// patched has the packs in which a patch is live.
+	patched bits
+	// sketch is nil if any index is damaged.
+	sketch *sketch
 }
 
 // A spot is an entry of one of a marker's packs.
 type spot struct{ pack, number int32 }
 
-// A sketch is enough of a pack's index to mark by, without reading it again: a directory, and for each entry 30 more
-// bits of its hash, above its flags.
-type sketch struct {
-	*directory
-	prints []uint32
-}
-
-const (
-	refsFlag  = 1
-	patchFlag = 2
-	flagMask  = refsFlag | patchFlag
-)
-
-func printOf(h chunk.Hash) uint32 { return order.Uint32(h[10:]) &^ flagMask }
-
-func flagsOf(at extent) (flags uint32) {
-	if at.hasRefs {
-		flags |= refsFlag
-	}
-	if at.isPatch {
-		flags |= patchFlag
-	}
-	return flags
-}
-
-func newSketch(p *pack) sketch {
-	s := sketch{p.buildDirectory(), make([]uint32, p.count())}
-	for i, e := range p.numbered {
-		s.prints[i] = printOf(e.hash) | flagsOf(e.extent)
-	}
-	return s
-}
-
 // mark returns which entries of some packs a root leads to, and which of them are the bases of those.
 func mark(ctx context.Context, packs []*pack, root chunk.Hash) (map[*pack]bits, error) {
-	m := &marker{packs: packs, all: asSources(packs)}
+	m := &marker{packs: packs, all: asSources(packs), patched: newBits(len(packs)), sketch: newSketch(packs)}
 	live := map[*pack]bits{}
-	sound := true
 	for _, p := range packs {
-		live[p] = make(bits, p.count()/32+1)
+		live[p] = newBits(p.count())
 		m.live = append(m.live, live[p])
-		sound = sound && p.check() == nil
-	}
-	for i := 0; sound && i < len(packs); i++ {
-		m.sketches = append(m.sketches, newSketch(packs[i]))
 	}
 	top, err := m.markAll(roots(root))
 	if err == nil {
 		err = walk(ctx, top, m.markChildren)
 	}
 	for i := 0; i < len(packs) && err == nil; i++ {
-		err = m.markBases(ctx, i)
+		if m.patched.has(i) {
+			err = m.markBases(ctx, i)
+		}
 	}
 	return live, err
 }
 
 func (m *marker) markChildren(s spot) ([]spot, error) {
 	p := m.packs[s.pack]
-	data, err := m.all.read(p, p.entry(int(s.number)), nil, nil)
+	room := buffers.Get().(*[]byte)
+	defer buffers.Put(room)
+	data, err := m.all.read(p, p.entry(int(s.number)), (*room)[:cap(*room)], nil)
 	if err != nil {
 		return nil, err
 	}
+	*room = data
 	return m.markAll(refsOf(data))
 }
 
 // markAll marks some chunks, and returns those that are new and must be read. So leaves take no memory.
 func (m *marker) markAll(hashes []chunk.Hash) (unread []spot, err error) {
-	for _, h := range hashes {
-		s, flags, err := m.locate(h)
-		if err != nil {
-			return nil, err
+	err = m.locateAll(hashes, func(_ chunk.Hash, s spot, flags uint32) error {
+		if flags&patchFlag != 0 {
+			m.patched.set(int(s.pack))
 		}
 		if m.live[s.pack].set(int(s.number)) && flags&refsFlag != 0 {
 			unread = append(unread, s)
 		}
-	}
-	return unread, nil
+		return nil
+	})
+	return unread, err
 }
 
 // markBases marks the bases of a pack's live patches.
@@ -113,22 +84,44 @@ func (m *marker) markBases(ctx context.Context, pack int) error {
 		if !ok {
 			return badChecksum(m.packs[pack], e)
 		}
-		s, flags, err := m.locate(base)
-		if err == nil && flags&patchFlag != 0 {
-			err = notFound(base, m.packs)
-		}
-		if err != nil {
+		if err := m.locateAll([]chunk.Hash{base}, m.markBase); err != nil {
 			return baseError(e.hash, err)
 		}
-		m.live[s.pack].set(int(s.number))
 		return ctx.Err()
 	})
 }
 
-// locate returns the copy of a chunk that is worth keeping.
-func (m *marker) locate(h chunk.Hash) (s spot, flags uint32, err error) {
-	if s, flags, ok := m.onlyLikely(h); ok {
-		return s, flags, nil
+func (m *marker) markBase(h chunk.Hash, s spot, flags uint32) error {
+	if flags&patchFlag != 0 {
+		return notFound(h, m.packs)
+	}
+	m.live[s.pack].set(int(s.number))
+	return nil
+}
+
+// locateAll visits the copy of each chunk that is worth keeping.
+func (m *marker) locateAll(hashes []chunk.Hash, visit func(h chunk.Hash, s spot, flags uint32) error) error {
+	var found [32]sketchSlot
+	for some := range slices.Chunk(hashes, len(found)) {
+		if m.sketch != nil {
+			m.sketch.findAll(some, found[:])
+		}
+		for i, h := range some {
+			s, flags, err := m.locate(h, found[i])
+			if err == nil {
+				err = visit(h, s, flags)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (m *marker) locate(h chunk.Hash, sketched sketchSlot) (s spot, flags uint32, err error) {
+	if sketched.serial != 0 {
+		return m.sketch.spotOf(sketched), sketched.print & flagMask, nil
 	}
 	src, e, err := m.all.best(h)
 	if err != nil {
@@ -141,29 +134,4 @@ func (m *marker) locate(h chunk.Hash) (s spot, flags uint32, err error) {
 	number, _, _ := m.packs[n].search(h)
 	e.hasRefs = e.hasRefs || m.packs[n].check() != nil
 	return spot{int32(n), int32(number)}, flagsOf(e.extent), nil
-}
-
-// onlyLikely returns the entry that may be h's, if the sketches leave just one. That is the chunk's if the store has it.
-// If it is missing, the odds of not noticing are about one in 10^12.
-func (m *marker) onlyLikely(h chunk.Hash) (only spot, flags uint32, ok bool) {
-	if m.sketches == nil {
-		return spot{}, 0, false
-	}
-	tag := tagOf(h[:])
-	rest := printOf(h)
-	for n := range m.all.likely(&h) {
-		s := m.sketches[n]
-		for i, to := s.bounds(&h); i < to; i++ {
-			if s.tag(i) != tag || s.prints[i]&^flagMask != rest || m.packs[n].hidden(i) {
-				continue
-			}
-			if ok {
-				return spot{}, 0, false
-			}
-			ok = true
-			only = spot{int32(n), int32(i)}
-			flags = s.prints[i] & flagMask
-		}
-	}
-	return only, flags, ok
 }

@@ -167,6 +167,16 @@ func (p *pack) path() string { return filepath.Join(p.dir, p.files()[0]) }
 
 func (p *pack) hidden(i int) bool { return p.dead != nil && p.dead[i/8]&(1<<(i%8)) != 0 }
 
+// shown counts the entries that are not hidden.
+func (p *pack) shown() (n int) {
+	for i := range p.count() {
+		if !p.hidden(i) {
+			n++
+		}
+	}
+	return n
+}
+
 func (p *pack) find(h chunk.Hash) (extent, bool) {
 	i, at, ok := p.search(h)
 	return at, ok && !p.hidden(i)

@@ -20,7 +20,7 @@ func byOffset(a, b entry) int { return cmp.Compare(a.off, b.off) }
 // sweep visits the records of the entries that want accepts, hidden or not, in file order and with few reads.
 // A record is unchecked, and valid only during the visit.
 func (p *pack) sweep(want func(number int, e entry) bool, visit func(e entry, record []byte) error) error {
-	var entries []entry
+	entries := make([]entry, 0, p.shown())
 	for i, e := range p.numbered {
 		if !want(i, e) {
 			continue
