@@ -120,7 +120,7 @@ func TestReplacementOutlastsJoining(t *testing.T) {
 	fsys := prepare(t, nil)
 	s := openTiny(t, fsys, dir)
 	h := chunk.Sum(leaf(0))
-	must.Do(s.add(h, leaf(1))) // as bad memory would: the CRC is right and the hash is wrong
+	must.Do(s.add(h, leaf(1), lasting)) // as bad memory would: the CRC is right and the hash is wrong
 	publishTree(s, 0, 12)
 	if _, damage, _ := s.Verify(t.Context()); len(damage) != 1 || damage[0].Hash != h {
 		t.Fatal(damage)
@@ -162,9 +162,9 @@ func TestNewerFormat(t *testing.T) {
 
 func TestFormatIsPinned(t *testing.T) {
 	h := chunk.Sum([]byte("x"))
-	j := &journal{header: header{head{fileID{1}, 2, 3, h}, []packInfo{{fileID{4}, 5, 6, 7, fileID{8}, 9, true}}}}
+	j := &journal{header: header{head{fileID{1}, 2, 3, h}, []packInfo{{fileID{4}, 5, 6, 7, fileID{8}, 9, lasting}}}}
 	j.data = j.encode()
-	d := (&Store{limits: &tiny}).newDraft()
+	d := (&Store{limits: &tiny}).newDraft(lasting)
 	must.Do(d.add(entry{h, extent{hasRefs: true}}, encodeRecord(nil, h, []byte("x"))))
 	data := append(j.data, must.Get(j.encodeBatch(h, sources{d}))...)
 	data = append(data, j.receipt(len(data))...)
@@ -180,7 +180,7 @@ func TestVersion1IsReadAndBuiltOn(t *testing.T) {
 	body := must.Get(binary.Append(nil, order, v.journal.head))
 	for _, p := range v.packs {
 		info := p.packInfo
-		info.HasDirectory = false
+		info.Lifetime = unstated
 		info.IndexCRC = crc32.ChecksumIEEE(p.index)
 		must.Do(must.Get(fsys.Edit(p.path())).Truncate(info.size()))
 		body = must.Get(binary.Append(body, order, info))

@@ -20,6 +20,7 @@ var errDraftFull = errors.New("the draft is full")
 // A draft is a pack that is being written, which no other process sees.
 type draft struct {
 	id     fileID
+	life   lifetime
 	limits *limits
 	spool  spool
 	ahead  readAhead
@@ -38,8 +39,8 @@ type shard struct {
 	_     [56]byte // so that no two share a cache line
 }
 
-func (s *Store) newDraft() *draft {
-	d := &draft{id: newID(), limits: s.limits}
+func (s *Store) newDraft(life lifetime) *draft {
+	d := &draft{id: newID(), life: life, limits: s.limits}
 	d.spool = spool{scratch: s.scratch, name: d.id.String() + packSuffix, filling: []byte(packMagic)}
 	return d
 }
@@ -72,8 +73,8 @@ func (d *draft) add(e entry, record []byte) error {
 // weight returns how many bytes the draft would add to a journal.
 func (d *draft) weight() int64 { return d.spool.size.Load() + d.count.Load()*entrySize }
 
-// spilled reports whether the draft has gone to disk, so that it will become a pack.
-func (d *draft) spilled() bool { return d.spool.started.Load() > 0 }
+// becomesPack reports whether the draft has gone to disk, or belongs to a write whose first draft has.
+func (d *draft) becomesPack() bool { return d.life != lasting || d.spool.started.Load() > 0 }
 
 // seal turns a draft that has chunks, and takes no more, into a durable pack. Reading goes on meanwhile.
 func (d *draft) seal() (packInfo, error) {
@@ -113,7 +114,7 @@ func (d *draft) seal() (packInfo, error) {
 }
 
 func (d *draft) writeIndex() (packInfo, error) {
-	info := packInfo{ID: d.id, IndexAt: d.spool.written, Count: uint32(d.count.Load()), HasDirectory: true}
+	info := packInfo{ID: d.id, IndexAt: d.spool.written, Count: uint32(d.count.Load()), Lifetime: d.life}
 	sum := crc32.NewIEEE()
 	w := bufio.NewWriterSize(io.MultiWriter(io.NewOffsetWriter(d.spool.file, info.IndexAt), sum), int(min(info.Count, 4096))*entrySize)
 	directory := encodeDirectory(int(info.Count), func(yield func(int, entry) bool) {

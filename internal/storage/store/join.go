@@ -10,20 +10,24 @@ import (
 const (
 	joinFrom     = 4  // fewer packs than this aren't worth joining
 	settledPacks = 6  // a store that has just been filled is joined down to this many
-	manyPacks    = 20 // past this, large packs are joined too, by a large update or a collection
+	manyPacks    = 20 // past this many of one lifetime, large packs are joined too, by a large update or a collection
 	tooManyPacks = 24 // and past this by any update
 )
 
-// toJoin picks the smallest packs, up to the last that is no larger than all those before it together.
-// So a chunk's pack at least doubles whenever it is copied, and the number of packs is logarithmic. It picks over
-// limits.join only if there are more than many, and then just the smallest.
+// toJoin picks some packs of one lifetime. If there are more than many of them, it picks the smallest few.
+// Otherwise it picks at most limits.join bytes of the smallest lasting ones, up to the last that is no larger than all
+// those before it together. So a chunk's pack at least doubles whenever it is copied, and their number is logarithmic.
+// The other lifetimes wait, since a collection will copy far less of them than a join would.
 func (l *limits) toJoin(packs []*pack, many int) []*pack {
 	packs = slices.DeleteFunc(slices.Clone(packs), l.isLarge)
 	slices.SortStableFunc(packs, func(a, b *pack) int { return cmp.Compare(a.size(), b.size()) })
-	if len(packs) <= many {
-		return doubling(packs, l.join)
+	groups := byLifetime(packs)
+	for _, alike := range groups {
+		if len(alike) > many {
+			return alike[:joinFrom]
+		}
 	}
-	return packs[:joinFrom]
+	return doubling(groups[lasting.number()], l.join)
 }
 
 // isLarge reports whether a pack is a good part of the largest, so that joining it would cost much and gain little.
@@ -63,8 +67,19 @@ func (s *Store) join(many int) error {
 	return s.tidy(func(t *Store) error { return t.joinSmall(context.Background(), many) })
 }
 
-// joinSmall does the joining, on the private Store that tidy made. It leaves packs with a damaged index to Collect.
+// joinSmall does the joining, on the private Store that tidy made. One update can add a pack of each lifetime, and
+// that of the journal, so one join may not make up for it.
 func (s *Store) joinSmall(ctx context.Context, many int) error {
+	for range lifetimes {
+		if err := s.joinOnce(ctx, many); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// joinOnce leaves packs with a damaged index to Collect.
+func (s *Store) joinOnce(ctx context.Context, many int) error {
 	start := s.current().view
 	old := s.limits.toJoin(start.packs, many)
 	if unsound := func(p *pack) bool { return p.check() != nil }; slices.ContainsFunc(old, unsound) {
@@ -81,6 +96,9 @@ func (s *Store) joinSmall(ctx context.Context, many int) error {
 		if p.hidden(number) {
 			return false
 		}
+		if !all.hasBesides(p, e.hash) {
+			return true
+		}
 		src, _, err := all.best(e.hash)
 		failure = cmp.Or(failure, err)
 		return src == source(p)
@@ -94,8 +112,10 @@ func (s *Store) joinSmall(ctx context.Context, many int) error {
 	return s.locked(func(v *view) error {
 		next := v.journal.header
 		next.packs = slices.Concat(v.since(start), added, kept)
-		_, err := s.rotate(v, next, nil, fileNames(added))
-		return err
+		if _, err := s.rotate(v, next, nil, fileNames(added)); err != nil {
+			return err
+		}
+		return s.Refresh()
 	})
 }
 

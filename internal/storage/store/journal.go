@@ -22,7 +22,7 @@ import (
 // a receipt after it is damage, and one without is a torn tail. The CRC of a batch or receipt also covers the salt and its own offset.
 const (
 	journalMagic  = "ttjournl"
-	formatVersion = 2 // which adds patches and directories
+	formatVersion = 2 // which adds patches, directories and lifetimes
 
 	maxJournalSize = 64 << 20
 	headerStart    = len(journalMagic) + 4 + 4
@@ -72,7 +72,7 @@ func parseHeader(path string, data []byte) (h header, size int, err error) {
 	list := data[start+n : end]
 	each := binary.Size(packInfo{})
 	if version == 1 {
-		each-- // it lacks HasDirectory
+		each-- // it lacks Lifetime
 	}
 	if err != nil || version == 0 || len(list)%each != 0 {
 		return bad("the header is malformed")

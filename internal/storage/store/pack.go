@@ -43,14 +43,16 @@ type packInfo struct {
 	IndexCRC uint32 // of the entries and the directory
 	Mask     fileID // zero if no chunk is dead
 	MaskCRC  uint32
-	// HasDirectory is what version 2 adds.
-	HasDirectory bool
+	// Lifetime is what version 2 adds.
+	Lifetime lifetime
 }
+
+func (i packInfo) hasDirectory() bool { return i.Lifetime != unstated }
 
 func (i packInfo) size() int64 { return i.IndexAt + int64(i.Count)*entrySize + i.directorySize() }
 
 func (i packInfo) directorySize() int64 {
-	if !i.HasDirectory {
+	if !i.hasDirectory() {
 		return 0
 	}
 	return directorySize(int64(i.Count))
@@ -104,7 +106,7 @@ func openPack(fsys disk.FS, dir string, info packInfo) (*pack, error) {
 		return p, nil
 	}
 	p.scattered = disk.Scattered(p.opened[0], info.size())
-	if info.HasDirectory {
+	if info.hasDirectory() {
 		disk.Prefetch(p.opened[0], info.size()-info.directorySize(), info.directorySize())
 		size := int(info.Count) * entrySize
 		p.storedDirectory = p.index[size:]

@@ -28,7 +28,7 @@ func (e editor) Put(data []byte) (chunk.Hash, error) {
 	if hasRefs(data) {
 		return e.Store.Put(data)
 	}
-	return e.PutRevised(editionOf(data, e.edition), chunk.Sum(editionOf(data, e.earlier)))
+	return e.PutRevised(editionOf(data, e.edition), chunk.Sum(editionOf(data, e.earlier)), false)
 }
 
 func settle(s *Store, _ *chunk.Hash) error { return s.Settle() }

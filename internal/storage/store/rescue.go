@@ -84,5 +84,5 @@ func (r *rescue) take(h chunk.Hash) error {
 		return err
 	}
 	r.buf = encodeRecord(r.buf, h, data)
-	return r.add(entry{hash: h}, r.buf)
+	return r.add(entry{hash: h}, r.buf, lasting)
 }

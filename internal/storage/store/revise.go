@@ -1,7 +1,6 @@
 package store
 
 import (
-	"errors"
 	"sync"
 
 	"tabletrail/internal/storage/chunk"
@@ -24,7 +23,7 @@ func (r *recentBases) lock(h chunk.Hash) *recentBase {
 
 // GetToRevise is Get for a chunk that PutRevised is likely to be told of soon. It returns it in room if it fits there.
 func (s *Store) GetToRevise(h chunk.Hash, room []byte) ([]byte, error) {
-	if !s.takesPatches(h) {
+	if !s.isLargeWrite(h) {
 		return s.get(h, room, nil)
 	}
 	slot := s.recent.lock(h)
@@ -41,38 +40,40 @@ func (s *Store) getWithBase(h chunk.Hash, room []byte, slot *recentBase) ([]byte
 	return data, err
 }
 
-// takesPatches reports whether a large write is under way, in a store that has been filled before. So a small edit and a
+// isLargeWrite reports whether a large write is under way, in a store that has been filled before. So a small edit and a
 // clone store their leaves whole, which are quicker to read.
-func (s *Store) takesPatches(h chunk.Hash) bool {
+func (s *Store) isLargeWrite(h chunk.Hash) bool {
 	defer s.gate.enter(h).RUnlock()
-	return s.state.view != nil && s.state.view.journal.Settled > 0 && s.state.drafts[0].spilled()
+	return s.state.view != nil && s.state.view.journal.Settled > 0 && s.state.drafts[0].becomesPack()
 }
 
 // PutRevised is Put for a chunk that has much in common with an earlier one, which may be zero. It may store only how
-// they differ.
-func (s *Store) PutRevised(data []byte, earlier chunk.Hash) (chunk.Hash, error) {
+// they differ. isBrief says that the next large write is likely to replace it.
+func (s *Store) PutRevised(data []byte, earlier chunk.Hash, isBrief bool) (chunk.Hash, error) {
 	h := chunk.Sum(data)
+	if !s.isLargeWrite(h) {
+		return h, s.PutNamed(h, data)
+	}
 	if s.Holds(h) {
 		return h, nil
 	}
-	if !earlier.IsZero() && s.takesPatches(h) {
-		if err := s.addPatch(h, data, earlier); !errors.Is(err, errNoPatch) {
-			return h, asFault(err)
-		}
-	}
-	return h, asFault(s.add(h, data))
+	return h, asFault(s.addRevised(h, data, earlier, isBrief))
 }
 
-var errNoPatch = errors.New("the chunk must be stored whole")
-
-func (s *Store) addPatch(h chunk.Hash, data []byte, earlier chunk.Hash) error {
-	buf := buffers.Get().(*[]byte)
-	defer buffers.Put(buf)
-	record := s.patchFor(buf, h, data, earlier)
-	if record == nil {
-		return errNoPatch
+func (s *Store) addRevised(h chunk.Hash, data []byte, earlier chunk.Hash, isBrief bool) error {
+	life := lasting
+	if !earlier.IsZero() {
+		buf := buffers.Get().(*[]byte)
+		defer buffers.Put(buf)
+		if record := s.patchFor(buf, h, data, earlier); record != nil {
+			return s.addRecord(entry{h, extent{isPatch: true}}, record, brief)
+		}
+		life = middling
 	}
-	return s.addRecord(entry{h, extent{isPatch: true}}, record)
+	if isBrief {
+		life = brief
+	}
+	return s.add(h, data, life)
 }
 
 func (s *Store) patchFor(buf *[]byte, h chunk.Hash, data []byte, earlier chunk.Hash) []byte {

@@ -19,7 +19,7 @@ func (s *Store) rotate(v *view, next header, fresh []*draft, bring []string) (sh
 	var large []*draft
 	all := append(asSources(fresh), v.journal.withSoundRecords(s.fs)) // its mirror is about to go
 	for i, src := range all {
-		if d, ok := src.(*draft); ok && d.spilled() {
+		if d, ok := src.(*draft); ok && d.becomesPack() {
 			large = append(large, d)
 			continue
 		}

@@ -33,8 +33,13 @@ func asSources[S source](list []S) sources {
 
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
-func (list sources) has(h chunk.Hash) bool {
+func (list sources) has(h chunk.Hash) bool { return list.hasBesides(nil, h) }
+
+func (list sources) hasBesides(known source, h chunk.Hash) bool {
 	for i := range list.likely(&h) {
+		if list[i] == known {
+			continue
+		}
 		if _, ok := list[i].find(h); ok {
 			return true
 		}

@@ -11,7 +11,7 @@ import (
 // state is all that a Store can read.
 type state struct {
 	view    *view    // nil once closed
-	drafts  []*draft // unpublished chunks; the first takes new ones
+	drafts  []*draft // unpublished chunks; the first of each lifetime come first, and take new ones
 	retired sources  // what may hold chunks that were once visible and no longer are
 	held    sources  // the drafts and the view
 	all     sources  // those and the retired
@@ -70,7 +70,7 @@ func (s *Store) change(edit func(*state)) {
 func (s *Store) cut() (drafts []*draft) {
 	s.change(func(st *state) {
 		drafts = slices.DeleteFunc(slices.Clone(st.drafts), func(d *draft) bool { return d.weight() == 0 })
-		st.drafts = append([]*draft{s.newDraft()}, drafts...)
+		st.drafts = append(s.newDrafts(), drafts...)
 	})
 	return drafts
 }

@@ -115,7 +115,7 @@ func open(fsys disk.FS, dir string, limits *limits) (*Store, error) {
 	}
 	s.change(func(st *state) {
 		st.view = v
-		st.drafts = []*draft{s.newDraft()}
+		st.drafts = s.newDrafts()
 	})
 	return s, nil
 }
@@ -198,7 +198,7 @@ func (s *Store) PutNamed(h chunk.Hash, data []byte) error {
 	if s.Holds(h) {
 		return nil
 	}
-	return asFault(s.add(h, data))
+	return asFault(s.add(h, data, lasting))
 }
 
 // A Fault is an error of the store's own disk or files, and says nothing of the chunk that was read or written.
@@ -230,28 +230,28 @@ func (s *Store) Replace(data []byte) (chunk.Hash, error) {
 		return h, nil
 	}
 	if st := s.current(); st.view != nil {
-		if _, ok := st.drafts[0].find(h); ok {
+		if asSources(st.drafts[:lifetimes]).has(h) {
 			s.cut()
 		}
 	}
-	return h, s.add(h, data)
+	return h, s.add(h, data, lasting)
 }
 
-func (s *Store) add(h chunk.Hash, data []byte) error {
+func (s *Store) add(h chunk.Hash, data []byte, life lifetime) error {
 	if len(data) > chunk.MaxSize {
 		return fmt.Errorf("a chunk of %d bytes is over the limit of %d", len(data), chunk.MaxSize)
 	}
 	buf := buffers.Get().(*[]byte)
 	defer buffers.Put(buf)
 	*buf = encodeRecord(*buf, h, data)
-	return s.addRecord(entry{h, extent{hasRefs: hasRefs(data)}}, *buf)
+	return s.addRecord(entry{h, extent{hasRefs: hasRefs(data)}}, *buf, life)
 }
 
 // addRecord stores a record under the hash and flags of e.
-func (s *Store) addRecord(e entry, record []byte) error {
+func (s *Store) addRecord(e entry, record []byte, life lifetime) error {
 	s.written.Add(int64(len(record)) + entrySize)
 	for {
-		d, err := s.addToDraft(e, record)
+		d, err := s.addToDraft(e, record, life)
 		if !errors.Is(err, errDraftFull) {
 			return err
 		}
@@ -261,15 +261,12 @@ func (s *Store) addRecord(e entry, record []byte) error {
 	}
 }
 
-func (s *Store) addToDraft(e entry, record []byte) (*draft, error) {
+func (s *Store) addToDraft(e entry, record []byte, life lifetime) (*draft, error) {
 	defer s.gate.enter(e.hash).RUnlock()
 	if s.state.view == nil {
 		return nil, ErrClosed
 	}
-	d := s.state.drafts[0]
-	if e.isPatch && !d.spilled() {
-		return d, errNoPatch
-	}
+	d := s.state.drafts[life.number()]
 	return d, d.add(e, record)
 }
 
@@ -277,8 +274,10 @@ func (s *Store) addToDraft(e entry, record []byte) (*draft, error) {
 func (s *Store) roll(full *draft) (err error) {
 	first := false
 	s.change(func(st *state) {
-		if first = st.view != nil && st.drafts[0] == full; first {
-			st.drafts = append([]*draft{s.newDraft()}, st.drafts...)
+		at := full.life.number()
+		if first = st.view != nil && st.drafts[at] == full; first {
+			st.drafts = slices.Concat(st.drafts[:lifetimes], []*draft{full}, st.drafts[lifetimes:])
+			st.drafts[at] = s.newDraft(full.life)
 		}
 	})
 	if first {

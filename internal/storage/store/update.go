@@ -61,7 +61,7 @@ func (s *Store) update(fn func(chunk.Hash) (chunk.Hash, error)) (rotated bool, e
 	if st.view == nil {
 		return false, ErrClosed
 	}
-	if st.drafts[0].spilled() { // the slow part, before the lock
+	if st.drafts[0].becomesPack() { // the slow part, before the lock
 		if _, err := sealAll(s.cut()); err != nil {
 			return false, err
 		}
@@ -122,7 +122,7 @@ func (s *Store) publish(v *view, root chunk.Hash) (rotated bool, err error) {
 	size := int64(len(v.journal.data) + batchStart + crcSize + receiptSize)
 	for _, d := range fresh {
 		size += d.weight()
-		rotated = rotated || d.spilled()
+		rotated = rotated || d.becomesPack()
 	}
 	var shown bool
 	if rotated = rotated || v.journal.torn || size > s.limits.journal; rotated {

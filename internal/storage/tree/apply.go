@@ -28,7 +28,7 @@ type Changes = iter.Seq2[Change, error]
 // It needs little memory however many edits there are, works on all cores, and reuses untouched subtrees
 // without reading them. An error from the stream is returned as it is. A failure leaves only unreferenced chunks.
 func (t Tree) Apply(ctx context.Context, edits Edits) (Tree, error) {
-	return t.rewrite(ctx, false, func(b *batcher) error {
+	return t.rewrite(ctx, rewriting{}, func(b *batcher) error {
 		for e, err := range edits {
 			var value []byte
 			if !e.Delete {
@@ -47,7 +47,14 @@ func (t Tree) Apply(ctx context.Context, edits Edits) (Tree, error) {
 
 // Patch is like Apply, but fails with ErrMismatch unless each key's present value is its Old.
 func (t Tree) Patch(ctx context.Context, changes Changes) (Tree, error) {
-	return t.rewrite(ctx, true, func(b *batcher) error {
+	return t.patch(ctx, rewriting{checkOld: true}, changes)
+}
+
+// A rewriting says whether old values are checked, and whether the tree belongs to a Run.
+type rewriting struct{ checkOld, isRun bool }
+
+func (t Tree) patch(ctx context.Context, how rewriting, changes Changes) (Tree, error) {
+	return t.rewrite(ctx, how, func(b *batcher) error {
 		for c, err := range changes {
 			if err == nil {
 				err = b.push(c.Key, c.Old, c.New)
@@ -96,13 +103,14 @@ type batcher struct {
 	flushAt int // the value of pushed that fills the segment
 }
 
-func (t Tree) rewrite(ctx context.Context, checkOld bool, feed func(*batcher) error) (Tree, error) {
+func (t Tree) rewrite(ctx context.Context, how rewriting, feed func(*batcher) error) (Tree, error) {
 	start, err := newFrontier(t)
 	if err != nil {
 		return Tree{}, err
 	}
 	b := &batcher{ctx: ctx, start: start, workers: workers(), filling: &segment{first: true}, flushAt: minSegment}
-	b.main = newRewriter(start, checkOld, newWriter(t.store, b.workers))
+	b.main = newRewriter(start, how.checkOld, newWriter(t.store, b.workers))
+	b.main.build.out.isRun = how.isRun
 	defer b.wait()
 	if err := feed(b); err != nil {
 		return Tree{}, err

@@ -88,7 +88,7 @@ func (r keyRange) endsBefore(key []byte) bool { return r.end != nil && bytes.Com
 // patch returns the run with further changes. It reads nothing that lies under it, and so must believe each Old.
 func (r Run) patch(ctx context.Context, changes Changes) (_ Run, err error) {
 	p := runPatch{added: r.Added.Edit().Finder(), removed: r.Removed.Edit().Finder()}
-	r.Added, err = r.Added.Patch(ctx, func(yield func(Change, error) bool) {
+	r.Added, err = r.Added.patch(ctx, rewriting{checkOld: true, isRun: true}, func(yield func(Change, error) bool) {
 		for c, err := range changes {
 			if err == nil {
 				c, err = p.take(c)

@@ -24,15 +24,18 @@ type Store struct {
 type Reviser interface {
 	// GetToRevise may return the chunk in room, so that rewriting a tree makes little garbage.
 	GetToRevise(h chunk.Hash, room []byte) ([]byte, error)
-	// PutRevised is told of the chunk that data has most in common with, or zero.
-	PutRevised(data []byte, earlier chunk.Hash) (chunk.Hash, error)
+	// PutRevised is told of the chunk that data has most in common with, or zero, and whether the next large
+	// rewrite is likely to replace it.
+	PutRevised(data []byte, earlier chunk.Hash, isBrief bool) (chunk.Hash, error)
 }
 
 type plainReviser struct{ chunk.Store }
 
 func (p plainReviser) GetToRevise(h chunk.Hash, _ []byte) ([]byte, error) { return p.Get(h) }
 
-func (p plainReviser) PutRevised(data []byte, _ chunk.Hash) (chunk.Hash, error) { return p.Put(data) }
+func (p plainReviser) PutRevised(data []byte, _ chunk.Hash, _ bool) (chunk.Hash, error) {
+	return p.Put(data)
+}
 
 // NewStore returns a Store with an empty cache.
 func NewStore(chunks chunk.Store) *Store {

@@ -84,6 +84,7 @@ type writer struct {
 	running sync.WaitGroup
 	failure async.FirstError
 	cached  atomic.Int64
+	isRun   bool // the tree belongs to a Run
 }
 
 func newWriter(s *Store, workers int) *writer {
@@ -130,7 +131,7 @@ func (w *writer) put(d *draft) (err error) {
 	clear(d.children)
 	d.children = d.children[:0]
 	d.encoded = append(chunk.AppendHeader(d.encoded[:0], chunk.KindNode, d.refs...), d.payload...)
-	if d.hash, err = w.store.reviser.PutRevised(d.encoded, d.largest.leaf); err != nil {
+	if d.hash, err = w.store.reviser.PutRevised(d.encoded, d.largest.leaf, w.isRun || d.payload[0] > 0); err != nil {
 		return err
 	}
 	if w.isWorthCaching(d) {
