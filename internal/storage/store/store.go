@@ -226,7 +226,10 @@ func (s *Store) Holds(h chunk.Hash) bool {
 // The repair lasts after the next Update.
 func (s *Store) Replace(data []byte) (chunk.Hash, error) {
 	h := chunk.Sum(data)
-	if _, err := s.getVerified(h); err == nil && s.Holds(h) {
+	if !s.Holds(h) { // reading it would check every index, to say why it is missing
+		return h, s.add(h, data, lasting)
+	}
+	if _, err := s.getVerified(h); err == nil {
 		return h, nil
 	}
 	if st := s.current(); st.view != nil {
