@@ -78,6 +78,7 @@ var scenarios = []struct {
 	{"revive", []step{grow(0, 30, false), grow(50, 52, false)}, []step{revive}},
 	{"patches", []step{settle, grow(0, 40, false)}, []step{revise(0, 40, 1), revise(0, 30, 2), collect}},
 	{"patches of the dead", []step{settle, grow(0, 30, false), grow(50, 52, false)}, []step{reviseTheDead}},
+	{"lifetimes", firstDay, []step{morning(1), morning(2), collect}},
 }
 
 // prepare returns a disk on which the steps have run, all durable.
@@ -179,6 +180,7 @@ func TestScenariosReachWhatTheyAreNamedFor(t *testing.T) {
 			"revive":              gone && len(s.current().retired) > 0,
 			"patches":             gone && patchesIn(after.sources()) != nil,
 			"patches of the dead": gone && patchesIn(after.sources()) != nil,
+			"lifetimes":           gone && hasEveryLifetime(after),
 		}
 		if !reached[sc.name] {
 			t.Errorf("%s: went from %s to %s", sc.name, fileNames(before.journal.packs), fileNames(after.journal.packs))

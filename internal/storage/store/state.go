@@ -11,7 +11,7 @@ import (
 // state is all that a Store can read.
 type state struct {
 	view    *view    // nil once closed
-	drafts  []*draft // unpublished chunks; the first of each lifetime come first, and take new ones
+	drafts  []*draft // unpublished chunks; it starts with one for each lifetime, which takes the new ones
 	retired sources  // what may hold chunks that were once visible and no longer are
 	held    sources  // the drafts and the view
 	all     sources  // those and the retired
