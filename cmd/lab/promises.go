@@ -35,7 +35,8 @@ func promisesCommand() *cobra.Command {
 	flags.BoolVar(&s.Proved, "proved", false, "have everybody join by invitation, with an impostor and a member who is revoked; needs the part rules")
 	flags.BoolVar(&s.Encrypted, "encrypted", false, "encrypt the hosts, whose key changes when the member is revoked; implies --proved")
 	flags.BoolVar(&s.Throttled, "throttled", false, "have the home list slowly, and answer 503 beyond a few requests a second")
-	flags.StringSliceVar(&s.Plays, "plays", promises.Parts(), "the parts to play")
+	flags.StringSliceVar(&s.Plays, "plays", promises.UsualParts(), "the parts to play, out of "+strings.Join(promises.Parts(), ", "))
+	flags.StringVar(&s.From, "from", "", "an earlier release's `program`, from which the laptops are upgraded in the storm; needs the part rules")
 	keep := flags.Bool("keep", false, "keep the record, logs and folders of a run that passes too")
 	earlier := flags.String("record", "", "run nothing, and judge this `file` from an earlier run")
 	cmd.RunE = func(*cobra.Command, []string) error {
@@ -47,7 +48,7 @@ func promisesCommand() *cobra.Command {
 	return cmd
 }
 
-func checkPromises(cmd *cobra.Command, s promises.Settings, keep bool) (err error) {
+func validateStorm(s promises.Settings) error {
 	if s.Laptops < 1 || s.Nodes < 1 || s.Nodes == 2 {
 		return errors.New("it takes at least one laptop, and one node or at least three")
 	}
@@ -56,14 +57,26 @@ func checkPromises(cmd *cobra.Command, s promises.Settings, keep bool) (err erro
 			return fmt.Errorf("there is no part %s, only %s", part, strings.Join(promises.Parts(), ", "))
 		}
 	}
+	if (s.Proved || s.From != "") && !slices.Contains(s.Plays, promises.Rules) {
+		return errors.New("--proved and --from need the part rules, which names the curators")
+	}
+	return nil
+}
+
+func checkPromises(cmd *cobra.Command, s promises.Settings, keep bool) (err error) {
 	s.Proved = s.Proved || s.Encrypted
-	if s.Proved && !slices.Contains(s.Plays, promises.Rules) {
-		return errors.New("--proved needs the part rules, which names the curators")
+	if err := validateStorm(s); err != nil {
+		return err
 	}
 	ctx, stop := interruptible(cmd)
 	defer stop()
 	if s.Program, err = filepath.Abs(s.Program); err != nil {
 		return err
+	}
+	if s.From != "" {
+		if s.From, err = filepath.Abs(s.From); err != nil {
+			return err
+		}
 	}
 	if s.Dir, err = os.MkdirTemp("", "promises-"); err != nil {
 		return err

@@ -52,7 +52,7 @@ func (c *Call) hasDocumentedExit() bool {
 	case Done, Killed:
 		return true
 	case Failed:
-		return c.Tolerated
+		return c.Tolerated || c.isTooOld() || c.isTooEarly()
 	}
 	return slices.Contains(exits[c.Verb], c.Exit)
 }

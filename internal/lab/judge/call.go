@@ -39,6 +39,7 @@ type Call struct {
 	Editing    bool   // the laptop was edited while it ran
 	Offline    bool   // its link was cut from start to end
 	Large      bool   `json:",omitempty"` // it offers so much that no other sync need wait for it
+	Old        bool   `json:",omitempty"` // an earlier release ran it
 	Tolerated  bool   // exit 1 is a right answer here
 	Start, End time.Duration
 	Saved      time.Duration // when it printed `saved` or `rows saved`, or 0

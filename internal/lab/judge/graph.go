@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"maps"
 	"math/big"
 	"regexp"
@@ -68,12 +69,15 @@ func NewGraph(r *Record) *Graph {
 	works := map[string]*Work{}
 	for _, w := range r.Works {
 		works[w.Name] = w
+		if w.Commit != "" {
+			works[w.Commit] = w
+		}
 	}
 	hashes := slices.Sorted(maps.Keys(r.Commits))
 	for number, hash := range hashes {
 		g.number[hash] = number
 		c := r.Commits[hash]
-		if w := works[c.WorkName()]; w != nil {
+		if w := cmp.Or(works[hash], works[c.WorkName()]); w != nil {
 			g.place(placed{Work: w, commit: hash, number: number})
 		}
 	}

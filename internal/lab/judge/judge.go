@@ -57,6 +57,8 @@ var checks = []check{
 	{"an author hears that work was rejected", (*judge).news},
 	{"a date names main as it stood then", (*judge).dates},
 	{"a restored host is noticed and refilled", (*judge).restored},
+	{"a linked file's edits are taken once, and it ends as the tables", (*judge).linked},
+	{"an upgrade refuses only whom it must", (*judge).upgrade},
 	{"local commits survive", (*judge).localCommits},
 	{"rows, counts and cells are right", (*judge).data},
 	{"no side is picked silently", ledgerKeeps(ledger.NoSideIsPicked)},

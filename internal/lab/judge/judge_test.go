@@ -35,7 +35,11 @@ func readRecord(t *testing.T, name string) *Record {
 
 func TestTrueRecordsPassAndTryEveryCheck(t *testing.T) {
 	tried := map[string]int{}
-	for _, v := range slices.Concat(Check(storm(t)), Check(stormOfAllParts(t)), Check(stormWithAPhoto(t)), Check(stormWithoutWarnings(t)), Check(aRejection(t))) {
+	verdicts := []Verdict{newJudge(anUpgrade(t)).apply(checkNamed("upgrade"))}
+	for _, record := range []func(*testing.T) *Record{storm, stormOfAllParts, stormWithAPhoto, stormWithoutWarnings, aRejection, stormWithALinkedFile} {
+		verdicts = append(verdicts, Check(record(t))...)
+	}
+	for _, v := range verdicts {
 		tried[v.Check] += v.Tried
 		if len(v.Broken) > 0 {
 			t.Errorf("%s: %q", v.Check, v.Broken)
@@ -234,13 +238,17 @@ var forgeries = []forgery{
 
 func TestPlantedWrongsAreCaught(t *testing.T) { plant(t, storm, forgeries) }
 
+func checkNamed(words string) check {
+	return checks[slices.IndexFunc(checks, func(c check) bool { return strings.Contains(c.name, words) })]
+}
+
 func plant(t *testing.T, storm func(*testing.T) *Record, forgeries []forgery) {
 	for _, forgery := range forgeries {
 		t.Run(forgery.name, func(t *testing.T) {
 			t.Parallel()
 			r := storm(t)
 			forgery.forge(forger{r, NewGraph(r), t})
-			c := checks[slices.IndexFunc(checks, func(c check) bool { return strings.Contains(c.name, forgery.check) })]
+			c := checkNamed(forgery.check)
 			if v := newJudge(r).apply(c); len(v.Broken) == 0 || strings.Contains(v.Broken[0], "(Unknown)") {
 				t.Errorf("%s: %q", c.name, v.Broken)
 			}
@@ -255,6 +263,23 @@ func TestAFetchMayFindSavedWorkInTheQueue(t *testing.T) {
 	r.Calls[1].Report.Queued = 1
 	if v := newJudge(r).apply(check{run: (*judge).savedStays}); len(v.Broken) > 0 {
 		t.Errorf("%q", v.Broken)
+	}
+}
+
+func TestASyncMayLackALargeEntryOnlyUntilThatIsMerged(t *testing.T) {
+	for _, isQueued := range []bool{true, false} {
+		r := storm(t)
+		f := forger{r, NewGraph(r), t}
+		large := f.soleCarrier("sync")
+		large.Large = true
+		large.Merged = large.Saved
+		if isQueued {
+			leaveQueued(large).Merged = 0
+		}
+		f.readWithout(large, "sync")
+		if v := newJudge(r).apply(check{run: (*judge).savedStays}); (len(v.Broken) == 0) != isQueued {
+			t.Errorf("queued %v: %q", isQueued, v.Broken)
+		}
 	}
 }
 

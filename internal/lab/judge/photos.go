@@ -27,7 +27,8 @@ func (j *judge) photos() {
 				continue
 			}
 			j.want(o.Sum == photo.Sum || o.Sum == "" && o.Exit != Done, "%v did not write the bytes of the photo of %s", o.Call, photo.Work)
-			j.want(o.Exit == Done || o.Exit == Unreachable || o.Exit == Killed || o.NotSent, "%v is no documented answer: %s", o.Call, o.Stderr)
+			isDocumented := o.Exit == Done || o.Exit == Unreachable || o.Exit == Killed || o.NotSent || o.isTooOld()
+			j.want(isDocumented, "%v is no documented answer: %s", o.Call, o.Stderr)
 			if saver != nil && j.before(savedAt, o.Start) {
 				j.want(!o.NotSent, "%v lacks the photo of %s, which %v saved", o.Call, photo.Work, saver)
 			}

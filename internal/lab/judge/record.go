@@ -49,6 +49,8 @@ type Record struct {
 	Copies map[string]Copy `json:",omitempty"`
 	// Told has the rejections of which each laptop has printed news, by their messages.
 	Told map[string][]string `json:",omitempty"`
+	// Linked are the files in which some laptops worked.
+	Linked []*LinkedFile `json:",omitempty"`
 	// Restored is set if the host was then put back to a backup.
 	Restored *Restored
 }
@@ -88,6 +90,8 @@ type Work struct {
 	Rows int64 // new samples
 	Sum  int64 // of their weights, which are random
 	ledger.Deed
+	// Commit is set if the program may have chosen the message.
+	Commit string `json:",omitempty"`
 
 	Forged  bool `json:",omitempty"` // it was first offered under another's name, or after its laptop was revoked
 	Earlier bool // it was on main before the first call

@@ -43,6 +43,8 @@ type plan struct {
 	link     *link.Link
 	mishap   mishap
 	asLander mishap // counted from when it says that it lands others' work
+	// onceMerged is counted from when it says that its own work is merged.
+	onceMerged mishap
 }
 
 // draw gives a mishap with the given chance, which strikes within the given time.
@@ -107,6 +109,9 @@ func (l *laptop) execute(p *plan) []byte {
 			if strings.Contains(line, "now landing others' work") {
 				mishaps.Go(func() { l.strike(running, p, process, p.asLander, "lander") })
 			}
+			if strings.HasPrefix(line, "merged") {
+				mishaps.Go(func() { l.strike(running, p, process, p.onceMerged, "merged sync") })
+			}
 		},
 	}
 	if p.Offline {
@@ -114,6 +119,7 @@ func (l *laptop) execute(p *plan) []byte {
 		p.link.Cut(true)
 		defer p.link.Cut(false)
 	}
+	p.Old = l.isOld()
 	stdout, err := l.machine.Record(context.WithoutCancel(running), l.began, p.Call, command)
 	if running.Err() != nil {
 		p.Exit = judge.Hung
@@ -126,9 +132,9 @@ func (l *laptop) execute(p *plan) []byte {
 }
 
 // endpointOf spares the end of the storm a long wait: a link that hangs up on every connection is tried for a minute,
-// and one that takes none for seconds.
+// and one that takes none for seconds. A link that drops would come back up by itself.
 func (l *laptop) endpointOf(p *plan) string {
-	if p.Offline && !l.minuteLeft() {
+	if p.Offline && (!l.minuteLeft() || l.plays(Drops)) {
 		return l.deadEnd
 	}
 	return p.link.URL()

@@ -34,6 +34,13 @@ type laptop struct {
 	// shutOut is set once no more of its work may land.
 	shutOut *atomic.Bool
 
+	// linked is a mapper's file.
+	linked *linkedFile
+	// hasLarge is set while its syncs may offer a large entry.
+	hasLarge bool
+	// upgradesAfter is how long into the storm it keeps an earlier release.
+	upgradesAfter time.Duration
+
 	// What the last look found.
 	head     string
 	branches proc.Branches
@@ -88,6 +95,11 @@ func (l *laptop) openLink(r route) *link.Link {
 		s.Stalls = 0.01
 		s.Late = 0.05
 	}
+	if r.faulty && l.plays(Drops) {
+		s.UpBits, s.DownBits = 8e6, 16e6
+		s.Drops = link.Drops{Every: 4 * time.Second, For: time.Second}
+		s.Drops.Kind = []link.DropKind{link.Reset, link.Silence}[l.rng.IntN(2)]
+	}
 	var limits *link.Limits
 	if r.faulty && r.to == l.host && l.Throttled {
 		limits = l.limits
@@ -95,6 +107,10 @@ func (l *laptop) openLink(r route) *link.Link {
 	}
 	opened, err := link.Listen(r.to.Addrs, s, limits)
 	l.must(err)
+	if s.Drops.Kind != "" {
+		l.fault("link that drops: " + string(s.Drops.Kind))
+		l.atEnd(opened.Drop(nil))
+	}
 	l.atEnd(func() {
 		opened.Close()
 		if n := int(opened.Stats().Throttled); n > 0 {
@@ -183,6 +199,9 @@ func (l *laptop) setUp(more ...string) {
 	}
 	if l.carrier != nil {
 		l.joinCrew(l.carrier)
+	}
+	if l.role == mapper {
+		l.link()
 	}
 }
 

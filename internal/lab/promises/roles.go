@@ -23,6 +23,8 @@ const (
 	verifier = "verifier"
 	impostor = "impostor"
 	leaver   = "leaver"
+	mapper   = "mapper"
+	loader   = "loader"
 )
 
 // hire returns all the laptops of a storm, which have no database yet. The first is a curator of main.
@@ -53,6 +55,12 @@ func (r *run) hire() (staff []*laptop) {
 	if r.Proved {
 		add(1, leaver, judge.Main, nil)
 	}
+	if r.plays(Linked) {
+		add(4, mapper, judge.Main, nil)
+	}
+	if r.plays(Large) {
+		add(len(loads), loader, judge.Main, nil)
+	}
 	return staff
 }
 
@@ -71,8 +79,11 @@ func (l *laptop) act() {
 		verifier: l.verifyHost,
 		impostor: l.forge,
 		leaver:   l.forge,
+		mapper:   l.mapDay,
+		loader:   l.load,
 	}[l.role]
 	for !l.calm.Load() {
+		l.upgradeIfDue()
 		round()
 	}
 }
@@ -153,6 +164,7 @@ func (l *laptop) planSync() *plan {
 	}
 	p.Branch = l.branch
 	p.Sent = l.head
+	p.Large = l.hasLarge
 	return p
 }
 
@@ -267,6 +279,7 @@ func (l *laptop) copyFolder() {
 		l.note(func(r *judge.Record) { r.Copies[twin.machine.Name] = judge.Copy{Of: l.machine.Name, At: l.now()} })
 	}
 	l.must(os.CopyFS(twin.machine.Dir, os.DirFS(l.machine.Dir)))
+	twin.machine.Program = l.machine.Program
 	twin.branch = l.branch
 	twin.look()
 	day := func(l *laptop) func() {

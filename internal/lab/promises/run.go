@@ -38,10 +38,16 @@ const (
 	Rejections = "rejections" // `review --reject`
 	Typed      = "typed"      // counts that are typed, and not only added to
 	Photos     = "photos"     // files in a FILE column, which others open
+	Linked     = "linked"     // mappers, who edit a linked file
+	Drops      = "drops"      // slow links that are reset or fall silent every few seconds
+	Large      = "large"      // two large entries
 )
 
+// UsualParts returns those that are played unless others are named.
+func UsualParts() []string { return []string{Lab, Stick, Crew, Rules, Rejections, Typed, Photos} }
+
 // Parts returns them all.
-func Parts() []string { return []string{Lab, Stick, Crew, Rules, Rejections, Typed, Photos} }
+func Parts() []string { return append(UsualParts(), Linked, Drops, Large) }
 
 func (s Settings) plays(part string) bool { return slices.Contains(s.Plays, part) }
 
@@ -52,6 +58,8 @@ type Settings struct {
 	Nodes   int    // 1 runs `bucket serve`
 	Laptops int    // that sync; curators, crews, pushers, cleaners and a verifier come on top
 	Plays   []string
+	// From, if it is set, is an earlier release that founds the survey. Its laptops are upgraded one by one in the storm.
+	From string
 	// HoldBacklog sets the rule under which a clash holds all of a sync.
 	HoldBacklog bool
 	// Proved has everybody join by invitation, so that names are proved. Two people then send work that must never land.
@@ -81,6 +89,7 @@ type run struct {
 	hasLanded atomic.Bool // set once work of the leaver's has
 	serial    atomic.Uint64
 	culled    atomic.Int64 // the blocks of stock that somebody has set out to delete
+	loaded    atomic.Int64 // the large entries that somebody has set out to make
 
 	mu      sync.Mutex
 	record  judge.Record
@@ -123,6 +132,7 @@ func (r *run) play() {
 	r.deadEnd = r.openDeadEnd()
 	founder := r.newLaptop(judge.CuratorPrefix + "-founder")
 	staff := r.hire()
+	r.onEach(append(staff, founder), (*laptop).planUpgrade)
 	founder.found(staff)
 	r.onEach(staff, func(l *laptop) { l.setUp() })
 

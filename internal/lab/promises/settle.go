@@ -16,6 +16,7 @@ const lastLateWrite = 3 * time.Second
 // settle ends the run without faults: everybody syncs, curators empty the review queues, and a new clone is examined.
 func (r *run) settle(staff []*laptop) {
 	r.sleep(lastLateWrite)
+	r.onEach(staff, (*laptop).upgradeIfDue)
 	r.endCarriers(withRole(staff, crew))
 	r.onEach(staff, func(l *laptop) {
 		l.note(func(r *judge.Record) { r.Owed[l.branch] = append(r.Owed[l.branch], l.head) })
@@ -34,6 +35,9 @@ func (r *run) settle(staff []*laptop) {
 			return c.Exit == judge.Done && !c.FilesUnsent
 		})
 		l.view("")
+		if l.linked != nil {
+			l.compareFile()
+		}
 		l.call(l.local("verify"))
 		l.noteWarnings()
 	})
@@ -88,6 +92,7 @@ func (l *laptop) askDate(second time.Time) {
 	out := l.execute(p)
 	if found := stallEnd.FindStringSubmatch(p.Stderr + string(out)); found != nil {
 		if end, err := time.Parse(time.RFC3339, found[1]); err == nil && end.After(second) {
+			l.fault("date within a stalled swap")
 			l.askDate(end)
 			return
 		}

@@ -95,18 +95,25 @@ func upTo(n int64) string {
 	return fmt.Sprintf("(WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < %d) SELECT i FROM s)", n)
 }
 
+// summary sums up all of the data.
+const summary = `SELECT 'samples' AS "table", count(*) AS "rows", coalesce(sum(weight), 0) AS "sum" FROM samples;
+	SELECT 'tallies' AS "table", k || '' AS "row", 'n' AS "column", n || '' AS "value" FROM tallies WHERE n <> 0
+	UNION ALL SELECT 'cells', k || '', 'n', n || '' FROM cells WHERE n <> 0
+	UNION ALL SELECT 'cells', k || '', 'v', v FROM cells WHERE v IS NOT NULL;
+	SELECT 'species' AS "table", work AS "row", count(*) AS "rows" FROM species GROUP BY work
+	UNION ALL SELECT 'stock', work, count(*) FROM stock GROUP BY work`
+
+type summaryRow struct {
+	Table, Row, Column, Value string
+	Rows, Sum                 int64
+}
+
 // contents reads all of the data.
 func (l *laptop) contents(more ...string) *judge.Contents {
-	const script = `SELECT 'samples' AS "table", count(*) AS "rows", coalesce(sum(weight), 0) AS "sum" FROM samples;
-		SELECT 'tallies' AS "table", k || '' AS "row", 'n' AS "column", n || '' AS "value" FROM tallies WHERE n <> 0
-		UNION ALL SELECT 'cells', k || '', 'n', n || '' FROM cells WHERE n <> 0
-		UNION ALL SELECT 'cells', k || '', 'v', v FROM cells WHERE v IS NOT NULL;
-		SELECT 'species' AS "table", work AS "row", count(*) AS "rows" FROM species GROUP BY work
-		UNION ALL SELECT 'stock', work, count(*) FROM stock GROUP BY work`
-	type anyRow struct {
-		Table, Row, Column, Value string
-		Rows, Sum                 int64
-	}
+	return contentsOf(query[summaryRow](l, summary, more...))
+}
+
+func contentsOf(rows []summaryRow) *judge.Contents {
 	found := &judge.Contents{Values: ledger.Values{}}
 	sizes := map[ledger.Place]int{}
 	for block := int64(1); block <= blocks; block++ {
@@ -114,7 +121,7 @@ func (l *laptop) contents(more ...string) *judge.Contents {
 		sizes[p] = blockSize(block)
 		found.Values[p] = deleted
 	}
-	for _, row := range query[anyRow](l, script, more...) {
+	for _, row := range rows {
 		switch p := (ledger.Place{Table: row.Table, Row: row.Row, Column: row.Column}); {
 		case row.Table == judge.Samples:
 			found.Rows, found.Sum = row.Rows, row.Sum

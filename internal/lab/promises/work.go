@@ -3,6 +3,7 @@ package promises
 import (
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"strconv"
 	"strings"
 
@@ -30,14 +31,32 @@ type draft struct {
 	replaces ledger.Place
 }
 
+func (l *laptop) newDraft() *draft {
+	d := &draft{Work: l.newWork()}
+	d.Writes = map[ledger.Place]ledger.Write{}
+	return d
+}
+
+// saw notes which value its author thinks that it replaces, if it replaces any.
+func (d *draft) saw(value string) {
+	if write, replaces := d.Writes[d.replaces]; replaces {
+		write.Saw = value
+		d.Writes[d.replaces] = write
+	}
+}
+
 func (d *draft) add(format string, args ...any) {
 	d.statements = append(d.statements, fmt.Sprintf(format, args...))
 }
 
 // edit changes the working set: new rows with made-up keys, COUNTERs, and with the given chance a cell that others
-// change too. It tries again if it is killed too soon.
+// change too.
 func (l *laptop) edit(clash float64, plan func(...string) *plan) *judge.Work {
-	d := l.drawEdit(clash)
+	return l.carryOut(l.drawEdit(clash), plan)
+}
+
+// carryOut runs a draft's statements, and tries again if it is killed too soon.
+func (l *laptop) carryOut(d *draft, plan func(...string) *plan) *judge.Work {
 	if d.replaces.Table != "" {
 		plan = l.local // what it saw is needed
 	}
@@ -48,11 +67,10 @@ func (l *laptop) edit(clash float64, plan func(...string) *plan) *judge.Work {
 		if p.Exit != judge.Done && p.Exit != judge.Killed {
 			l.must(fmt.Errorf("%v: %s", p.Call, p.Stderr))
 		}
-		if write, replaces := d.Writes[d.replaces]; replaces {
+		if d.replaces.Table != "" {
 			var saw struct{ Rows [1]struct{ Saw string } }
 			l.must(json.Unmarshal(out, &saw))
-			write.Saw = saw.Rows[0].Saw
-			d.Writes[d.replaces] = write
+			d.saw(saw.Rows[0].Saw)
 		}
 		if p.Exit == judge.Done || l.unfinished() {
 			return d.Work
@@ -61,8 +79,7 @@ func (l *laptop) edit(clash float64, plan func(...string) *plan) *judge.Work {
 }
 
 func (l *laptop) drawEdit(clash float64) *draft {
-	d := &draft{Work: l.newWork()}
-	d.Writes = map[ledger.Place]ledger.Write{}
+	d := l.newDraft()
 	l.drawSamples(d)
 	if l.plays(Photos) {
 		l.drawPhoto(d)
@@ -92,14 +109,20 @@ func (l *laptop) drawEdit(clash float64) *draft {
 // drawSamples adds samples, and adds to the tally that they refer to. Nobody ever types a tally.
 func (l *laptop) drawSamples(d *draft) {
 	rows, photoBytes := l.drawSize()
-	weight := l.rng.Int64N(1 << 36)
-	tally := 1 + l.rng.IntN(tallies)
+	tally := d.insertSamples(rows, photoBytes, l.rng)
+	d.addTo("tallies", tally, 1+l.rng.Int64N(2))
+}
+
+// insertSamples returns the tally that they refer to.
+func (d *draft) insertSamples(rows int64, photoBytes int, rng *rand.Rand) (tally int) {
+	weight := rng.Int64N(1 << 36)
+	tally = 1 + rng.IntN(tallies)
 	d.Rows = rows
 	d.Sum = rows*weight + rows*(rows+1)/2
 	d.Writes[ledger.Place{Table: judge.Samples, Row: d.Name}] = ledger.Write{Value: present}
 	d.add("INSERT INTO samples (work, weight, tally, photo) SELECT '%s', %d + i, %d, randomblob(%d) FROM %s",
 		d.Name, weight, tally, photoBytes, upTo(rows))
-	d.addTo("tallies", tally, 1+l.rng.Int64N(2))
+	return tally
 }
 
 // drawSize gives packs that fit in the manifest, packs that don't, and now and then one too large for a ticket, or a bulk load.

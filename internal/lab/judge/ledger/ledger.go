@@ -88,6 +88,9 @@ type Deed struct {
 	Writes map[Place]Write `json:",omitempty"`
 	// Answers settle a merge's conflict rows.
 	Answers []Answer `json:",omitempty"`
+	// Settles is a place at which a linked file clashed with its own laptop. The answer is a decision like any other,
+	// and Writes has the place only if the file won.
+	Settles Place `json:",omitzero"`
 	// Curator says that a curator made it, and Reviews that it merges what waited for one.
 	Curator bool `json:",omitempty"`
 	Reviews bool `json:",omitempty"`
@@ -185,7 +188,11 @@ func (l *Ledger) Add(hash string, c Commit) {
 		n = l.newNode(hash, l.history(c.Parents...))
 	}
 	for _, p := range slices.SortedFunc(maps.Keys(c.Writes), Place.Compare) {
-		l.write(n, p, c.Writes[p], c.Curator)
+		l.write(n, p, c.Deed)
+	}
+	if _, won := c.Writes[c.Settles]; !won && l.stories[c.Settles] != nil {
+		s := l.stories[c.Settles]
+		s.add(n, &event{take: Ours, knew: s.at(n.history).in, trusted: c.Curator})
 	}
 	if len(c.Writes) > 0 {
 		n.author = c.Author
@@ -197,7 +204,8 @@ func (l *Ledger) Add(hash string, c Commit) {
 	l.byHash[hash] = n
 }
 
-func (l *Ledger) write(n *node, p Place, w Write, curator bool) {
+func (l *Ledger) write(n *node, p Place, deed Deed) {
+	w := deed.Writes[p]
 	if l.stories[p] == nil {
 		l.stories[p] = &story{Place: p, isCount: w.Kind != Sets, unknownBases: map[string]bool{}}
 		l.rows[p.row()] = append(l.rows[p.row()], l.stories[p])
@@ -208,7 +216,11 @@ func (l *Ledger) write(n *node, p Place, w Write, curator bool) {
 		was := before.value()
 		l.want(NoSideIsPicked, was == w.Saw, "%.12s replaced %q in %v, but its author saw %q", n.hash, was, p, w.Saw)
 	}
-	s.add(n, &event{write: &w, knew: before.in, trusted: curator})
+	e := &event{write: &w, knew: before.in, trusted: deed.Curator}
+	if p == deed.Settles {
+		e.take = Value
+	}
+	s.add(n, e)
 }
 
 // ValuesAt returns what the tables must hold at a commit.
