@@ -10,6 +10,7 @@ import (
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/remote/land/merging"
 	"tabletrail/internal/remote/land/policy"
+	"tabletrail/internal/repo"
 )
 
 // downloadPatience is how long a lander may do nothing but download before it lets another try. Its downloads go on,
@@ -56,11 +57,20 @@ func (d *driver) startMerger(ctx context.Context, run func(*merging.Merger, cont
 		Understudy:  d.understudy,
 		DoubtedUpTo: d.doubtedUpTo,
 		TakesLarge:  d.takesLarge(),
+		LostMain:    d.lostMain(),
 	})
 	own, cancel := context.WithCancel(ctx)
 	d.merges.merger = m
 	d.merges.cancel = cancel
 	d.merges.task = async.Start(func() (struct{}, error) { return struct{}{}, run(m, own) })
+}
+
+// lostMain returns merging.Config.LostMain.
+func (d *driver) lostMain() format.ID {
+	if d.own == nil || !d.own.judged || d.own.branch != repo.MainBranch {
+		return format.ID{}
+	}
+	return d.own.request.ID
 }
 
 // takesLarge returns merging.Config.TakesLarge. A sync that has more to save takes large entries only if it needs one.

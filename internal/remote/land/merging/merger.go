@@ -40,6 +40,8 @@ type Config struct {
 	DoubtedUpTo uint64
 	// TakesLarge reports whether the large entries of a queue are merged too.
 	TakesLarge func(format.Queue) bool
+	// LostMain is the request, if any, by which this sync puts back a main that the home has lost.
+	LostMain format.ID
 }
 
 // A Merger makes batches of the queue, on a goroutine of its own, so that no merge holds up a swap. It makes the next
@@ -149,7 +151,7 @@ func (m *Merger) next(ctx context.Context) (*Batch, error) {
 
 // grow adds the small entries that have arrived to a batch, and returns that if it has sealed it.
 func (m *Merger) grow(ctx context.Context, host remote.Fetched, b *Batch) (_ *Batch, err error) {
-	arrived := m.sortOut(host.Queue, b)
+	arrived := m.sortOut(m.lostMainFirst(host.Queue, b), b)
 	if len(arrived) > 0 && len(b.Record.Verdicts) == 0 {
 		m.Client.Options.Trace("deciding among %d requests", len(arrived))
 	}
