@@ -57,6 +57,8 @@ type Laptop struct {
 	built int
 	// decided, if set, is called whenever the host gets a verdict on a request of its own.
 	decided func()
+	// traffic counts its requests, and may be shared with other laptops.
+	traffic *Traffic
 	// slicesToLive, if set, counts down to the slice whose upload kills its process.
 	slicesToLive int
 	// carried adds up the time that the link has been at work, both ways.
@@ -70,7 +72,7 @@ type Laptop struct {
 }
 
 func (w *World) newLaptop(name string, disk *crashfs.FS) *Laptop {
-	l := &Laptop{Name: name, Link: Field, world: w, branch: repo.MainBranch, disk: disk, visits: map[int64]bool{}}
+	l := &Laptop{Name: name, Link: Field, world: w, branch: repo.MainBranch, disk: disk, visits: map[int64]bool{}, traffic: &Traffic{}}
 	w.locked(func() {
 		for w.names[l.Name] { // its chance follows from its name
 			l.Name += "+"

@@ -198,6 +198,7 @@ func (c *connection) send(ctx context.Context, q request, fault Fault, d dice) (
 	arrival := time.Now().Add(link.RoundTrip / 2)
 	admitted := true
 	w.locked(func() {
+		c.laptop.traffic.count(w.kindOf(q))
 		if admitted = w.calm || w.meter.admits(q); admitted {
 			arrival = arrival.Add(w.meter.delay(q))
 		} else {
@@ -263,6 +264,7 @@ func (c *connection) receive(ctx context.Context, a *answer, fault Fault) bool {
 		came += n
 		bucket.TraceOf(ctx).Received(n)
 	})
+	c.world.locked(func() { c.laptop.traffic.BytesDown += answerHeaders + came })
 	a.object.Data = a.object.Data[:max(0, min(came, len(a.object.Data)))]
 	return ended
 }

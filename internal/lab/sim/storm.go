@@ -54,6 +54,8 @@ type Storm struct {
 	Drops hostlink.Drops
 	// Office adds a machine that is caught up, and runs `sync --watch --land`.
 	Office bool
+	// Every, if set, has each laptop commit and sync one row about that often during the window, as a watcher does.
+	Every time.Duration
 	// MergeCost is mergeCost unless it is set.
 	MergeCost time.Duration
 	// CommitBytes is how much each commit has that can't be compressed.
@@ -78,6 +80,8 @@ type Stormed struct {
 	Landers, Again int
 	// Requests counts those of the storm itself.
 	Requests int
+	// Stayed is the traffic of the laptops that stayed until they were up to date, and Closed that of the others.
+	Stayed, Closed Traffic
 	// Late are the waits until saved of the laptops that started after the host's recovery.
 	Late []time.Duration
 }
@@ -119,6 +123,9 @@ func (s Storm) Play(t *testing.T) (out Stormed) {
 			site := r.Int64N(int64(w.Sites))
 			clashes := r.IntN(20) == 0
 			start := time.Duration(r.Int64N(int64(s.Window)))
+			if s.Every > 0 {
+				start = 0
+			}
 			u.late = s.Recovery > 0 && start > s.Recovery
 			u.visits = []Visit{{Site: site, Count: 1, Bytes: cmp.Or(s.CommitBytes, usualBytes)}, {SetStatus: clashes}}
 			u.pushes = i >= s.Laptops
@@ -174,6 +181,10 @@ func (w *World) recover() {
 // play has one laptop make its backlog and send it. It reports whether the laptop heard that any of it had landed.
 func (s Storm) play(l *Laptop, u user, out *Stormed) (landed bool) {
 	l.Link = cmp.Or(s.Link, Field)
+	if s.Every > 0 {
+		s.watch(l, out)
+		return true
+	}
 	for range backlogCommits {
 		l.world.Check(l.Commit(u.visits...))
 	}
@@ -181,10 +192,25 @@ func (s Storm) play(l *Laptop, u user, out *Stormed) (landed bool) {
 		out.push(l)
 		return false
 	}
+	l.traffic = &out.Closed
+	if u.stays && !u.closesLid {
+		l.traffic = &out.Stayed
+	}
 	began := time.Now()
 	l.decided = sync.OnceFunc(func() { out.OnMain = append(out.OnMain, time.Since(began)) })
 	outcome := out.sync(l, u)
 	return outcome != land.Queued && (outcome != land.InReview || !s.HoldBacklog)
+}
+
+// watch has one laptop send single rows at random times.
+func (s Storm) watch(l *Laptop, out *Stormed) {
+	w, end := l.world, time.Now().Add(s.Window)
+	r := w.Random("rows of " + l.Name)
+	l.traffic = &out.Stayed
+	for async.Pause(w.ctx, time.Duration(r.Int64N(int64(2*s.Every)))) && time.Now().Before(end) {
+		w.Check(l.Commit(Visit{Site: r.Int64N(int64(w.Sites))}))
+		out.sync(l, user{stays: true})
+	}
 }
 
 // playHistory has two laptops make the earlier syncs by turns, so that each is a merge. It returns laptops that have missed them.
@@ -242,6 +268,7 @@ func (w *World) requests() (n int) {
 
 func (out *Stormed) sync(l *Laptop, u user) land.Outcome {
 	w := l.world
+	w.locked(func() { l.traffic.Syncs++ })
 	for began := time.Now(); w.ctx.Err() == nil; {
 		before := time.Since(began)
 		s, _ := l.sync(l.world.home, func() {

@@ -2,6 +2,10 @@ package sim
 
 import (
 	"flag"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -24,6 +28,7 @@ var (
 	size     = flag.Int("commit-bytes", 2600, "the size of each of two commits; by default they pack as three days of the survey do")
 	behind   = flag.Int("behind", 0, "how many earlier syncs they lack")
 	office   = flag.Bool("office", false, "add a machine that runs sync --watch --land")
+	every    = flag.Duration("every", 0, "each laptop syncs one row about this often, as a watcher does")
 	perMerge = flag.Duration("merge-cost", mergeCost, "how long it takes to merge one backlog")
 	spread   = flag.Bool("spread", false, "each lacks between half of those and all")
 	link     = flag.String("link", "field", "field, 3g, edge or poor")
@@ -50,6 +55,7 @@ func stormOfFlags() Storm {
 		Limits: *limits, Recovery: *recovery, CommitBytes: *size, KillLander: *killAt,
 	}
 	s.Spread = *spread
+	s.Every = *every
 	s.Office = *office
 	s.Drops = hostlink.Drops{Every: *dropping, For: 2 * time.Second}
 	s.MergeCost = *perMerge
@@ -72,9 +78,23 @@ func TestStorm(t *testing.T) {
 		t.Logf("%s: %d, p50 %v, p99 %v, max %v", kind.name, len(kind.times), Percentile(kind.times, 50), Percentile(kind.times, 99), Percentile(kind.times, 100))
 	}
 	t.Logf("landers: %d, commands repeated: %d, requests for each laptop: %d", out.Landers, out.Again, out.Requests / *laptops)
+	logTraffic(t, "stayed", out.Stayed)
+	logTraffic(t, "closed", out.Closed)
 	if out.Err != nil {
 		t.Error(out.Err)
-	} else if len(out.Saved) != *laptops || Percentile(out.Saved, 99) > *goal {
+	} else if *every == 0 && len(out.Saved) != *laptops || Percentile(out.Saved, 99) > *goal {
 		t.Errorf("want all %d saved, with a p99 within %v", *laptops, *goal)
 	}
+}
+
+func logTraffic(t *testing.T, who string, traffic Traffic) {
+	if traffic.Syncs == 0 {
+		return
+	}
+	each := func(n int) float64 { return float64(n) / float64(traffic.Syncs) }
+	var kinds []string
+	for _, kind := range slices.Sorted(maps.Keys(traffic.Requests)) {
+		kinds = append(kinds, fmt.Sprintf("%s %.1f", kind, each(traffic.Requests[kind])))
+	}
+	t.Logf("each sync that %s: %.0f kB down, %.1f requests: %s", who, each(traffic.BytesDown)/1000, each(traffic.Total()), strings.Join(kinds, ", "))
 }
