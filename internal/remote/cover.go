@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tabletrail/internal/bucket"
 	"tabletrail/internal/remote/format"
 )
 
@@ -15,22 +16,39 @@ import (
 
 // ListJoined returns the joined files of v's database that end between two generations, and maybe others.
 func (client *Client) ListJoined(ctx context.Context, v *View, first, last uint64) ([]format.Joined, error) {
+	listing, err := client.listJoinedFolder(ctx, v, first, last)
+	return joinedIn(listing), err
+}
+
+// listJoinedFolder lists those files, and their pledges. Beside an error it returns the parts that it could list.
+func (client *Client) listJoinedFolder(ctx context.Context, v *View, first, last uint64) (all bucket.Listing, err error) {
 	prefixes := format.JoinedPrefixes(v.Identity, first, last)
-	parts := make([][]format.Joined, len(prefixes))
+	parts := make([]bucket.Listing, len(prefixes))
 	group, ctx := errgroup.WithContext(ctx)
 	for i, prefix := range prefixes {
-		group.Go(func() error {
-			listing, err := client.Bucket.List(ctx, prefix)
-			for _, f := range listing.Files {
-				if j, ok := format.ParseJoined(f); ok {
-					parts[i] = append(parts[i], j)
-				}
-			}
+		group.Go(func() (err error) {
+			parts[i], err = client.Bucket.List(ctx, prefix)
 			return err
 		})
 	}
-	err := group.Wait()
-	return slices.Concat(parts...), err
+	err = group.Wait()
+	for _, part := range parts {
+		all = bucket.Listing{Files: append(all.Files, part.Files...), Now: part.Now}
+	}
+	return all, err
+}
+
+func joinedIn(listing bucket.Listing) (files []format.Joined) {
+	for _, f := range listing.Files {
+		if j, ok := format.ParseJoined(f); ok {
+			files = append(files, j)
+		}
+	}
+	return files
+}
+
+func byStart(a, b format.Joined) int {
+	return cmp.Or(cmp.Compare(a.After.Generation, b.After.Generation), slices.Compare(a.Sum[:], b.Sum[:]))
 }
 
 // Cover returns, in order, a few of the files, which cover all that they can of v's log after a generation. Each is of
@@ -40,9 +58,7 @@ func (client *Client) Cover(ctx context.Context, v *View, files []format.Joined,
 		_, unusable := client.unusable.Load(j.Sum)
 		return unusable || !mayBeOf(v.Manifest, j) || j.Size == 0 || j.Size > format.MaxJoined
 	})
-	slices.SortFunc(files, func(a, b format.Joined) int {
-		return cmp.Or(cmp.Compare(a.After.Generation, b.After.Generation), slices.Compare(a.Sum[:], b.Sum[:]))
-	})
+	slices.SortFunc(files, byStart)
 	for {
 		cover := cheapCover(files, after)
 		strangers, err := client.notInLog(ctx, v, cover)

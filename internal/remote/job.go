@@ -5,11 +5,13 @@ import (
 	"slices"
 	"time"
 
+	"tabletrail/internal/bucket"
 	"tabletrail/internal/remote/format"
 )
 
 // In a storm each laptop needs the packs of all before it, so reading them one by one would grow with the square of the
-// storm. The lander therefore has the log joined as it grows, by laptops whose work it has just merged.
+// storm. The lander therefore has the log joined as it grows, by laptops whose work it has just merged. It can't know
+// which of those are still open, so it only marks off each job, and the first to make a pledge does it.
 
 const (
 	// jobTime is the age by which a job has been done, unless its laptop was closed.
@@ -20,28 +22,38 @@ const (
 	holeReach = 256
 )
 
-// GiveJob changes the manifest of a lander's swap, which follows v, so that it hands out any joining that is due. own is
+// OfferJob changes the manifest of a lander's swap, which follows v, so that it offers any joining that is due. own is
 // the lander's request.
-func (client *Client) GiveJob(v *View, next *format.Manifest, rec *format.Record, own format.ID) {
-	if !client.IsJoinDue(next.Joining.Effort) {
-		return
-	}
-	for _, verdict := range slices.Backward(rec.Verdicts) { // the last to come is the least likely to have gone
-		if verdict.Request != own && verdict.Outcome != format.SetAside {
-			rec.Job = format.Job{Request: verdict.Request, First: firstUnclaimed(next)}
-			TakeOn(next, v.Now())
-			return
-		}
+func (client *Client) OfferJob(v *View, next *format.Manifest, rec *format.Record, own format.ID) {
+	mayTakeIt := func(verdict format.Verdict) bool { return verdict.Request != own && verdict.Outcome != format.SetAside }
+	if client.IsJoinDue(next.Joining.Effort) && slices.ContainsFunc(rec.Verdicts, mayTakeIt) {
+		rec.JobFrom = firstUnclaimed(next)
+		TakeOn(next, v.Now())
 	}
 }
 
-// DoJob joins the stretch that a lander has given this laptop, and then the holes that others have left before it. If
-// that would take much of the link, it first waits until idle is closed.
-func (client *Client) DoJob(ctx context.Context, job Stretch, idle <-chan struct{}) error {
-	if client.RoundTrip() > slowestJoiner {
-		return nil
+func jobOf(rec *format.Record) Stretch {
+	return Stretch{max(rec.JobFrom, rec.Generation-min(rec.Generation, longestClaim)+1), rec.Generation}
+}
+
+// DoJob joins a stretch that a lander has offered, and then the holes that others have left before it. It does nothing
+// if another laptop was first. A job that would take much of the link waits until
+// idle is closed.
+func (client *Client) DoJob(ctx context.Context, job Stretch, idle <-chan struct{}) (taken bool, err error) {
+	own := format.Pledge{Identity: client.Current().Identity, First: job.First, Last: job.Last}
+	if client.RoundTrip() > slowestJoiner || !client.pledge(ctx, own) {
+		return false, nil
 	}
-	job.First = max(job.First, job.Last-min(job.Last, longestClaim)+1)
+	return true, client.keepPledge(ctx, job, idle)
+}
+
+// pledge reports whether a job is this laptop's. In doubt it is, since a job that is done twice does no harm.
+func (client *Client) pledge(ctx context.Context, p format.Pledge) bool {
+	_, err := client.Bucket.Swap(ctx, p.String(), "", nil)
+	return err == nil || !bucket.NotApplied(err)
+}
+
+func (client *Client) keepPledge(ctx context.Context, job Stretch, idle <-chan struct{}) error {
 	records, err := client.RecordsBetween(ctx, client.Current(), job.First, job.Last)
 	if err != nil {
 		return err
@@ -57,10 +69,12 @@ func (client *Client) DoJob(ctx context.Context, job Stretch, idle <-chan struct
 		return err
 	}
 	holes, err := client.holesBefore(ctx, job.First)
-	if err != nil {
-		return err
+	for _, hole := range holes {
+		if err == nil && client.pledge(ctx, hole) {
+			err = client.Join(ctx, []Stretch{{hole.First, hole.Last}})
+		}
 	}
-	return client.Join(ctx, holes)
+	return err
 }
 
 // hasLargePacks reports whether the packs of some records are so large that their bytes count, and not their requests.
@@ -73,39 +87,46 @@ func hasLargePacks(records []*format.Record) bool {
 	return size > int64(1+len(format.PacksOf(records)))*2*requestBytes
 }
 
-// holesBefore returns the stretches, shortly before a generation, that should have a joined file by now and have none.
-func (client *Client) holesBefore(ctx context.Context, generation uint64) (holes []Stretch, err error) {
+// holesBefore returns pledges for the jobs, shortly before a generation, that nobody has done or is doing.
+func (client *Client) holesBefore(ctx context.Context, generation uint64) (holes []format.Pledge, err error) {
 	v := client.Current()
 	after := generation - min(generation, holeReach)
-	files, err := client.ListJoined(ctx, v, after, generation)
+	listing, err := client.listJoinedFolder(ctx, v, after, generation)
 	if err != nil {
 		return nil, err
 	}
-	cover, err := client.Cover(ctx, v, files, after)
-	if err != nil {
-		return nil, err
-	}
-	for _, gap := range Gaps(cover, after, generation-1) {
-		gap.Last = min(gap.Last, generation-1) // the listing may show later files too
-		if gap.First > gap.Last {
-			continue
-		}
-		records, err := client.RecordsBetween(ctx, v, gap.First, gap.Last)
+	taken, rounds := takenJobs(listing)
+	for _, gap := range Gaps(fewestCovering(taken, after), after, generation-1) {
+		records, err := client.RecordsBetween(ctx, v, gap.First, min(gap.Last, generation-1)) // the listing may show later files too
 		if err != nil {
 			return nil, err
 		}
 		for _, rec := range records {
-			if isJobOverdue(v, rec) {
-				holes = append(holes, Stretch{max(rec.Job.First, gap.First), rec.Generation})
+			if rec.JobFrom > 0 {
+				holes = append(holes, format.Pledge{Identity: v.Identity, First: jobOf(rec).First, Last: rec.Generation, Round: rounds[rec.Generation]})
 			}
 		}
 	}
 	return holes, nil
 }
 
-// isJobOverdue reports whether a record gave out a job so long ago that its file should have come.
-func isJobOverdue(v *View, rec *format.Record) bool {
-	return rec.Job.First > 0 && v.Now().Sub(time.Unix(rec.Time, 0)).Abs() >= jobTime
+// takenJobs returns a listing's joined files and those that are on their way, in the order of their starts. It also counts
+// the pledges for each job, by its last generation.
+func takenJobs(listing bucket.Listing) (taken []format.Joined, rounds map[uint64]uint64) {
+	taken = joinedIn(listing)
+	rounds = map[uint64]uint64{}
+	for _, f := range listing.Files {
+		p, ok := format.ParsePledge(f.Name)
+		if !ok {
+			continue
+		}
+		rounds[p.Last] = max(rounds[p.Last], p.Round+1)
+		if listing.Now.Sub(f.Modified) < jobTime {
+			taken = append(taken, format.Joined{After: format.Mark{Generation: p.First - 1}, Last: format.Mark{Generation: p.Last}})
+		}
+	}
+	slices.SortFunc(taken, byStart)
+	return taken, rounds
 }
 
 // likelyJoined returns a generation up to which the joined files are probably there.

@@ -19,7 +19,7 @@ type Request struct {
 	Searched uint64
 	// SavedAt is the generation of a record that has its entry or its verdict, once that has been found.
 	SavedAt uint64
-	// Job is the joining that came with its verdict, if any did.
+	// Job is the joining that its owner tries for: the one with its verdict, or else the last before that.
 	Job Stretch
 	// inFlight is the generation that a swap of its own would make, if that swap may have been or may yet be applied.
 	inFlight uint64
@@ -52,11 +52,7 @@ func (client *Client) VerdictOn(ctx context.Context, q *Request, v *View) (found
 		if q.SavedAt == 0 {
 			q.SavedAt = savedAt(records, q.ID)
 		}
-		for _, rec := range records {
-			if rec.Job.Request == q.ID {
-				q.Job = Stretch{rec.Job.First, rec.Generation}
-			}
-		}
+		q.noteJobs(records)
 		found = findVerdict(records, q.ID)
 		if found == nil {
 			q.Searched = v.Generation
@@ -64,6 +60,19 @@ func (client *Client) VerdictOn(ctx context.Context, q *Request, v *View) (found
 		return nil
 	})
 	return found, err
+}
+
+// noteJobs sets Job. Laptops that hear of several at once thus try for different ones.
+func (q *Request) noteJobs(records []*format.Record) {
+	for i, rec := range records {
+		if rec.JobFrom == 0 {
+			continue
+		}
+		q.Job = jobOf(rec)
+		if findVerdict(records[:i+1], q.ID) != nil {
+			return
+		}
+	}
 }
 
 // GlanceAt notes whether the tail of v shows that the request is saved. It makes no request, and leaves work that was

@@ -56,8 +56,7 @@ type record struct {
 	moves    []move
 	verdicts []verdict
 	entries  []entry
-	// joiner is the request whose owner is asked to join the log, if any is. Its job begins with the record jobFirst.
-	joiner   id
+	// jobFirst is the first record of the job that it offers, if any.
 	jobFirst int
 	// shipments is the field that names files of FILE cells.
 	shipments []byte
@@ -173,12 +172,10 @@ func readRecord(r *wire.Reader) record {
 	rec.entries = readEntries(r)
 	r.Require(r.Count() == 0) // stranded moves: no host is recovered in this world
 	for range r.Count() {
-		const jobTag, shipmentsTag = 4, 8
+		const jobTag, shipmentsTag = 13, 8
 		tag, data := r.Uint(), r.Text()
 		if tag == jobTag {
-			job := wire.NewReader([]byte(data))
-			rec.joiner = readID(job)
-			rec.jobFirst = int(job.Uint())
+			rec.jobFirst = int(wire.NewReader([]byte(data)).Uint())
 		}
 		if tag == shipmentsTag {
 			rec.shipments = []byte(data)

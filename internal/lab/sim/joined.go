@@ -18,7 +18,10 @@ import (
 	"tabletrail/internal/storage/wire"
 )
 
-const joinedFolder = "joined/"
+const (
+	joinedFolder = "joined/"
+	pledgeWord   = "-job-"
+)
 
 // A joinedName is what the name of a joined file says.
 type joinedName struct {
@@ -65,21 +68,17 @@ func (a *auditor) checkJoined(by *process, name string, data []byte) error {
 	return a.checkJoinedChunks(name, n, chunks)
 }
 
-// isJobOf reports whether a stretch lies within a job that a lander gave to a process, or within another's job shortly before it.
+// isJobOf reports whether a stretch lies within a job that a lander offered, and for which a process sent a pledge.
 func (a *auditor) isJobOf(by *process, n joinedName) bool {
-	const reach = 256
-	for own, given := range a.log {
-		if a.world.drawers[given.joiner] != by {
-			continue
-		}
-		for i := max(0, given.jobFirst-1-reach); i <= own; i++ {
-			if first := a.log[i].jobFirst; first > 0 && first <= n.after+1 && n.last <= i+1 {
-				return true
-			}
-		}
-	}
-	return false
+	return slices.ContainsFunc(by.pledges, func(name string) bool {
+		var identity []byte
+		var first, last int
+		_, err := fmt.Sscanf(name, joinedFolder+"%x-%021o"+pledgeWord+"%d", &identity, &last, &first)
+		return err == nil && a.log[last-1].jobFirst == first && first <= n.after+1 && n.last <= last
+	})
 }
+
+func isPledge(name string) bool { return strings.Contains(name, pledgeWord) }
 
 // checkJoinedChunks checks that a joined file has every chunk that its records made reachable.
 func (a *auditor) checkJoinedChunks(name string, n joinedName, chunks [][]byte) error {
@@ -136,7 +135,7 @@ func (a *auditor) isSpoiltJoined(damage error) bool {
 
 // spoilJoined damages one of the host's joined files, or puts a bad one in its place.
 func (w *World) spoilJoined(d dice) {
-	names := w.Files(joinedFolder)
+	names := slices.DeleteFunc(w.Files(joinedFolder), isPledge)
 	w.locked(func() {
 		names = slices.DeleteFunc(names, func(name string) bool { return slices.Contains(w.home.audit.spoilt, name) })
 	})

@@ -107,6 +107,9 @@ func (c *connection) Delete(ctx context.Context, name string) error {
 }
 
 func (c *connection) Swap(ctx context.Context, name string, expect bucket.Version, data []byte) (bucket.Version, error) {
+	if isPledge(name) {
+		c.world.locked(func() { c.pledges = append(c.pledges, name) })
+	}
 	a := c.exchange(ctx, request{verb: "swap", name: name, expect: expect, data: data})
 	return a.object.Version, a.err
 }

@@ -56,6 +56,8 @@ type process struct {
 	notSaved      error
 	// upToDate is set once it has said so.
 	upToDate bool
+	// pledges are those that it has sent.
+	pledges []string
 	// deleting is the branch that it was asked to delete, as its user saw it.
 	deleting move
 }

@@ -24,12 +24,12 @@ const (
 	tagTime      = 1
 	tagTips      = 2
 	tagLandings  = 3
-	tagJob       = 4
 	tagShipments = 8
 	tagWaiting   = 9
 	tagSpoilt    = 10
 	tagInventory = 11
 	tagDelays    = 12
+	tagJob       = 13
 )
 
 // writeFields writes those that have any bytes.
@@ -121,9 +121,8 @@ func (rec *Record) writeFields(w *wire.Writer) {
 	if len(rec.landings) > 0 {
 		writeLandings(&landings, rec.landings)
 	}
-	if rec.Job != (Job{}) {
-		job.Raw(rec.Job.Request[:])
-		job.Uint(rec.Job.First)
+	if rec.JobFrom > 0 {
+		job.Uint(rec.JobFrom)
 	}
 	writeFields(w, []field{
 		{tagTime, string(time)}, {tagTips, string(tips)}, {tagLandings, string(landings)}, {tagJob, string(job)},
@@ -141,7 +140,7 @@ func (rec *Record) readFields(r *wire.Reader) {
 		case tagTips:
 			rec.Tips = readMoves(inner)
 		case tagJob:
-			rec.Job = Job{Request: ReadID(inner), First: inner.Uint()}
+			rec.JobFrom = inner.Uint()
 		case tagShipments:
 			rec.Shipments = ReadShipments(inner)
 		case tagWaiting:

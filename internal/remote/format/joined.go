@@ -146,13 +146,6 @@ type Joining struct {
 	Effort uint64
 }
 
-// A Job is joining that a lander gives to the owner of a request, since its own uplink is needed for swaps. It is only a hint.
-type Job struct {
-	Request ID
-	// First is the first generation to join.
-	First uint64
-}
-
 const (
 	// RequestEffort is the effort of one request. It is about the size of an index file.
 	RequestEffort = 4 << 10

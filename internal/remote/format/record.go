@@ -39,8 +39,8 @@ type Record struct {
 	// Tips are the commits that it brought to a carrier, in order, each with the shared branch that it is meant for.
 	// The home's records have none.
 	Tips []Move
-	// Job, if set, asks a laptop to join the records up to this one.
-	Job Job
+	// JobFrom, if set, asks that some laptop join the records from that generation up to this one.
+	JobFrom uint64
 	// Shipments are whole on the host from this record on.
 	Shipments []Shipment
 	// landings is set only in a summary, and by Restating.

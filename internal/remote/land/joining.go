@@ -14,25 +14,30 @@ const longestJob = 15 * time.Second
 
 // startJob joins at once, since other laptops of the storm are waiting for the file.
 func (s *syncer) startJob(ctx context.Context, job remote.Stretch) {
-	s.given = append(s.given, job)
 	s.jobs.Go(func() {
 		ctx, cancel := context.WithTimeout(bucket.Aside(ctx), longestJob)
 		defer cancel()
-		err := s.client.DoJob(ctx, job, s.idle)
+		taken, err := s.client.DoJob(ctx, job, s.idle)
+		if !taken {
+			return
+		}
 		s.client.Options.Trace("joined its job of records %d to %d: %v", job.First, job.Last, err)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.given = append(s.given, job)
 	})
 }
 
 // join ends the joining that the laptop has taken on, once it is up to date. If that fails, a later joiner makes up for it.
 func (s *syncer) join(ctx context.Context) {
 	s.becomeIdle()
+	s.jobs.Wait()
 	if !s.mayJoin() {
 		return
 	}
 	if s.options.Joining != nil {
 		s.options.Joining()
 	}
-	s.jobs.Wait()
 	var err error
 	if len(s.claimed) > 0 {
 		err = s.client.Join(ctx, s.claimed)

@@ -41,7 +41,7 @@ func (s *swapper) swap(ctx context.Context, v *remote.View, request *remote.Requ
 	if next.ID != s.me {
 		claim = s.client.ClaimJoining(v, m)
 	} else {
-		s.client.GiveJob(v, m, rec, s.own)
+		s.client.OfferJob(v, m, rec, s.own)
 	}
 	result := policy.Swapped{SentAt: time.Now(), Chance: s.client.Chance()}
 	newer, err := s.client.Swap(ctx, request, v, m)

@@ -16,6 +16,8 @@ type joinedSurvey struct {
 	view *remote.View
 	// cover are those that readers take, and useless the rest.
 	cover, useless []format.Joined
+	// lapsed are the pledges whose time is up.
+	lapsed []string
 }
 
 func surveyJoined(ctx context.Context, client *remote.Client) (s joinedSurvey, err error) {
@@ -27,6 +29,8 @@ func surveyJoined(ctx context.Context, client *remote.Client) (s joinedSurvey, e
 	for _, f := range listing.Files {
 		if j, ok := format.ParseJoined(f); ok {
 			files = append(files, j)
+		} else if _, ok := format.ParsePledge(f.Name); ok && !format.IsLive(f, listing) {
+			s.lapsed = append(s.lapsed, f.Name)
 		}
 	}
 	s.view = client.Current()
@@ -48,13 +52,13 @@ func surveyJoined(ctx context.Context, client *remote.Client) (s joinedSurvey, e
 	return s, err
 }
 
-// tendJoined deletes the joined files that no reader takes, and joins what syncs have left out.
+// tendJoined deletes the joined files that no reader takes and old pledges, and joins what syncs have left out.
 func (c *cleaner) tendJoined(ctx context.Context) error {
 	s, err := surveyJoined(ctx, c.client)
 	if err != nil {
 		return err
 	}
-	var names []string
+	names := s.lapsed
 	for _, j := range s.useless {
 		c.Removed.add(j.Size)
 		names = append(names, j.String())
