@@ -54,13 +54,18 @@ func byStart(a, b format.Joined) int {
 // Cover returns, in order, a few of the files, which cover all that they can of v's log after a generation. Each is of
 // that very log.
 func (client *Client) Cover(ctx context.Context, v *View, files []format.Joined, after uint64) ([]format.Joined, error) {
+	return client.coverOf(ctx, v, files, func(files []format.Joined) []format.Joined { return cheapCover(files, after) })
+}
+
+// coverOf is Cover that leaves the choice to a function, which gets the files in the order of their starts.
+func (client *Client) coverOf(ctx context.Context, v *View, files []format.Joined, choose func([]format.Joined) []format.Joined) ([]format.Joined, error) {
 	files = slices.DeleteFunc(slices.Clone(files), func(j format.Joined) bool {
 		_, unusable := client.unusable.Load(j.Sum)
 		return unusable || !mayBeOf(v.Manifest, j) || j.Size == 0 || j.Size > format.MaxJoined
 	})
 	slices.SortFunc(files, byStart)
 	for {
-		cover := cheapCover(files, after)
+		cover := choose(files)
 		strangers, err := client.notInLog(ctx, v, cover)
 		if len(strangers) == 0 || err != nil {
 			return cover, err

@@ -123,8 +123,8 @@ func (client *Client) catchUp(ctx context.Context, v *View, to target) error {
 	resumed := m.begun > 0 || m.early.count() > 0
 	for m.Fetched.Generation < v.Generation {
 		began := time.Now()
-		steps, err := client.plan(ctx, v, to.enough)
-		planned := steps
+		end := to.likelyEnd(m, v)
+		steps, err := client.plan(ctx, v, to)
 		if err == nil && to.patient {
 			steps = client.beforeJobs(v, steps)
 		}
@@ -139,11 +139,11 @@ func (client *Client) catchUp(ctx context.Context, v *View, to target) error {
 			m.early.clear()
 		case err != nil:
 			return err
-		case len(steps) == len(planned) || to.isMet(m):
+		case !to.patient || m.Fetched.Generation >= end || to.isMet(m):
 			m.early.clear()
 			return nil
 		default:
-			if goesOn, err := client.awaitJobs(ctx, v, &to, planned[len(planned)-1].reaches(), began); !goesOn {
+			if goesOn, err := client.awaitJobs(ctx, v, &to, end, began); !goesOn {
 				return err
 			}
 		}

@@ -132,8 +132,12 @@ func takenJobs(listing bucket.Listing) (taken []format.Joined, rounds map[uint64
 // likelyJoined returns a generation up to which the joined files are probably there.
 func likelyJoined(v *View) uint64 {
 	claimed := min(v.Joining.Claimed, v.Generation)
-	if v.HasLander() && time.Since(v.Local(v.Joining.Time)).Abs() < jobTime/2 {
+	if hasJobUnderWay(v) {
 		return claimed - min(claimed, jobSpan)
 	}
 	return claimed
+}
+
+func hasJobUnderWay(v *View) bool {
+	return v.HasLander() && time.Since(v.Local(v.Joining.Time)).Abs() < jobTime/2
 }

@@ -24,16 +24,26 @@ const (
 )
 
 // Follow is CatchUpUntil for a laptop on which no other waits. It may stop short, at records that are about to be
-// joined, and has then read the manifest again.
-func (client *Client) Follow(ctx context.Context, v *View, enough func(uint64, format.Queue) bool) (Fetched, error) {
-	return client.catchUpTo(ctx, v, target{enough: enough, patient: true})
+// joined, and has then read the manifest again. It may also stop at the generation likely, unless that is 0.
+func (client *Client) Follow(ctx context.Context, v *View, enough func(uint64, format.Queue) bool, likely uint64) (Fetched, error) {
+	return client.catchUpTo(ctx, v, target{enough: enough, likely: likely, patient: true})
 }
 
 // A target says how far a catch-up goes.
 type target struct {
 	// enough, if set, stops it after the first record for whose generation and queue it is true.
 	enough  func(uint64, format.Queue) bool
+	// likely is the generation by which that is expected. A joined file doesn't say so until it has been read.
+	likely  uint64
 	patient bool
+}
+
+// likelyEnd returns how far a plan of joined files goes.
+func (to target) likelyEnd(m *mirror, v *View) uint64 {
+	if to.likely > m.Fetched.Generation {
+		return min(to.likely, v.Generation)
+	}
+	return v.Generation
 }
 
 func (to target) isMet(m *mirror) bool {
@@ -63,6 +73,19 @@ func (client *Client) beforeJobs(v *View, steps []step) []step {
 		return steps
 	}
 	return steps[:end]
+}
+
+// beforeYoungGap returns the generation at which a cover first breaks off among the jobs that are under way, after a
+// download so long that they will be done by its end. If there is none, it returns the last of v.
+func beforeYoungGap(v *View, cover []format.Joined) uint64 {
+	for i, j := range cover {
+		breaksOff := i+1 == len(cover) || cover[i+1].After.Generation > j.Last.Generation
+		isYoung := j.Last.Generation+holeReach > v.Generation && j.Last.Generation < v.Joining.Claimed
+		if breaksOff && isYoung && sizeOf(cover[:i+1]) >= meanwhileBytes {
+			return j.Last.Generation
+		}
+	}
+	return v.Generation
 }
 
 // isWorthAListing reports whether a joined file could spare the laptop many requests for some records.

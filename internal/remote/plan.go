@@ -32,7 +32,7 @@ func stepsOver(records []*format.Record) []step {
 }
 
 // plan returns the steps from the mirror's place to the end of v, or to where it has enough.
-func (client *Client) plan(ctx context.Context, v *View, enough func(uint64, format.Queue) bool) ([]step, error) {
+func (client *Client) plan(ctx context.Context, v *View, to target) ([]step, error) {
 	m := client.Mirror
 	if m.Fetched.Generation == 0 && client.isFarBehind(v) {
 		if err := client.passHeld(ctx, v); err != nil {
@@ -40,16 +40,16 @@ func (client *Client) plan(ctx context.Context, v *View, enough func(uint64, for
 		}
 	}
 	if client.isFarBehind(v) {
-		return client.planJoined(ctx, v, v.Generation)
+		return client.planJoined(ctx, v, to.likelyEnd(m, v), to.patient)
 	}
 	// The last record that was fetched is read again, which shows that the log is still the same one.
 	records, err := client.Records(ctx, v, m.Fetched.Generation)
 	if err != nil {
 		return nil, err
 	}
-	records = m.wanted(records, enough)
+	records = m.wanted(records, to.enough)
 	if client.isWorthAListing(v, records) {
-		return client.planJoined(ctx, v, records[len(records)-1].Generation)
+		return client.planJoined(ctx, v, records[len(records)-1].Generation, to.patient)
 	}
 	return stepsOver(records), client.awaitEntries(ctx, records)
 }
@@ -90,34 +90,44 @@ func (client *Client) passHeld(ctx context.Context, v *View) error {
 }
 
 // planJoined is plan for a laptop that is far behind. It reads of the log only what no joined file stands for, and
-// ends with the step that reaches the generation last.
-func (client *Client) planJoined(ctx context.Context, v *View, last uint64) ([]step, error) {
+// ends with the step that reaches the generation last. If it is patient, it may end before the jobs that are under way.
+func (client *Client) planJoined(ctx context.Context, v *View, last uint64, patient bool) ([]step, error) {
 	from, claimed := client.Mirror.Fetched, min(v.Joining.Claimed, v.Generation)
+	patient = patient && hasJobUnderWay(v)
 	var files []format.Joined
 	group, reading := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		files, _ = client.ListJoined(reading, v, from.Generation+1, claimed) // without them, it only takes longer
 		return nil
 	})
-	group.Go(func() error { // the end of the log, which is needed in any case
-		_, err := client.Records(reading, v, max(from.Generation, likelyJoined(v)))
-		return err
-	})
+	if !patient {
+		group.Go(func() error { // the end of the log, which is needed in any case
+			_, err := client.RecordsBetween(reading, v, max(from.Generation, likelyJoined(v)), last)
+			return err
+		})
+	}
 	for _, seen := range client.Mirror.placesSeen() {
 		group.Go(func() error { return client.FindPlace(reading, v, seen) })
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	cover, err := client.Cover(ctx, v, files, from.Generation)
+	cover, err := client.coverOf(ctx, v, files, func(files []format.Joined) []format.Joined {
+		cover := cheapCover(files, from.Generation)
+		if patient {
+			last = min(last, beforeYoungGap(v, cover))
+		}
+		return upTo(cover, last)
+	})
 	if err != nil {
 		return nil, err
 	}
-	steps, err := client.fillGaps(ctx, v, from.Generation, cover)
-	if i := slices.IndexFunc(steps, func(s step) bool { return s.reaches() >= last }); i >= 0 {
-		steps = steps[:i+1]
-	}
-	return steps, err
+	return client.fillGaps(ctx, v, from.Generation, cover, last)
+}
+
+// upTo returns the files of a cover that begin before the end of a generation.
+func upTo(cover []format.Joined, last uint64) []format.Joined {
+	return slices.DeleteFunc(cover, func(j format.Joined) bool { return j.After.Generation >= last })
 }
 
 // placesSeen returns the places that a log must have, to be the one that the laptop saw.
@@ -125,10 +135,10 @@ func (m *mirror) placesSeen() []format.Mark {
 	return slices.Compact([]format.Mark{m.Fetched, m.newest})
 }
 
-// fillGaps returns the steps over a cover, and over the records between a generation and the end of v that it leaves out.
-func (client *Client) fillGaps(ctx context.Context, v *View, after uint64, cover []format.Joined) (steps []step, err error) {
+// fillGaps returns the steps over a cover, and over the records between two generations that it leaves out.
+func (client *Client) fillGaps(ctx context.Context, v *View, after uint64, cover []format.Joined, last uint64) (steps []step, err error) {
 	gaps := make([]*async.Task[[]*format.Record], 0, len(cover)+1)
-	for _, gap := range Gaps(cover, after, v.Generation) {
+	for _, gap := range Gaps(cover, after, last) {
 		gaps = append(gaps, async.Start(func() ([]*format.Record, error) { return client.RecordsBetween(ctx, v, gap.First, gap.Last) }))
 	}
 	var failure async.FirstError

@@ -19,6 +19,8 @@ type Request struct {
 	Searched uint64
 	// SavedAt is the generation of a record that has its entry or its verdict, once that has been found.
 	SavedAt uint64
+	// DecidedAt is that of its verdict.
+	DecidedAt uint64
 	// Job is the joining that its owner tries for: the one with its verdict, or else the last before that.
 	Job Stretch
 	// inFlight is the generation that a swap of its own would make, if that swap may have been or may yet be applied.
@@ -52,7 +54,7 @@ func (client *Client) VerdictOn(ctx context.Context, q *Request, v *View) (found
 		if q.SavedAt == 0 {
 			q.SavedAt = savedAt(records, q.ID)
 		}
-		q.noteJobs(records)
+		q.notePlaces(records)
 		found = findVerdict(records, q.ID)
 		if found == nil {
 			q.Searched = v.Generation
@@ -62,15 +64,14 @@ func (client *Client) VerdictOn(ctx context.Context, q *Request, v *View) (found
 	return found, err
 }
 
-// noteJobs sets Job. Laptops that hear of several at once thus try for different ones.
-func (q *Request) noteJobs(records []*format.Record) {
+// notePlaces sets DecidedAt and Job. Laptops that hear of several jobs at once thus try for different ones.
+func (q *Request) notePlaces(records []*format.Record) {
 	for i, rec := range records {
-		if rec.JobFrom == 0 {
-			continue
+		if findVerdict(records[i:i+1], q.ID) != nil {
+			q.DecidedAt = rec.Generation
 		}
-		q.Job = jobOf(rec)
-		if findVerdict(records[:i+1], q.ID) != nil {
-			return
+		if rec.JobFrom > 0 && (q.DecidedAt == 0 || q.Job.Last < q.DecidedAt) {
+			q.Job = jobOf(rec)
 		}
 	}
 }

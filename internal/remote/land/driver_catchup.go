@@ -51,7 +51,7 @@ func (d *driver) startCatchUp(ctx context.Context, build bool) {
 	if g, known := d.goal(); known && !build {
 		enough = g.isMet
 	}
-	catchUp, landing := d.client.Follow, d.state.Role() == policy.Landing
+	catchUp, landing := d.follower(), d.state.Role() == policy.Landing
 	if build || landing || d.merges.queue {
 		catchUp = d.client.CatchUpUntil
 	}
@@ -67,6 +67,17 @@ func (d *driver) startCatchUp(ctx context.Context, build bool) {
 		d.client.Options.Trace("caught up to generation %d in %v, built %v", fetched.Generation, time.Since(began), build)
 		return caughtUp{Fetched: fetched, built: build, took: time.Since(began)}, err
 	})
+}
+
+// follower returns the client's Follow, for as far as the laptop's own verdict. Entries are merged about in order.
+func (d *driver) follower() func(context.Context, *remote.View, func(uint64, format.Queue) bool) (remote.Fetched, error) {
+	var decidedAt uint64
+	if d.own != nil {
+		decidedAt = d.own.request.DecidedAt
+	}
+	return func(ctx context.Context, v *remote.View, enough func(uint64, format.Queue) bool) (remote.Fetched, error) {
+		return d.client.Follow(ctx, v, enough, decidedAt)
+	}
 }
 
 func (d *driver) noteCatchUp(ctx context.Context) error {

@@ -133,7 +133,10 @@ func (e ManifestSeen) note(s *State) {
 		s.heardAt = e.ReadAt
 	}
 	s.host = e
-	s.decided = s.decided || e.Decided
+	if e.Decided && !s.decided {
+		s.decided = true
+		s.decidedBy = e.Generation
+	}
 	if e.Polled {
 		s.polling = false
 	}

@@ -25,6 +25,8 @@ func (s *State) stepFollowing() {
 	case s.anotherMerges() && !s.relieves() && !s.sparesDownload():
 		s.keepUp()
 		s.pollForMerge()
+	case !s.enough && s.caughtUp.Generation < s.decidedBy: // that is likely to be enough
+		s.keepCatchingUp()
 	case !s.prepareToMerge():
 		s.pollForMerge()
 	case s.host.Lander != format.ID{} && s.manifestIsStale():

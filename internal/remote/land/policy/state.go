@@ -56,6 +56,8 @@ type State struct {
 
 	// How far the laptop's own job has come, in order.
 	saved, decided, enough, updated bool
+	// decidedBy is the generation of the manifest that brought its verdict.
+	decidedBy uint64
 
 	// host is the newest manifest. heardAt is when its lander was last seen to swap, or to be overtaken by the one
 	// foreign swap that it must allow for.
