@@ -46,6 +46,15 @@ func TestLaptopsOfAStormReadEachOthersWorkJoined(t *testing.T) {
 	}
 }
 
+// Reading the others' packs one by one would take 150 requests on average, besides all else.
+func TestLaptopsThatStayJoinTheWorkOfThoseThatClose(t *testing.T) {
+	long.Only(t)
+	out := playStorm(t, sim.Storm{Laptops: 300, Window: 30 * time.Second, Staying: 1, Lids: 0.8, Office: true, CommitBytes: 2600}, 3*time.Second)
+	if each := out.Stayed.Total() / out.Stayed.Syncs; each > 80 {
+		t.Errorf("each laptop that stayed made %d requests", each)
+	}
+}
+
 // Its swaps follow each other without a pause. If it didn't hear that it has caught up, it would hand the lead to a
 // laptop that has.
 func TestABusyLanderGoesOnToMerge(t *testing.T) {

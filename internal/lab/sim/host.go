@@ -67,7 +67,11 @@ func (w *World) serve(from *process, q request) (a answer) {
 	} else {
 		a = w.apply(w.hostOf(from), w.hostOf(from).files, q)
 	}
-	w.note(q.verb+" requests", dice(len(q.data)+len(a.object.Data)+len(a.listing.Files)).with(q.name))
+	kind := q.verb
+	if isPledge(q.name) {
+		kind = "pledge"
+	}
+	w.note(kind+" requests", dice(len(q.data)+len(a.object.Data)+len(a.listing.Files)).with(q.name))
 	if w.Log != nil {
 		w.logf(from.String(), "%s %s, %d bytes up, %d down, %d listed: %v", q.verb, q.name, len(q.data), len(a.object.Data), len(a.listing.Files), a.err)
 	}

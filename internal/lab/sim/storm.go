@@ -260,7 +260,7 @@ type user struct {
 }
 
 func (w *World) requests() (n int) {
-	for _, verb := range []string{"get", "list", "put", "delete", "swap"} {
+	for _, verb := range []string{"get", "list", "put", "delete", "swap", "pledge"} {
 		n += w.Count(verb + " requests")
 	}
 	return n + w.Count("throttled")

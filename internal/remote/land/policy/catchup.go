@@ -24,6 +24,11 @@ func (s *State) keepCatchingUp() {
 	}
 }
 
+// stoppedShort reports whether the last catch-up ended before the laptop's verdict, up to which is likely to be enough.
+func (s *State) stoppedShort() bool {
+	return !s.enough && s.caughtUp.Generation > 0 && s.caughtUp.Generation < s.decidedBy
+}
+
 // prepareToMerge fetches and builds, and reports whether the laptop is near enough to the log's end to merge the queue.
 func (s *State) prepareToMerge() (ready bool) {
 	if s.catchingUp {

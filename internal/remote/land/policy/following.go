@@ -25,7 +25,7 @@ func (s *State) stepFollowing() {
 	case s.anotherMerges() && !s.relieves() && !s.sparesDownload():
 		s.keepUp()
 		s.pollForMerge()
-	case !s.enough && s.caughtUp.Generation < s.decidedBy: // that is likely to be enough
+	case s.stoppedShort():
 		s.keepCatchingUp()
 	case !s.prepareToMerge():
 		s.pollForMerge()
