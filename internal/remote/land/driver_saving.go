@@ -69,7 +69,7 @@ func (d *driver) findVerdict(ctx context.Context) error {
 	}
 	d.hasVerdict = true
 	d.own.parcel.Forget()
-	if job := d.own.request.Job; job.First > 0 && d.given != nil {
+	if job := d.own.request.Job; job.First > 0 && d.given != nil && d.view.Lander.ID != d.me {
 		d.given(job)
 	}
 	d.decided(*found)
