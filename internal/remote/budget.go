@@ -17,6 +17,8 @@ const (
 	bytesPerRequest = 32 << 10
 	// firstBudget is how many bytes of pieces may be on their way before anything is known of the link.
 	firstBudget = 512 << 10
+	// unlimited bounds a budget that has no limit on requests.
+	unlimited = 4 * mostBytes
 	// A piece should take about pieceTrips round trips, or leastPieceTime. That fills the link. More on their way would only
 	// delay other requests, end further out of order, and be lost to a kill.
 	pieceTrips     = 3
@@ -39,7 +41,7 @@ type budget struct {
 }
 
 func newBudget(roundTrip func() time.Duration) *budget {
-	return &budget{roundTrip: roundTrip, bytes: firstBudget, most: 4 * mostBytes, turn: make(chan struct{}, 1), freed: make(chan struct{}, 1)}
+	return &budget{roundTrip: roundTrip, bytes: firstBudget, most: unlimited, turn: make(chan struct{}, 1), freed: make(chan struct{}, 1)}
 }
 
 // admit waits for room, and returns how many of the wanted bytes the next piece may have.
@@ -75,7 +77,11 @@ func (b *budget) take(wanted int64) (size int64, share float64) {
 		return 0, 0
 	}
 	size = max(leastPiece, min(b.bytes/2, usualPiece), b.bytes/4)
-	if wanted <= size+size/2 { // a small rest is not worth a request
+	rest := size / 2
+	if b.most == unlimited { // no poll has to pass it
+		rest = size
+	}
+	if wanted <= size+rest { // so small a rest is not worth a request
 		size = wanted
 	}
 	b.onTheirWay += size
@@ -105,7 +111,7 @@ func (b *budget) release(size int64, took time.Duration, throttled bool) {
 func (b *budget) limit(requests int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.most = 4 * mostBytes
+	b.most = unlimited
 	if requests < MostRequests {
 		b.most = int64(requests) * bytesPerRequest
 	}
