@@ -81,12 +81,15 @@ func TakeOn(m *format.Manifest, now time.Time) {
 	m.Joining = format.Joining{Claimed: m.Generation, Time: now.Unix()}
 }
 
-// Join joins the stretches that this laptop has claimed.
-func (client *Client) Join(ctx context.Context, claim []Stretch) error {
+// Join joins the stretches that this laptop has claimed. It reads smaller joined files in place of their packs.
+func (client *Client) Join(ctx context.Context, claim []Stretch, smaller ...format.Joined) error {
 	began := time.Now()
 	v, runs, err := client.Runs(ctx, claim)
 	if err != nil {
 		return err
+	}
+	for i, r := range runs {
+		runs[i].parts = client.partsOf(r, smaller)
 	}
 	return client.JoinRuns(ctx, v.Identity, runs, func(Run, format.Joined) bool { return time.Since(began) < longestJoin })
 }

@@ -59,10 +59,7 @@ func (client *Client) Cover(ctx context.Context, v *View, files []format.Joined,
 
 // coverOf is Cover that leaves the choice to a function, which gets the files in the order of their starts.
 func (client *Client) coverOf(ctx context.Context, v *View, files []format.Joined, choose func([]format.Joined) []format.Joined) ([]format.Joined, error) {
-	files = slices.DeleteFunc(slices.Clone(files), func(j format.Joined) bool {
-		_, unusable := client.unusable.Load(j.Sum)
-		return unusable || !mayBeOf(v.Manifest, j) || j.Size == 0 || j.Size > format.MaxJoined
-	})
+	files = slices.DeleteFunc(slices.Clone(files), func(j format.Joined) bool { return !client.mayUse(j) || !mayBeOf(v.Manifest, j) })
 	slices.SortFunc(files, byStart)
 	for {
 		cover := choose(files)
@@ -72,6 +69,11 @@ func (client *Client) coverOf(ctx context.Context, v *View, files []format.Joine
 		}
 		files = slices.DeleteFunc(files, func(j format.Joined) bool { return slices.Contains(strangers, j) })
 	}
+}
+
+func (client *Client) mayUse(j format.Joined) bool {
+	_, unusable := client.unusable.Load(j.Sum)
+	return !unusable && j.Size > 0 && j.Size <= format.MaxJoined
 }
 
 // mayBeOf reports whether a joined file may stand for a part of m's log. A recovery changes records and keeps their

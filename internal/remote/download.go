@@ -73,7 +73,7 @@ func (client *Client) downloadAll(ctx context.Context, packs []source, arrived f
 			if i+1 < len(packs) && packs[i+1].Size > usualPiece && !packs[i+1].joined {
 				running.Go(func() { client.Link.LookAhead(ctx, packs[i+1].name, packs[i+1].Extent, started) })
 			}
-			wait := client.startDownload(ctx, s, task)
+			wait := client.startUnlessRecent(ctx, s, task)
 			close(started)
 			running.Go(func() {
 				r := client.unpackDownload(s, wait)
@@ -148,6 +148,16 @@ func (client *Client) Download(ctx context.Context, f format.File) ([]byte, erro
 // DownloadJoined is Download for a joined file.
 func (client *Client) DownloadJoined(ctx context.Context, j format.Joined) ([]byte, error) {
 	return client.startDownload(ctx, joinedSource(j), new(progress.Task))()
+}
+
+// startUnlessRecent is startDownload, but for a joined file that the laptop has just made or read.
+func (client *Client) startUnlessRecent(ctx context.Context, s source, task *progress.Task) (wait func() ([]byte, error)) {
+	data := client.recent.get(s.sum)
+	if data == nil || !s.joined {
+		return client.startDownload(ctx, s, task)
+	}
+	task.Skip(s.Size)
+	return func() ([]byte, error) { return data, nil }
 }
 
 // startDownload returns once the link has room for all of s, so that downloads end about in the order in which they

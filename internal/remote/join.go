@@ -26,6 +26,8 @@ const leastShare = 4
 type Run struct {
 	After   format.Mark
 	Records []*format.Record
+	// parts are smaller joined files, in order, each of which stands for some of the records.
+	parts []format.Joined
 }
 
 // Runs cuts stretches of the log into runs, and returns the view that they are of.
@@ -132,6 +134,7 @@ func (client *Client) JoinRuns(ctx context.Context, identity format.ID, runs []R
 		if stored, err := client.Link.TryWhole(ctx, j.String(), data); !stored {
 			return err
 		}
+		client.recent.add(j.Sum, data)
 		client.Options.Trace("joined records %d to %d in %d bytes", r.After.Generation+1, last.Generation, j.Size)
 		if !joined(r, j) {
 			break
@@ -142,7 +145,7 @@ func (client *Client) JoinRuns(ctx context.Context, identity format.ID, runs []R
 
 var errRunTooLarge = errors.New("their chunks are too large for one pack")
 
-// encodeRun makes a joined file of the host's own packs, so it needs nothing of this laptop's.
+// encodeRun makes a joined file of the host's own files, so it needs nothing of this laptop's.
 func (client *Client) encodeRun(ctx context.Context, r Run) ([]byte, error) {
 	packs, err := client.downloadRun(ctx, r)
 	if err != nil {
@@ -170,27 +173,31 @@ func (client *Client) encodeRun(ctx context.Context, r Run) ([]byte, error) {
 	return pack.Encode(append(needed(chunks, summary.Net.Moves), pack.Chunk{Hash: chunk.Sum(last), Data: last}))
 }
 
-// downloadRun returns the packs of a run's records, the inline ones too, in order.
+// downloadRun returns, in order, a run's parts and the packs of its other records, the inline ones too.
 func (client *Client) downloadRun(ctx context.Context, r Run) ([][]byte, error) {
-	packs := make([][]byte, len(format.PacksOf(r.Records))+len(r.Records))
+	packs := make([][]byte, 0, len(format.PacksOf(r.Records))+len(r.Records))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(MostRequests)
-	at := 0
-	for _, rec := range r.Records {
-		for _, f := range rec.Packs {
-			into := &packs[at]
-			at++
-			*into = client.recent.get(f.Sum)
-			if *into != nil {
-				continue
-			}
+	add := func(s source) {
+		packs = append(packs, client.recent.get(s.sum))
+		if into := &packs[len(packs)-1]; *into == nil {
 			group.Go(func() (err error) {
-				*into, err = client.Download(ctx, f)
+				*into, err = client.startDownload(ctx, s, new(progress.Task))()
 				return err
 			})
 		}
-		packs[at] = rec.Inline
-		at++
+	}
+	for _, rec := range r.Records {
+		switch {
+		case len(r.parts) == 0 || rec.Generation <= r.parts[0].After.Generation:
+			for _, f := range rec.Packs {
+				add(sourceOf(f))
+			}
+			packs = append(packs, rec.Inline)
+		case rec.Generation == r.parts[0].Last.Generation:
+			add(joinedSource(r.parts[0]))
+			r.parts = r.parts[1:]
+		}
 	}
 	err := group.Wait()
 	return slices.DeleteFunc(packs, func(data []byte) bool { return len(data) == 0 }), err

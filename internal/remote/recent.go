@@ -7,9 +7,9 @@ import (
 )
 
 // mostRecent bounds the bytes of the packs that are kept.
-const mostRecent = 2 << 20
+const mostRecent = 6 << 20
 
-// recentPacks are the last small packs that were downloaded, which a laptop that goes on to join them needs again.
+// recentPacks are the last small packs and joined files that were downloaded or made. A laptop that joins needs them twice.
 type recentPacks struct {
 	mu    sync.Mutex
 	packs map[format.Digest][]byte
@@ -20,7 +20,7 @@ type recentPacks struct {
 func (r *recentPacks) add(sum format.Digest, data []byte) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if len(data) > leastPiece || r.packs[sum] != nil {
+	if len(data) > runBytes || r.packs[sum] != nil {
 		return
 	}
 	r.packs[sum] = data

@@ -34,7 +34,20 @@ func (client *Client) JoinWide(ctx context.Context, own uint64) error {
 	files = slices.DeleteFunc(files, func(j format.Joined) bool {
 		return !mayBeOf(v.Manifest, j) || j.Last.Generation < start || j.Last.Generation > own
 	})
-	return client.Join(bucket.CanWait(ctx), slices.DeleteFunc(fullGroups(files), func(s Stretch) bool { return s.Last != own }))
+	return client.Join(bucket.CanWait(ctx), slices.DeleteFunc(fullGroups(files), func(s Stretch) bool { return s.Last != own }), files...)
+}
+
+// partsOf returns, in order, those of the files that stand for records of a run, as far as they don't overlap.
+func (client *Client) partsOf(r Run, files []format.Joined) (parts []format.Joined) {
+	reached := r.After.Generation
+	for _, j := range slices.SortedFunc(slices.Values(files), byStart) {
+		endsInRun := slices.ContainsFunc(r.Records, func(rec *format.Record) bool { return rec.Mark() == j.Last })
+		if j.After.Generation >= reached && endsInRun && client.mayUse(j) {
+			parts = append(parts, j)
+			reached = j.Last.Generation
+		}
+	}
+	return parts
 }
 
 // fullGroups deals the files that contain no other into groups, and returns the stretches of those that are full.

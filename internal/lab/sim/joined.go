@@ -65,7 +65,17 @@ func (a *auditor) checkJoined(by *process, name string, data []byte) error {
 	if !net.says(want) || !slices.Equal(waiting, wantWaiting) {
 		return fmt.Errorf("%s does not say what records %d to %d do", name, n.after+1, n.last)
 	}
-	return a.checkJoinedChunks(name, n, chunks)
+	err = a.checkJoinedChunks(name, n, chunks)
+	if err != nil && slices.ContainsFunc(a.spoilt, n.isWiderThan) { // it was made from that one
+		a.spoilt = append(a.spoilt, name)
+		return nil
+	}
+	return err
+}
+
+func (n joinedName) isWiderThan(name string) bool {
+	part := must.Get(readJoinedName(name))
+	return n.after <= part.after && part.last <= n.last && part.last-part.after < n.last-n.after
 }
 
 // isJobOf reports whether a stretch lies within a job that a lander offered, and for which a process sent a pledge.
