@@ -32,7 +32,7 @@ func (client *Client) Follow(ctx context.Context, v *View, enough func(uint64, f
 // A target says how far a catch-up goes.
 type target struct {
 	// enough, if set, stops it after the first record for whose generation and queue it is true.
-	enough  func(uint64, format.Queue) bool
+	enough func(uint64, format.Queue) bool
 	// likely is the generation by which that is expected. A joined file doesn't say so until it has been read.
 	likely  uint64
 	patient bool

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -122,10 +123,7 @@ func (s Storm) Play(t *testing.T) (out Stormed) {
 			u := user{stays: r.Float64() < s.Staying, linger: s.Linger, closesLid: lids.Float64() < s.Lids}
 			site := r.Int64N(int64(w.Sites))
 			clashes := r.IntN(20) == 0
-			start := time.Duration(r.Int64N(int64(s.Window)))
-			if s.Every > 0 {
-				start = 0
-			}
+			start := s.start(r)
 			u.late = s.Recovery > 0 && start > s.Recovery
 			u.visits = []Visit{{Site: site, Count: 1, Bytes: cmp.Or(s.CommitBytes, usualBytes)}, {SetStatus: clashes}}
 			u.pushes = i >= s.Laptops
@@ -155,6 +153,14 @@ func (s Storm) Play(t *testing.T) (out Stormed) {
 		slices.Sort(times)
 	}
 	return out
+}
+
+// start draws the time at which a laptop begins. Watchers are there throughout.
+func (s Storm) start(r *rand.Rand) time.Duration {
+	if start := time.Duration(r.Int64N(int64(s.Window))); s.Every == 0 {
+		return start
+	}
+	return 0
 }
 
 // killLander waits until there is one.

@@ -22,11 +22,9 @@ func (s *State) stepFollowing() {
 		s.becomeLander()
 	case s.mayFinish():
 		s.finish()
-	case s.anotherMerges() && !s.relieves() && !s.sparesDownload():
+	case s.leavesMergingToAnother() || s.stoppedShort():
 		s.keepUp()
 		s.pollForMerge()
-	case s.stoppedShort():
-		s.keepCatchingUp()
 	case !s.prepareToMerge():
 		s.pollForMerge()
 	case s.host.Lander != format.ID{} && s.manifestIsStale():
@@ -71,6 +69,10 @@ func (s *State) expectsVerdict() bool {
 // anotherMerges reports whether another laptop can be counted on to merge the queue.
 func (s *State) anotherMerges() bool {
 	return s.anotherIsNamed() && s.host.Merges && (s.decided && s.catchingUp || !s.landerStalled(s.roleAt))
+}
+
+func (s *State) leavesMergingToAnother() bool {
+	return s.anotherMerges() && !s.relieves() && !s.sparesDownload()
 }
 
 func (s *State) landerStalled(askedAt time.Time) bool { return s.silence(askedAt) > s.patience() }
