@@ -55,6 +55,17 @@ func TestLaptopsThatStayJoinTheWorkOfThoseThatClose(t *testing.T) {
 	}
 }
 
+// Each lacks about ten syncs of one row, and may read only those that it merges itself.
+func TestSingleRowsComeWithTheLog(t *testing.T) {
+	out := sim.Storm{Laptops: 12, Window: time.Minute, Every: 15 * time.Second}.Play(t)
+	if out.Err != nil {
+		t.Fatal(out.Err)
+	}
+	if packs := out.Stayed.Requests["get inbox"]; out.Stayed.Syncs < 24 || packs > 3*out.Stayed.Syncs {
+		t.Errorf("%d syncs read %d packs", out.Stayed.Syncs, packs)
+	}
+}
+
 // Its swaps follow each other without a pause. If it didn't hear that it has caught up, it would hand the lead to a
 // laptop that has.
 func TestABusyLanderGoesOnToMerge(t *testing.T) {
