@@ -36,15 +36,10 @@ func jobOf(rec *format.Record) Stretch {
 	return Stretch{max(rec.JobFrom, rec.Generation-min(rec.Generation, longestClaim)+1), rec.Generation}
 }
 
-// DoJob joins a stretch that a lander has offered, and then the holes that others have left before it. It does nothing
-// if another laptop was first. A job that would take much of the link waits until
-// idle is closed.
-func (client *Client) DoJob(ctx context.Context, job Stretch, idle <-chan struct{}) (taken bool, err error) {
+// TakeJob tries for a stretch that a lander has offered, and reports whether this laptop is to do it.
+func (client *Client) TakeJob(ctx context.Context, job Stretch) bool {
 	own := format.Pledge{Identity: client.Current().Identity, First: job.First, Last: job.Last}
-	if client.RoundTrip() > slowestJoiner || !client.pledge(ctx, own) {
-		return false, nil
-	}
-	return true, client.keepPledge(ctx, job, idle)
+	return client.RoundTrip() <= slowestJoiner && client.pledge(ctx, own)
 }
 
 // pledge reports whether a job is this laptop's. In doubt it is, since a job that is done twice does no harm.
@@ -53,7 +48,9 @@ func (client *Client) pledge(ctx context.Context, p format.Pledge) bool {
 	return err == nil || !bucket.NotApplied(err)
 }
 
-func (client *Client) keepPledge(ctx context.Context, job Stretch, idle <-chan struct{}) error {
+// DoJob joins the stretch that this laptop has taken, and then the holes that others have left before it. If
+// that would take much of the link, it first waits until idle is closed.
+func (client *Client) DoJob(ctx context.Context, job Stretch, idle <-chan struct{}) error {
 	records, err := client.RecordsBetween(ctx, client.Current(), job.First, job.Last)
 	if err != nil {
 		return err

@@ -145,6 +145,19 @@ func TestAReaderTakesAWideFileOnlyIfItLacksMostOfThat(t *testing.T) {
 	})
 }
 
+func TestCleanupRemovesAPledgeOnceItHasLapsed(t *testing.T) {
+	inOffice(t, func(t *testing.T, o *office) {
+		o.Must(o.Host.Put(t.Context(), format.Pledge{First: 1, Last: 2}.String(), nil))
+		o.clean(0)
+		fresh := o.joined()
+		time.Sleep(time.Minute)
+		o.clean(0)
+		if left := o.joined(); len(fresh) != 1 || len(left) > 0 {
+			t.Errorf("cleanup left %v, and a minute later %v", fresh, left)
+		}
+	})
+}
+
 func TestLaptopThatHasTheCommitsReadsNoJoinedFile(t *testing.T) {
 	inOffice(t, func(t *testing.T, o *office) {
 		o.workUntilJoined(2)

@@ -2,7 +2,7 @@ package land
 
 import (
 	"context"
-	"slices"
+	"sync"
 	"time"
 
 	"tabletrail/internal/bucket"
@@ -12,38 +12,42 @@ import (
 // longestJob bounds how long a job may keep a sync from ending.
 const longestJob = 15 * time.Second
 
-// startJob joins at once, since other laptops of the storm are waiting for the file.
+// startJob tries for a job, and then joins at once, since other laptops of the storm are waiting for the file.
 func (s *syncer) startJob(ctx context.Context, job remote.Stretch) {
+	ctx, cancel := context.WithTimeout(bucket.Aside(ctx), longestJob)
+	taken := sync.OnceValue(func() bool { return s.client.TakeJob(ctx, job) })
+	s.offered = append(s.offered, offeredJob{Stretch: job, taken: taken})
 	s.jobs.Go(func() {
-		ctx, cancel := context.WithTimeout(bucket.Aside(ctx), longestJob)
 		defer cancel()
-		taken, err := s.client.DoJob(ctx, job, s.idle)
-		if !taken {
-			return
+		if taken() {
+			err := s.client.DoJob(ctx, job, s.idle)
+			s.client.Options.Trace("joined its job of records %d to %d: %v", job.First, job.Last, err)
 		}
-		s.client.Options.Trace("joined its job of records %d to %d: %v", job.First, job.Last, err)
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.given = append(s.given, job)
 	})
+}
+
+type offeredJob struct {
+	remote.Stretch
+	// taken waits until it is known whether the job is this laptop's.
+	taken func() bool
 }
 
 // join ends the joining that the laptop has taken on, once it is up to date. If that fails, a later joiner makes up for it.
 func (s *syncer) join(ctx context.Context) {
 	s.becomeIdle()
-	s.jobs.Wait()
-	if !s.mayJoin() {
+	own := s.ownStretches()
+	if len(own) == 0 || s.stage != upToDate {
 		return
 	}
 	if s.options.Joining != nil {
 		s.options.Joining()
 	}
+	s.jobs.Wait()
 	var err error
 	if len(s.claimed) > 0 {
 		err = s.client.Join(ctx, s.claimed)
 	}
 	if err == nil && !s.options.Hurried {
-		own := slices.Concat(s.given, s.claimed)
 		err = s.client.JoinWide(ctx, own[len(own)-1].Last)
 	}
 	if err != nil {
@@ -51,4 +55,11 @@ func (s *syncer) join(ctx context.Context) {
 	}
 }
 
-func (s *syncer) mayJoin() bool { return len(s.given)+len(s.claimed) > 0 && s.stage == upToDate }
+func (s *syncer) ownStretches() (own []remote.Stretch) {
+	for _, job := range s.offered {
+		if job.taken() {
+			own = append(own, job.Stretch)
+		}
+	}
+	return append(own, s.claimed...)
+}
