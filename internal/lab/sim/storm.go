@@ -157,10 +157,10 @@ func (s Storm) Play(t *testing.T) (out Stormed) {
 
 // start draws the time at which a laptop begins. Watchers are there throughout.
 func (s Storm) start(r *rand.Rand) time.Duration {
-	if start := time.Duration(r.Int64N(int64(s.Window))); s.Every == 0 {
-		return start
+	if s.Every > 0 {
+		return 0
 	}
-	return 0
+	return time.Duration(r.Int64N(int64(s.Window)))
 }
 
 // killLander waits until there is one.
