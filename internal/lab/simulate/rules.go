@@ -145,7 +145,7 @@ var rules = []rule{
 	without("joined-whole", remotePackage, "Client.requireHeads", "return nil"),
 	without("joined-queue", formatPackage, "Summary.QueuedAfter", "return nil"),
 	without("joined-queue-once", formatPackage, "Summary.QueuedAfter", "return s.Queued"),
-	without("join-last", landPackage, "syncer.mayJoin", "return len(s.given)+len(s.claimed) > 0"),
+	without("join-last", landPackage, "syncer.mayJoin", "return len(s.ownStretches()) > 0"),
 
 	// The files of FILE cells.
 	without("whole-first", shipPackage, "upload.run", `

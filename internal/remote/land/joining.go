@@ -35,8 +35,7 @@ type offeredJob struct {
 // join ends the joining that the laptop has taken on, once it is up to date. If that fails, a later joiner makes up for it.
 func (s *syncer) join(ctx context.Context) {
 	s.becomeIdle()
-	own := s.ownStretches()
-	if len(own) == 0 || s.stage != upToDate {
+	if !s.mayJoin() {
 		return
 	}
 	if s.options.Joining != nil {
@@ -48,12 +47,15 @@ func (s *syncer) join(ctx context.Context) {
 		err = s.client.Join(ctx, s.claimed)
 	}
 	if err == nil && !s.options.Hurried {
+		own := s.ownStretches()
 		err = s.client.JoinWide(ctx, own[len(own)-1].Last)
 	}
 	if err != nil {
 		s.client.Options.Trace("joining: %v", err)
 	}
 }
+
+func (s *syncer) mayJoin() bool { return len(s.ownStretches()) > 0 && s.stage == upToDate }
 
 func (s *syncer) ownStretches() (own []remote.Stretch) {
 	for _, job := range s.offered {
