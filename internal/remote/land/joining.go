@@ -2,9 +2,9 @@ package land
 
 import (
 	"context"
-	"sync"
 	"time"
 
+	"tabletrail/internal/base/async"
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/remote"
 )
@@ -15,11 +15,11 @@ const longestJob = 15 * time.Second
 // startJob tries for a job, and then joins at once, since other laptops of the storm are waiting for the file.
 func (s *syncer) startJob(ctx context.Context, job remote.Stretch) {
 	ctx, cancel := context.WithTimeout(bucket.Aside(ctx), longestJob)
-	taken := sync.OnceValue(func() bool { return s.client.TakeJob(ctx, job) })
-	s.offered = append(s.offered, offeredJob{Stretch: job, taken: taken})
+	offer := offeredJob{Stretch: job, pledging: async.Start(func() (bool, error) { return s.client.TakeJob(ctx, job), nil })}
+	s.offered = append(s.offered, offer)
 	s.jobs.Go(func() {
 		defer cancel()
-		if taken() {
+		if offer.isTaken() {
 			err := s.client.DoJob(ctx, job, s.idle)
 			s.client.Options.Trace("joined its job of records %d to %d: %v", job.First, job.Last, err)
 		}
@@ -28,8 +28,13 @@ func (s *syncer) startJob(ctx context.Context, job remote.Stretch) {
 
 type offeredJob struct {
 	remote.Stretch
-	// taken waits until it is known whether the job is this laptop's.
-	taken func() bool
+	pledging *async.Task[bool]
+}
+
+// isTaken waits until it is known whether the job is this laptop's.
+func (j offeredJob) isTaken() bool {
+	taken, err := j.pledging.Wait()
+	return taken && err == nil
 }
 
 // join ends the joining that the laptop has taken on, once it is up to date. If that fails, a later joiner makes up for it.
@@ -55,11 +60,11 @@ func (s *syncer) join(ctx context.Context) {
 	}
 }
 
-func (s *syncer) mayJoin() bool { return len(s.ownStretches()) > 0 && s.stage == upToDate }
+func (s *syncer) mayJoin() bool { return s.stage == upToDate && len(s.ownStretches()) > 0 }
 
 func (s *syncer) ownStretches() (own []remote.Stretch) {
 	for _, job := range s.offered {
-		if job.taken() {
+		if job.isTaken() {
 			own = append(own, job.Stretch)
 		}
 	}
