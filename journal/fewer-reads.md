@@ -1,0 +1,50 @@
+# Fewer requests for each laptop
+
+## Problem
+
+S3 starts to throttle at 5,500 reads a second. A laptop that stays in the great storm was thought to make about 124 requests, and the target was 80.
+That figure was a mean over all laptops, and nine in ten close after 7 requests. Counted by themselves, those that stayed made 582.
+A watcher's commit of one row took about 40, and the target was 12.
+
+Figures are from `lab simulate storm`, with S3's limits, and each is one seed. Waits are in seconds, as p50 / p99.
+
+## The storm
+
+These runs have `-laptops 1000 -window 20s -lids 0.9 -behind 1000 -office`, and seed 1. Each row adds to the one above.
+
+| | requests | of them, single packs | MB | saved | merged | up to date |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 582 | 493 | 9.83 | 0.88 / 1.62 | 1.25 / 2.29 | 11.7 / 24.6 |
+| the first to pledge does a job | 108 | 36 | 9.41 | 0.88 / 1.67 | 1.25 / 2.49 | 11.1 / 21.9 |
+| a laptop reads only as far as its verdict | 90 | 30 | 8.77 | 0.88 / 1.88 | 1.26 / 3.47 | 9.5 / 21.6 |
+| the last three changes below | 82 | 32 | 8.59 | 0.88 / 1.82 | 1.26 / 4.27 | 9.7 / 11.7 |
+| the same, seed 2 | 71 | 24 | 8.17 | 0.88 / 1.76 | 1.26 / 2.64 | 9.2 / 12.2 |
+
+The least is about 50. Saving takes 7, finding the files 8, and reading them 22. Somebody must also read each pack once to join it, which is 10 for each laptop that stays.
+
+- **Pledges.** The lander [named a laptop for each job](storm-jobs.md), so nine jobs in ten went to one that was closed. It can't know who has stayed, but those laptops do.
+  Volunteering to the lander would take more polls, and drawing lots needs the share that stay. Creating a file that only one can create takes one request. Only that was built.
+- **The verdict.** A laptop that was far behind went on to the newest record, whose packs nobody can have joined yet. It needs only what was merged by its own verdict, which by then is seconds old.
+- **Wide files in one request,** once no poll has to pass them. By itself that took 8.4 reads of joined files to 6.6, at 300 behind.
+- **Wide files made from the small ones,** in place of a hundred packs. A joiner also keeps the file that it has made. This was not measured by itself.
+  A forged small file now spoils the wide one too, which still costs only time.
+- **A laptop that has its verdict goes on following,** though the lander has left. It used to get ready to merge. The simulation charges only a lander for building tables, so most of the last gain in the p99 is not real.
+
+We first let the lander pledge too. Its uplink was then busy, and with 600 laptops and no office machine the p99 for merged went from 6.5 to 9.9 s.
+
+## Watchers
+
+These runs have `-laptops 50 -every 60s -window 300s`, and seed 1.
+
+| | requests | kB | saved | merged | up to date |
+| --- | --- | --- | --- | --- | --- |
+| before | 41.3 | 70 | 1.04 / 2.10 | 1.41 / 3.25 | 1.87 / 3.50 |
+| **a record copies a tiny pack** | 27.9 | 68 | 1.04 / 1.79 | 1.32 / 2.78 | 1.42 / 3.01 |
+| in its place, a watcher catches up first and lands in one swap | 27.2 | 53 | 1.66 / 3.27 | 1.76 / 4.01 | 2.33 / 4.31 |
+
+With 50 real watchers, copying took a commit from 35 requests to 25.
+
+What is left is 11 listings, 7 index files, 5 manifests, 2 swaps, an upload and a pack or two. Only a sync with no ticket and no lander could reach 12, which is why we tried [the last row](fewer-reads-one-swap.patch).
+But at nearly one sync a second, half of them met a lander or lost their swap.
+
+Listing half as often spared 6 more requests, and made saving 0.03 s slower on average, so it was not taken. A lander that leaves sooner spared none.
