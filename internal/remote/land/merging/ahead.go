@@ -57,6 +57,8 @@ func (m *Merger) await(ctx context.Context) error {
 	select {
 	case <-m.Wake:
 		return nil
+	case <-m.rehearsals.overdue():
+		return nil
 	case <-m.handing.Ended():
 		return m.endHanding()
 	case <-ctx.Done():

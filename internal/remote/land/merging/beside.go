@@ -100,11 +100,11 @@ func (l *largeMerge) startRound(ctx context.Context, host remote.Fetched, before
 	ctx, l.cancel = context.WithCancel(ctx)
 	last, holdsQueue := l.last.batch, l.holdsQueue
 	play := func() (round, error) {
-		if err := l.rehearse(ctx, before); err != nil {
-			return round{}, err
-		}
 		began := time.Now()
-		b, err := l.decide(ctx, host, before, last)
+		b, err := l.rehearse(ctx, host, before)
+		if b == nil && err == nil {
+			b, err = l.decide(ctx, host, before, last)
+		}
 		if err != nil {
 			return round{}, err
 		}
@@ -133,15 +133,20 @@ func (l *largeMerge) endRound() error {
 	return err
 }
 
-// rehearse returns once the entry has been rehearsed, if it must be.
-func (l *largeMerge) rehearse(ctx context.Context, refs history.Refs) error {
+// rehearse returns once the entry has been rehearsed, if it must be, with the batch that this made, if any.
+func (l *largeMerge) rehearse(ctx context.Context, host remote.Fetched, before history.Refs) (*Batch, error) {
+	m := l.merger
+	next, entries := newBatch(m.Client, host, before), []format.Entry{l.entry}
 	for ctx.Err() == nil {
-		if ready, err := l.merger.rehearsed(ctx, refs, []format.Entry{l.entry}); len(ready) > 0 || err != nil {
-			return err
+		if b := m.takeOverRehearsed(host, next, entries); b != nil {
+			return b, nil
 		}
-		l.merger.rehearsals.running.Join()
+		if ready, err := m.rehearsed(ctx, next, entries); len(ready) > 0 || err != nil {
+			return nil, err
+		}
+		m.rehearsals.running.Join()
 	}
-	return context.Cause(ctx)
+	return nil, context.Cause(ctx)
 }
 
 // decide returns a sealed batch. It goes on from the last round's if it can, and otherwise starts afresh.

@@ -35,7 +35,7 @@ type Config struct {
 	// The sync signals Wake when the queue, a download or a batch has moved on. The merger signals Changed when its
 	// Progress has.
 	Wake, Changed chan struct{}
-	// Understudy, if there is one, first merges the entries that were queued by the generation DoubtedUpTo.
+	// Understudy, if there is one, merges the entries that were queued by the generation DoubtedUpTo.
 	Understudy  Understudy
 	DoubtedUpTo uint64
 	// TakesLarge reports whether the large entries of a queue are merged too.
@@ -94,11 +94,12 @@ type Progress struct {
 // New returns a merger, for one call of Run or MergeOwn.
 func New(c Config) *Merger {
 	return &Merger{
-		Config:    c,
-		batches:   make(chan *Batch),
-		reachable: c.Client.Repo.Graph.Ancestry(),
-		suspects:  map[format.ID]bool{},
-		failures:  map[format.ID][]error{},
+		Config:     c,
+		batches:    make(chan *Batch),
+		reachable:  c.Client.Repo.Graph.Ancestry(),
+		suspects:   map[format.ID]bool{},
+		failures:   map[format.ID][]error{},
+		rehearsals: rehearsals{done: map[format.ID]bool{}},
 	}
 }
 
@@ -151,15 +152,19 @@ func (m *Merger) next(ctx context.Context) (*Batch, error) {
 
 // grow adds the small entries that have arrived to a batch, and returns that if it has sealed it.
 func (m *Merger) grow(ctx context.Context, host remote.Fetched, b *Batch) (_ *Batch, err error) {
-	arrived := m.sortOut(m.lostMainFirst(host.Queue, b), b)
+	arrived := smallFirst(m.sortOut(m.lostMainFirst(host.Queue, b), b))
+	if taken := m.takeOverRehearsed(host, b, arrived); taken != nil {
+		m.report(host)
+		return taken, nil
+	}
 	if len(arrived) > 0 && len(b.Record.Verdicts) == 0 {
 		m.Client.Options.Trace("deciding among %d requests", len(arrived))
 	}
-	if arrived, err = m.rehearsed(ctx, b.before, arrived); err != nil {
+	if arrived, err = m.rehearsed(ctx, b, arrived); err != nil {
 		return nil, err
 	}
 	m.report(host)
-	full, err := m.fill(ctx, b, smallFirst(arrived))
+	full, err := m.fill(ctx, b, arrived)
 	if errors.Is(err, errMakeAgain) {
 		async.Signal(m.Wake)
 		return nil, nil
@@ -284,15 +289,8 @@ func (m *Merger) noteFailure(request format.ID, err error) {
 
 // addEntry adds an entry to the batch, unless it must wait for a later one.
 func (m *Merger) addEntry(ctx context.Context, b *Batch, e format.Entry) error {
-	work, queued, err := m.Client.OpenEntry(e)
-	if err != nil && !errors.Is(err, remote.ErrBadEntry) {
-		return ownTrouble{err}
-	}
-	if !queued || err != nil {
-		return err
-	}
-	commits, err := m.reachable.Missing(work.Tip)
-	if err != nil || m.rehearsals.awaits(commits) || m.mayOvertake(e, commits) {
+	work, commits, err := m.open(e)
+	if work.Tip == nil || err != nil || m.rehearsals.awaits(commits) || m.mayOvertake(e, commits) {
 		return err
 	}
 	if err := checkEntry(m.Client.Repo.Graph, work, commits); err != nil {
@@ -303,6 +301,20 @@ func (m *Merger) addEntry(ctx context.Context, b *Batch, e format.Entry) error {
 		it.untried = append(slices.Clone(it.untried), work.Tip.Hash)
 	}
 	return b.add(ctx, it)
+}
+
+// open returns the work of an entry that has arrived, and its commits that the host's refs lack. The work has no tip if
+// the entry has left the queue.
+func (m *Merger) open(e format.Entry) (remote.Work, []*history.Commit, error) {
+	work, queued, err := m.Client.OpenEntry(e)
+	if err != nil && !errors.Is(err, remote.ErrBadEntry) {
+		err = ownTrouble{err}
+	}
+	if !queued || err != nil {
+		return remote.Work{}, nil, err
+	}
+	commits, err := m.reachable.Missing(work.Tip)
+	return work, commits, err
 }
 
 // CheckWork returns an error that wraps remote.ErrBadEntry if no lander would take the work of an entry, on a host with these refs.

@@ -2,7 +2,10 @@ package merging
 
 import (
 	"context"
+	"maps"
 	"slices"
+	"sort"
+	"time"
 
 	"tabletrail/internal/base/async"
 	"tabletrail/internal/data/history"
@@ -13,136 +16,89 @@ import (
 )
 
 // A merge can kill its process, as by running out of memory, and the dead leave no word of it. So an entry that was
-// already in the queue when a sync began, and is still there, is first merged in a process of its own. If that one dies,
-// the entry goes to review unmerged.
+// already in the queue when a sync began, and is still there, is merged in a process of its own. The sync takes over
+// each batch that this makes. If it dies, the entry goes to review unmerged.
 
-// A Rehearsal is some merges whose result nobody needs. It refers to commits that the laptop has saved.
+// A Rehearsal is some entries for another process to decide. It refers to commits that the laptop has saved.
 type Rehearsal struct {
 	AtHome bool
 	Refs   history.Refs
-	// Work has each entry's tip, and its shared branch.
-	Work []format.Move
+	Work   []Part
+	// Untried are the tips that are known to kill.
+	Untried []chunk.Hash
+	Who     repo.Authorship
+	// Useful is set if the sync may take over the batches.
+	Useful bool
+}
+
+// A Part is one entry of a rehearsal, with its remote.Work.
+type Part struct {
+	Entry  format.Entry
+	Branch string
+	Tip    chunk.Hash
+	Judged bool
+	Packs  []format.File
 }
 
 // An Understudy has Perform called in another process, and reports whether that died of it.
-type Understudy func(context.Context, Rehearsal) (died bool)
+type Understudy func(ctx context.Context, r Rehearsal, tell func(Made)) (died bool)
 
-// Perform makes the merges, and saves nothing. Their errors are left to the real merge, which will meet them too.
-func (r Rehearsal) Perform(ctx context.Context, g *history.Graph) {
-	lanes := map[string]*lane{}
-	for _, work := range r.Work {
-		_ = async.Guard(func() error { return r.admit(ctx, g, lanes, work) })
-	}
-	for _, l := range lanes {
-		if l.merged > 0 {
-			_ = async.Guard(func() error {
-				_, err := l.commit(ctx, repo.Authorship{}, "")
-				return err
-			})
+// Perform decides the work in batches, and moves no branch. It tells of each batch until a merge fails. It goes on after
+// that, and leaves the error to the sync, which will meet it too.
+func (r Rehearsal) Perform(ctx context.Context, laptop *repo.Repo, tell func(Made)) {
+	useful := r.Useful
+	offline := &remote.Client{Repo: laptop}
+	last := &Batch{refs: history.Refs{}}
+	maps.Copy(last.refs, r.Refs)
+	for len(r.Work) > 0 {
+		b := newBatch(offline, remote.Fetched{}, last.refs)
+		b.atHome = r.AtHome
+		b.earlier = last.lanes
+		for ; len(r.Work) > 0 && b.size < batchBytes && b.took <= batchTime; r.Work = r.Work[1:] {
+			useful = async.Guard(func() error { return r.addFirst(ctx, b) }) == nil && useful
 		}
+		useful = async.Guard(func() error { return b.seal(ctx, r.Who) }) == nil && useful
+		useful = useful && b.passOn(tell) == nil
+		last = b
 	}
 }
 
-func (r Rehearsal) admit(ctx context.Context, g *history.Graph, lanes map[string]*lane, work format.Move) error {
-	l := lanes[work.Ref]
-	tip, err := g.Load(work.Head)
-	if l == nil && err == nil {
-		l, err = newLane(g, r.AtHome, r.Refs, work.Ref)
-	}
+func (r Rehearsal) addFirst(ctx context.Context, b *Batch) error {
+	part := r.Work[0]
+	began := time.Now()
+	it, err := part.item(b.client.Repo.Graph)
 	if err != nil {
 		return err
 	}
-	lanes[work.Ref] = l
-	gained, err := l.held.Missing(tip)
-	if len(gained) > 0 && err == nil {
-		_, err = l.admit(ctx, gained)
-	}
+	it.untried = r.Untried
+	err = b.add(ctx, it)
+	b.count(part.Entry, time.Since(began))
 	return err
 }
 
+func (p Part) item(g *history.Graph) (item, error) {
+	tip, err := g.Load(p.Tip)
+	return item{request: p.Entry.Request, Work: remote.Work{Branch: p.Branch, Tip: tip, Judged: p.Judged, Packs: p.Packs}}, err
+}
+
 // killers returns the tips whose merge kills the understudy, each on top of the work before it that doesn't. The first
-// few are known to have lived. There are none if it dies even with only those to do.
-func (r Rehearsal) killers(ctx context.Context, understudy Understudy, known int) (tips []chunk.Hash) {
-	dies := func(work []format.Move) bool {
-		return understudy(ctx, Rehearsal{AtHome: r.AtHome, Refs: r.Refs, Work: work}) && ctx.Err() == nil
+// few are known to have lived. There are none if it dies even with only those to do. Only its first run tells of batches.
+func (r Rehearsal) killers(ctx context.Context, understudy Understudy, known int, tell func(Made)) (tips []chunk.Hash) {
+	work := slices.Clone(r.Work)
+	diesOfFirst := func(n int) bool {
+		r.Work = work[:n]
+		r.Useful = false
+		return understudy(ctx, r, tell) && ctx.Err() == nil
 	}
-	lived := slices.Clone(r.Work[:known])
-	if !dies(r.Work) || dies(lived) {
+	if !understudy(ctx, r, tell) || ctx.Err() != nil || diesOfFirst(known) {
 		return nil
 	}
-	for _, work := range r.Work[known:] {
-		if more := append(slices.Clip(lived), work); dies(more) {
-			tips = append(tips, work.Head)
-		} else {
-			lived = more
+	for known < len(work) {
+		known += sort.Search(len(work)-known, func(i int) bool { return diesOfFirst(known + i + 1) })
+		if known < len(work) {
+			tips = append(tips, work[known].Tip)
+			work = slices.Delete(work, known, known+1)
 		}
 	}
 	return tips
-}
-
-// rehearsals is what a merger knows of the entries that may have killed another.
-type rehearsals struct {
-	// running rehearses the requests in pending. Those in done have been, and killers are the tips that failed.
-	running       *async.Task[[]chunk.Hash]
-	pending, done []format.ID
-	killers       []chunk.Hash
-	// awaited is the work that has yet to be rehearsed.
-	awaited []format.Move
-}
-
-// awaits reports whether some commits have work that has yet to be rehearsed, as when its owner sends it again.
-func (r *rehearsals) awaits(commits []*history.Commit) bool {
-	return slices.ContainsFunc(r.awaited, func(work format.Move) bool { return remote.Among(commits, work.Head) })
-}
-
-// rehearsed returns the entries that need no rehearsal or have had one, and starts one for the others.
-func (m *Merger) rehearsed(ctx context.Context, refs history.Refs, entries []format.Entry) (ready []format.Entry, err error) {
-	r := &m.rehearsals
-	if r.running != nil && !r.running.Running() {
-		killers, _ := async.Take(&r.running) // it never fails
-		r.killers = append(r.killers, killers...)
-		r.done = append(r.done, r.pending...)
-		r.pending = nil
-	}
-	r.awaited = nil
-	var lived []format.Move
-	var requests []format.ID
-	for _, e := range entries {
-		work, doubted := m.doubtedWork(e)
-		if doubted && !slices.Contains(r.done, e.Request) {
-			r.awaited = append(r.awaited, work)
-			requests = append(requests, e.Request)
-			continue
-		}
-		ready = append(ready, e)
-		if doubted && !slices.Contains(r.killers, work.Head) {
-			lived = append(lived, work)
-		}
-	}
-	if len(requests) == 0 || r.running != nil {
-		return ready, nil
-	}
-	if err := m.Client.MakeDurable(); err != nil {
-		return nil, err
-	}
-	r.pending = requests
-	next := Rehearsal{AtHome: m.Client.AtHome(), Refs: refs, Work: slices.Concat(lived, r.awaited)}
-	rehearse := func() ([]chunk.Hash, error) { return next.killers(ctx, m.Understudy, len(lived)), nil }
-	r.running = async.StartThen(rehearse, func() { async.Signal(m.Wake) })
-	return ready, nil
-}
-
-// doubtedWork returns the work of an entry that may have killed a lander. One that won't be merged can't have.
-func (m *Merger) doubtedWork(e format.Entry) (_ format.Move, doubted bool) {
-	if m.Understudy == nil || e.Generation > m.DoubtedUpTo {
-		return format.Move{}, false
-	}
-	work, queued, err := m.Client.OpenEntry(e)
-	if remote.IsFork(work.Branch) {
-		work.Branch = repo.MainBranch
-	}
-	if !queued || err != nil || remote.IsReview(work.Branch) {
-		return format.Move{}, false
-	}
-	return format.Move{Ref: work.Branch, Head: work.Tip.Hash}, true
 }
