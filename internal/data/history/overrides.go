@@ -98,13 +98,13 @@ func (b *borrowedRows) cancelBefore(key []byte, yield func(tree.Change, error) b
 
 // overridesAmong is overrides that looks up only some keys, and the rows whose edits cancel or don't follow from each
 // other. If the replay bears it out, it has yielded the same.
-func overridesAmong(keys [][]byte, from, to tree.Tree, borrowed iter.Seq2[[]step, error], shifted *shifts) tree.Changes {
+func overridesAmong(keys [][]byte, from tree.Tree, to *tree.Editor, borrowed iter.Seq2[[]step, error], shifted *shifts) tree.Changes {
 	listed := make(map[string]bool, len(keys))
 	for _, key := range keys {
 		listed[string(key)] = true
 	}
 	return func(yield func(tree.Change, error) bool) {
-		was, now := from.Edit().Finder(), to.Edit().Finder()
+		was, now := from.Edit().Finder(), to.Finder()
 		for row, err := range borrowed {
 			if err != nil {
 				yield(tree.Change{}, err)

@@ -35,25 +35,34 @@ type Draft struct {
 	// Contested may list, for some of a merge's tables, the keys that may come out otherwise than the other parents' edits
 	// leave them. It spares a comparison of the tables. A list that misses a key costs only time.
 	Contested map[table.ID][][]byte
+	// unbuilt has, by position, the edits that Data has yet to get.
+	unbuilt map[int]*tree.Editor
 }
 
 // Write stores a commit and its snapshot. It records the edits from one parent, and replays them before it returns,
 // so no commit exists that others couldn't rebuild.
 func (g *Graph) Write(ctx context.Context, d Draft) (*Commit, error) {
-	snapshot, err := d.Data.Save()
-	if err != nil {
-		return nil, err
-	}
 	c, err := g.newCommit(d, d.Data.Catalog.Hash())
 	if err != nil {
 		return nil, err
 	}
-	c.Snapshot = snapshot
+	return g.writeBuilt(ctx, c, d)
+}
+
+// startOf returns the tables from which a commit's edits start.
+func (g *Graph) startOf(ctx context.Context, c *Commit) (table.Snapshot, error) {
 	parent, err := g.parent(c)
 	if err != nil {
+		return table.Snapshot{}, err
+	}
+	return g.Snapshot(ctx, parent)
+}
+
+func (g *Graph) writeBuilt(ctx context.Context, c *Commit, d Draft) (_ *Commit, err error) {
+	if c.Snapshot, err = d.Data.Save(); err != nil {
 		return nil, err
 	}
-	from, err := g.Snapshot(ctx, parent)
+	from, err := g.startOf(ctx, c)
 	if err != nil {
 		return nil, err
 	}
@@ -62,9 +71,14 @@ func (g *Graph) Write(ctx context.Context, d Draft) (*Commit, error) {
 		d.Contested = nil
 		recorded, err = g.record(ctx, *c, from, d)
 	}
-	if err == nil {
-		c, err = g.put(recorded)
+	if err != nil {
+		return nil, err
 	}
+	return g.putSigned(recorded, d)
+}
+
+func (g *Graph) putSigned(recorded *Commit, d Draft) (*Commit, error) {
+	c, err := g.put(recorded)
 	if err == nil {
 		err = g.sign(c, d)
 	}
@@ -77,16 +91,21 @@ func (g *Graph) Write(ctx context.Context, d Draft) (*Commit, error) {
 
 // record returns c with its edits, once it has read those back and replayed them.
 func (g *Graph) record(ctx context.Context, c Commit, from table.Snapshot, d Draft) (*Commit, error) {
-	c.Fields = slices.Clone(c.Fields)
-	if err := g.recordTables(ctx, &c, from, d); err != nil {
-		return nil, err
-	}
-	data := c.encode()
-	read, err := decodeCommit(chunk.Sum(data), data)
+	read, err := g.recordAndRead(ctx, &c, from, d)
 	if err == nil {
 		_, err = g.Replay(ctx, from, read)
 	}
 	return &c, err
+}
+
+// recordAndRead gives c its edits, and returns it as others will read it.
+func (g *Graph) recordAndRead(ctx context.Context, c *Commit, from table.Snapshot, d Draft) (*Commit, error) {
+	c.Fields = slices.Clone(c.Fields)
+	if err := g.recordTables(ctx, c, from, d); err != nil {
+		return nil, err
+	}
+	data := c.encode()
+	return decodeCommit(chunk.Sum(data), data)
 }
 
 // newCommit returns a draft's commit, as yet without its tables.
@@ -201,7 +220,11 @@ func (g *Graph) recordTables(ctx context.Context, c *Commit, from table.Snapshot
 		if c.against == 0 {
 			lent.contested, lent.listed = d.Contested[to.Catalog.Tables[i].ID]
 		}
-		records[i], err = g.recordTable(ctx, c, was, to.At(i), lent)
+		if edits := d.unbuilt[i]; edits != nil {
+			records[i], err = g.unbuiltEdits(ctx, was.Rows, edits, lent)
+		} else {
+			records[i], err = g.recordTable(ctx, c, was, to.At(i), lent)
+		}
 		return err
 	})
 	if err != nil {
@@ -266,7 +289,7 @@ func (g *Graph) editsOf(ctx context.Context, c *Commit, start tree.Tree, now tab
 	var shifted shifts
 	own := overrides(start, now.Rows, g.steps(borrowed.sources), &shifted)
 	if borrowed.listed {
-		own = overridesAmong(borrowed.contested, start, now.Rows, g.steps(borrowed.sources), &shifted)
+		own = overridesAmong(borrowed.contested, start, now.Rows.Edit(), g.steps(borrowed.sources), &shifted)
 	}
 	changes := shifted.noting(counted(own, &rows))
 	edits, weight, err := g.recordEdits(ctx, changes, most)

@@ -63,6 +63,37 @@ func TestAStormOfAdditionsLandsWhole(t *testing.T) {
 	s.want("SELECT n, count(*) FROM t GROUP BY n", "300,10")
 }
 
+func TestCommitIsTheOneThatTheBuiltTablesGive(t *testing.T) {
+	for _, theirs := range []string{
+		"UPDATE t SET n = n + 1",
+		"DELETE FROM t WHERE id IN (1, 4)",
+		"UPDATE t SET id = 20 WHERE id = 2; UPDATE u SET note = 'b'",
+		"UPDATE t SET n = 7 WHERE id = 5; ALTER TABLE u ADD more TEXT",
+		"UPDATE u SET note = hex(zeroblob(300000))",
+	} {
+		s := newHotStorm(t, 0, false)
+		base := s.exec("CREATE TABLE u (id INTEGER PRIMARY KEY, note TEXT, n INTEGER); INSERT INTO u VALUES (1, 'a', 0)").commit().head("main")
+		ours := s.exec("UPDATE t SET n = n + 1 WHERE id = 2; DELETE FROM t WHERE id = 1; UPDATE u SET n = 1").commit().head("main")
+		s.at("laptop", base)
+		tip := s.exec(theirs + "; DELETE FROM t WHERE id = 1").commit().head("laptop")
+
+		m, err := merge.Start(t.Context(), s.repo.Graph, ours)
+		s.ok(err)
+		if clashes, err := m.TryAdd(t.Context(), tip); clashes > 0 || err != nil {
+			t.Fatalf("%s: %d clashes: %v", theirs, clashes, err)
+		}
+		unbuilt, err := m.Commit(t.Context(), history.Draft{Derived: true})
+		s.ok(err)
+		result, err := m.Result(t.Context())
+		s.ok(err)
+		built, err := s.repo.Graph.Write(t.Context(), history.Draft{Derived: true, Parents: result.Parents, Data: result.Data})
+		s.ok(err)
+		if unbuilt.Hash != built.Hash {
+			t.Errorf("%s: the merger wrote %+v, and its tables give %+v", theirs, unbuilt, built)
+		}
+	}
+}
+
 func BenchmarkHotCounts(b *testing.B) {
 	for _, stale := range []bool{false, true} {
 		b.Run(fmt.Sprint("stale=", stale), func(b *testing.B) {

@@ -252,14 +252,9 @@ func (m *Merger) LastResult(ctx context.Context) (Result, error) {
 
 // Commit writes a merge that has no conflicts. The draft needs no parents, tables or fields.
 func (m *Merger) Commit(ctx context.Context, d history.Draft) (*history.Commit, error) {
-	result, err := m.Result(ctx)
-	if err != nil {
-		return nil, err
-	}
-	d.Parents = result.Parents
-	d.Data = result.Data
-	d.Contested = m.contestedKeys(result.Data.Catalog)
-	return m.graph.Write(ctx, d)
+	d.Parents = m.heads()
+	d.Contested = m.contestedKeys(m.editor.Catalog())
+	return m.graph.WriteMerge(ctx, d, m.editor)
 }
 
 func (m *Merger) finish(ctx context.Context, parents []*history.Commit) (Result, error) {

@@ -120,6 +120,36 @@ func (e *Editor) Stored() (l Layered, waiting int) {
 	return e.base, waiting
 }
 
+// AmountTo reports whether the pending edits make just these changes, given that their old values are the stored ones.
+func (e *Editor) AmountTo(changes Changes) (bool, error) {
+	pending := pendingCursor{edits: newPendingEdits(false)}
+	if e.pending != nil {
+		pending.edits = e.pending.Copy()
+	}
+	pending.seek(nil)
+	stored := e.base.Edit().Finder()
+	// passIdle moves past the edits before a key, or all for nil, and reports whether they change nothing.
+	passIdle := func(end []byte) (bool, error) {
+		for ; pending.valid && (end == nil || bytes.Compare(pending.key, end) < 0); pending.step(false) {
+			if old, _, err := stored.Get(pending.key); !sameState(old, pending.value) || err != nil {
+				return false, err
+			}
+		}
+		return true, nil
+	}
+	for c, err := range changes {
+		idle := false
+		if err == nil {
+			idle, err = passIdle(c.Key)
+		}
+		if !idle || !pending.valid || !bytes.Equal(pending.key, c.Key) || !sameState(pending.value, c.New) {
+			return false, err
+		}
+		pending.step(false)
+	}
+	return passIdle(nil)
+}
+
 // Write writes the pending edits and returns the map. The editor stays usable, and keeps its edits on failure.
 func (e *Editor) Write(ctx context.Context) (_ Layered, err error) {
 	if e.pending == nil {
