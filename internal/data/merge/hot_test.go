@@ -67,7 +67,7 @@ func TestCommitIsTheOneThatTheBuiltTablesGive(t *testing.T) {
 	for _, theirs := range []string{
 		"UPDATE t SET n = n + 1",
 		"DELETE FROM t WHERE id IN (1, 4)",
-		"UPDATE t SET id = 20 WHERE id = 2; UPDATE u SET note = 'b'",
+		"UPDATE t SET id = 20 WHERE id = 3; UPDATE u SET note = 'b'",
 		"UPDATE t SET n = 7 WHERE id = 5; ALTER TABLE u ADD more TEXT",
 		"UPDATE u SET note = hex(zeroblob(300000))",
 	} {

@@ -235,7 +235,9 @@ func (in *inbox) listInWatch(ctx context.Context, f *folder) {
 	took := time.Since(began)
 	in.listTime = (3*cmp.Or(in.listTime, took) + took) / 4
 	in.quickest = min(cmp.Or(in.quickest, took), took)
-	if f.files <= shortListing {
+	if bucket.ThrottledAt(in.client.Bucket).After(began) { // the host is the limit, so fewer downloads would only starve the merger
+		in.heldUp = time.Millisecond
+	} else if f.files <= shortListing {
 		in.heldUp = max(took-in.quickest, time.Millisecond)
 	}
 	for _, file := range live {
