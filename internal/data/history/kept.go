@@ -12,7 +12,7 @@ import (
 const (
 	// mostKept bounds the bytes that Keep holds of one delta.
 	mostKept = 96 << 20
-	// keptBlock is how many it takes at a time.
+	// keptBlock is the most that it usually takes at a time.
 	keptBlock = 64 << 10
 )
 
@@ -64,7 +64,7 @@ func (k *keptChanges) read(yield func(tree.Change, error) bool) {
 	for c, err := range k.source {
 		size := len(c.Key) + len(c.Old) + len(c.New) + 3*binary.MaxVarintLen32
 		if size > cap(block)-len(block) && !k.tooLarge.Load() {
-			size = max(size, keptBlock)
+			size = max(size, min(keptBlock, 4*cap(block)), keptBlock/64)
 			taken += int64(size)
 			k.tooLarge.CompareAndSwap(false, k.room.Add(-int64(size)) < 0)
 			blocks = append(blocks, block)

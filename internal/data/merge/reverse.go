@@ -92,7 +92,11 @@ func (m *Merger) mergeIntoTheirs(ctx context.Context, src source, own []*history
 // theirChanges returns what theirs changed since the base.
 func (s *step) theirChanges(ctx context.Context) (table.Delta, error) {
 	if !s.reversal.isBetween(s.base, s.theirs) {
-		return s.base.ChangesTo(ctx, s.graph, s.theirs)
+		delta, err := s.base.ChangesTo(ctx, s.graph, s.theirs)
+		if len(s.brought) > 1 && history.Weigh(s.brought) <= history.Bulk { // each pass would join their edits again
+			delta = history.Keep(delta)
+		}
+		return delta, err
 	}
 	if s.reversal.changes == nil {
 		delta, err := s.base.ChangesTo(ctx, s.graph, s.theirs)
