@@ -19,11 +19,18 @@ that a lander survived. Running out of memory, of stack or of allowed CPU time e
 The last is the only one that records a fact: the child died, and its parent lived. It needs no mark and no change of format. I first thought that it needed the mark, to know which entries to suspect.
 But a working queue is empty within seconds, so an entry that predates the sync and is still there is rare enough to rehearse every time.
 
-The whole set is rehearsed at once. Only after a death is the child run with nothing to do, which tells a broken laptop from a bad entry, and then with each entry alone.
+The whole set is rehearsed at once. Only after a death is the child run with nothing to do, which tells a broken laptop from a bad entry, and then with ever better guesses at how many entries it survives, by halving.
 The entry goes to review, and is not set aside, since its owner may never come back and a larger machine may well merge it.
 
 The branch's name records this, by ending in `.untried`. Without that, `review --list` said that the work clashed, which nobody knew. Worse, `trail_held` merges a whole backlog on trial to find its reasons,
 and a plain `review` opened it with all the others, so either could die as the lander had. A commit on top of the work would hold the fact as well, but its owner's next sync would then no longer continue that branch.
+
+## Using what the child made
+
+At first the child's work was thrown away, which doubled the cost of a queue that a lander had left. [lander.md](lander.md#merging-once) has the figures.
+Now the child makes real batches, saves each to the laptop's disk, and tells the sync its verdicts. The sync checks the entries and the refs as for a batch of its own.
+
+Newer entries wait up to 2 s for each of those batches. Then they go first, and the child's remaining work counts only as a rehearsal. So a deadly entry delays others by 2 s, once.
 
 ## Tried
 
