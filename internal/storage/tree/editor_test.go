@@ -12,8 +12,8 @@ func TestPendingEditsAmountToJustTheChangesThatTheyMake(t *testing.T) {
 		for range 20 {
 			batch := s.batch(r, rows)
 			editor := start.Edit()
-			for edit := range batch.edits {
-				check(t, editor.set(edit.Key, edit.Value, edit.Delete))
+			for key, value := range batch {
+				check(t, editor.set([]byte(key), value, value == nil))
 			}
 			edited := apply(t, start, batch)
 			for _, other := range []Tree{edited, start, apply(t, edited, s.batch(r, rows.with(batch)))} {
