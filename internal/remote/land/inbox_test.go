@@ -11,6 +11,7 @@ import (
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
+	"tabletrail/internal/remote/land/policy"
 )
 
 // countedNames is a host that counts the names that it lists.
@@ -71,6 +72,39 @@ func TestLanderFindsASlowUploadInAFolderThatTheInboxHasLeft(t *testing.T) {
 			time.Sleep(delay + format.LeastPoll)
 			if len(in.listed()) != 1 {
 				t.Errorf("an upload that was %v late was not found in as long again", delay)
+			}
+		})
+	}
+}
+
+// delaying takes a second over its second listing, and then fails it with an error, if it has one.
+type delaying struct {
+	bucket.Bucket
+	err      error
+	listings int
+}
+
+func (d *delaying) List(ctx context.Context, prefix string) (bucket.Listing, error) {
+	if d.listings++; d.listings == 2 {
+		time.Sleep(time.Second)
+		return bucket.Listing{}, d.err
+	}
+	time.Sleep(time.Millisecond)
+	return d.Bucket.List(ctx, prefix)
+}
+
+func TestOnlyAListingThatWasNotThrottledShowsAFullLink(t *testing.T) {
+	for _, refusal := range []error{nil, bucket.ErrThrottled} {
+		synctest.Test(t, func(t *testing.T) {
+			host := bucket.Retry(&delaying{Bucket: bucket.NewMemory(), err: refusal}, bucket.RetryOptions{Local: true})
+			in := newInbox(&remote.Client{Bucket: host})
+			for range 2 {
+				in.listInWatch(t.Context(), &folder{})
+			}
+			var seen policy.WorkSeen
+			in.describeListings(&seen)
+			if isFull := seen.HeldUp > time.Second/2; isFull != (refusal == nil) {
+				t.Errorf("a slow listing that met %v counts as held up by %v", refusal, seen.HeldUp)
 			}
 		})
 	}
