@@ -63,6 +63,15 @@ type entries struct {
 
 	mu        sync.Mutex
 	downloads map[format.ID]*entryDownload
+	// last is the place of the small one that was started last.
+	last placeInLine
+}
+
+// A placeInLine makes small entries come down in the order in which they were started, which goroutines don't keep. A
+// merger can use no entry while an older one is absent.
+type placeInLine struct {
+	// before, unless it is nil, and own are closed once the download ahead and this one have been admitted.
+	before, own chan struct{}
 }
 
 type entryDownload struct {
@@ -89,8 +98,12 @@ func (client *Client) StartEntry(ctx context.Context, e format.Entry, ended func
 	d := client.entries.downloads[e.Request]
 	if d == nil || d.file != e.File {
 		d = &entryDownload{file: e.File}
+		if !IsLarge(e) {
+			client.entries.last = placeInLine{before: client.entries.last.own, own: make(chan struct{})}
+		}
+		place := client.entries.last
 		client.entries.running.Add(1)
-		d.task = async.StartThen(func() (unpacked, error) { return client.downloadEntry(ctx, e) }, func() {
+		d.task = async.StartThen(func() (unpacked, error) { return client.downloadEntry(ctx, e, place) }, func() {
 			ended()
 			client.entries.running.Done()
 		})
@@ -184,15 +197,23 @@ func (client *Client) PacksOf(ctx context.Context, e format.Entry) ([]format.Fil
 func IsLarge(e format.Entry) bool { return e.IsList || e.File.Size > leastPiece }
 
 // admitEntry waits until an entry's download may start. Large ones wait only for each other.
-func (client *Client) admitEntry(ctx context.Context, e format.Entry) (release func(), err error) {
+func (client *Client) admitEntry(ctx context.Context, e format.Entry, place placeInLine) (release func(), err error) {
 	if IsLarge(e) {
 		return func() { client.entries.large.Release(1) }, client.entries.large.Acquire(ctx, 1)
+	}
+	defer close(place.own)
+	if place.before != nil {
+		select {
+		case <-place.before:
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
 	}
 	return func() { client.window.change(func() { client.window.requests-- }) }, client.window.admit(ctx, 0)
 }
 
-func (client *Client) downloadEntry(ctx context.Context, e format.Entry) (u unpacked, err error) {
-	release, err := client.admitEntry(ctx, e)
+func (client *Client) downloadEntry(ctx context.Context, e format.Entry, place placeInLine) (u unpacked, err error) {
+	release, err := client.admitEntry(ctx, e, place)
 	if err != nil {
 		return u, err
 	}
