@@ -136,6 +136,9 @@ func (l *largeMerge) endRound() error {
 // rehearse returns once the entry has been rehearsed, if it must be, with the batch that this made, if any.
 func (l *largeMerge) rehearse(ctx context.Context, host remote.Fetched, before history.Refs) (*Batch, error) {
 	m := l.merger
+	if err := m.track(host.Refs); err != nil {
+		return nil, err
+	}
 	next, entries := newBatch(m.Client, host, before), []format.Entry{l.entry}
 	for ctx.Err() == nil {
 		if b := m.takeOverRehearsed(host, next, entries); b != nil {
@@ -161,9 +164,6 @@ func (l *largeMerge) decide(ctx context.Context, host remote.Fetched, before his
 		}
 	}
 	m.Client.Options.Trace("merging a large entry afresh")
-	if err := m.track(host.Refs); err != nil {
-		return nil, err
-	}
 	for {
 		b := newBatch(m.Client, host, before)
 		if err := m.decideAlone(ctx, b, l.entry); !errors.Is(err, errMakeAgain) {
