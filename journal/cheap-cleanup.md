@@ -97,6 +97,8 @@ A pack of over 128 MB now stands, 20 packs may stand in place of 12, and past th
 
 ## What is left
 
+[Lifetimes](pack-lifetimes.md), [cold reads](cold-reads.md) and [marking](season.md#following-the-bottleneck) were taken further later. The two patches beside this entry apply to bfd3855b.
+
 - Half of what a morning writes is still cleanup's copying. The bound on the folder sets that: a pack must be emptied while about half of it lives.
 - Marking still walks all of history, which after 16 mornings is half of the live chunks and nine tenths of those that must be read. A stored bit for "reached from a commit" would end that.
   We didn't build it, since every join would have to carry those bits, and one that lost a bit would lose data.

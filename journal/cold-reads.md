@@ -35,3 +35,9 @@ These are median CPU seconds, in turn with 7b87ae2c, each program on the folder 
 | then an edit | 0.69; 0.64 | 0.11; 0.11 |
 | then 20 species by index | 2.68; 2.12 | 0.72; 0.67 |
 | the same again, from the cache | 0.90; 0.82 | 0.44; 0.51 |
+| a scan of the counts, cold; 5 runs | | 0.86; 0.97 |
+| the same, from the cache | | 0.80; 0.96 |
+| a scan of their index, from the cache | | 0.73; 0.84 |
+
+So queries that wait for the disk are within the limit, and a scan from the cache is just on it. The price is in bytes: at 25 million rows the query of 20 species reads 498 MB in place of 259.
+Scans were not run in turn at that size.

@@ -97,3 +97,47 @@ A morning does that for over 100,000 leaves, one at a time, though it knows from
 ## Not tried
 
 Sorting while the download runs could hide the sort, which is now about a twentieth of a morning. The study found that building in ten passes during the download writes 1.8 times as much, so there is still [just one pass ahead](catching-up.md).
+
+## Following the bottleneck
+
+Each row has the changes above it too. All ran side by side on a machine of 32 cores that did nothing else, once each, with one core apiece and one disk between them. Differences of under half a second are noise.
+
+| 25 million rows, mornings 5 to 10 | CPU | written | 20 species by index |
+| --- | --- | --- | --- |
+| 305b492d | 11.8 s | 338 MB | 3.0 s |
+| [busy regions are read at once](cold-reads.md) | 12.0 s | 364 MB | 2.3 s |
+| no pass ahead on a quick link | 10.6 s | 327 MB | 2.2 s |
+| blocks of small records reuse their buffers | 10.4 s | 327 MB | 2.3 s |
+| marking has one table for all packs | 9.5 s | 327 MB | 2.3 s |
+| [a pack for each lifetime](pack-lifetimes.md) | 9.7 s | 259 MB | 2.5 s |
+| a new chunk of history's index checks no packs | 9.9 s | 259 MB | 2.5 s |
+| **a finder remembers the gap in which it missed** | 9.8 s | 259 MB | 2.5 s |
+
+- Regions gave a morning nothing here. In turn on a busy machine they had taken one from 14.9 s to 12.5, with a more eager rule.
+- Even from a folder, unpacking took long enough to pass for a download, so many mornings built their tables twice. A pass ahead must now be able to save a quarter of the whole build. By arithmetic a field link still gets one, but we didn't time that.
+- One table for marking had been turned down for its memory. This one takes 10.7 bytes for each chunk that is not hidden, in place of 4 for every chunk. Three markings after 12 mornings took 5.1 to 5.5 s and about 80 MB, where they had taken 11.5 to 13.1 s and 53 MB.
+- The last two rows were each 3% of a profile, the first of an hour and the second of a morning. Neither shows above the noise. Storing a chunk of history's index had first tried to read it, and had explained its absence by checking every pack's index.
+
+On two cores, those mornings went from 14.0 s of CPU and 8.6 s on the clock to 10.5 and 6.2, with their cleanup and without a link.
+
+These were tried on top, and left out.
+
+| | gain | why not |
+| --- | --- | --- |
+| mapping the packs' indexes | 9.8 to 8.9 s | The most memory rose from 271 MB to 325. |
+| letting the heap double between collections | 9.8 to 9.5 s | It rose to 389 MB. |
+| runs of up to a fifth of an index, on two cores | 10.5 to 9.6 s; 259 to 233 MB | Ten mornings flatter it, since its folds start later. A scan of an index, which it slowed by a tenth before, is already 15% slower than at 7b87ae2c. |
+| [stepping over long literals](season-delta-stride.patch) in the search for a patch | 12 to 40% of that search, which is 6% of a morning | One patch in 46 became a whole leaf. |
+| patches of up to half a leaf | none with codes for keys | Its run at 25 million rows was cut off by a time limit. |
+
+One whole season ran with all but the last change, under a profiler and at a load of 100 to 580.
+
+| mornings 5 to 30 | a morning | its most | an hour | the most memory | the folder at the end |
+| --- | --- | --- | --- | --- | --- |
+| before, not in turn | 15.9 s; 576 MB | 1162 MB | 1.05 s; 50 MB | 275 MB | 3975 MB |
+| now | 12.1 s; 415 MB | 871 MB | 0.85 s; 42 MB | 280 MB | 3800 MB |
+| the aim | 4 s; 330 MB | | 0.4 s; 30 MB | | |
+
+So every aim is still missed. In the last ten mornings, reading chunks takes 29%, and hashing, patching and storing them 25%. Marking takes 10%, and the copying of cleanups and joins 5%.
+Looking for chunks lies within the first two: 8% goes on the packs' filters, and 7% on reading entries. No one change is left that would halve a morning.
+The next to try are one directory for all packs, which also says where each record lies, and a marking that remembers history.
