@@ -24,6 +24,24 @@ A file with no label does what its flags say. The one guard is that it may not o
 - I hoped to tell a spreadsheet's `7` for `007` from a person's by the rest of the column. It always asks now.
 - The check for swapped keys was to go with the other guesses. A file without labels still needs it, and it only ever asks.
 
+## An import that changes nothing
+
+A file makes 111 into 666, which the table has already. That import left nothing to commit, so once somebody had put 111 back, the file made its edit again. The record of an edited export is now committed whether or not a cell changed. An untouched export and a repeat have no edits, and still leave nothing.
+
+I took that for the whole mend, but it serves only the laptop that keeps the file's edits. Any other reads them from the commit's diff, which lacks each edit that agreed.
+
+| on another laptop | |
+| --- | --- |
+| Commit the file's edits | It would send values that were corrected before the commit. |
+| Drop each edit that the table had at that commit | It guesses, since a second copy or a later save may have made the edit anew. |
+| Ask if such an edit has since been taken back | Chosen. It needs no new field. |
+
+An edit that is imported and put back within one commit is in no version of the table, so another laptop still makes it again.
+
+## Two saves on two laptops
+
+Ana imports a save that made 111 into 666. Before they sync, Ben imports a later one that has 111 again. Her 666 stays, and that is the rule. A linked file has a log that shows both steps, but Ben's CSV is byte for byte the untouched export. With further edits it is byte for byte a colleague's copy that edited other cells. Recording it would make every untouched export a commit, and clashing would hold every pair of copies for review. A workbook's author and time of saving don't say which save it came from either. If Ben has synced first, the import asks. These options were reasoned through, and not built.
+
 ## Sources
 
 A form server's download has every submission, with its slips, each night. Its base is the last download, which is no version of the table, since the office has corrected that. So no answer to `--base` was right from the third download on.

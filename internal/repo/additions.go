@@ -101,10 +101,11 @@ func (w *Work) confirmAdditions(ctx context.Context, open *conflict.Open) error 
 }
 
 // dropIdleFacts is for tables that may equal the head's. Then only additions to their counts are left to commit,
-// the downloads of sources, and the intakes of linked files.
+// the downloads of sources, and the records of edited files.
 func (w *Work) dropIdleFacts() (err error) {
 	if w.Data.Hash() == w.Head.Snapshot {
-		ofFiles := w.idleDownloads().With(w.Facts.Tagged(history.TagLinked)...)
+		edits := w.Facts.Without(func(f history.Field) bool { return !f.RecordsEdits() })
+		ofFiles := w.idleDownloads().Without(history.Field.RecordsEdits).With(edits...)
 		w.Facts, err = counts.Confirm(context.Background(), counts.Only(w.Facts), w.Data, w.Data)
 		w.Facts = w.Facts.With(ofFiles...)
 	}

@@ -3,6 +3,7 @@ package repo
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/counts"
@@ -206,7 +207,8 @@ func (w *Work) saveFacts(s *State) (err error) {
 	return err
 }
 
-// Dirty reports whether the working set differs from the head. A count that was added to does, whatever its number.
+// Dirty reports whether the working set differs from the head. A count that was added to does, whatever its number, and so
+// does a table that has taken a file's edits.
 func (w *Work) Dirty() bool {
-	return w.Data.Hash() != w.Head.Snapshot || counts.Recorded(w.Facts) || len(w.Facts.Tagged(history.TagDownload))+len(w.Facts.Tagged(history.TagLinked)) > 0
+	return w.Data.Hash() != w.Head.Snapshot || counts.Recorded(w.Facts) || len(w.Facts.Tagged(history.TagDownload)) > 0 || slices.ContainsFunc(w.Facts, history.Field.RecordsEdits)
 }

@@ -69,6 +69,16 @@ func (i Import) Undone() Field {
 	return Field{Tag: TagImportUndone, Table: i.Table, Bytes: []byte(i.ID)}
 }
 
+// RecordsEdits reports whether a field says that the edits of an export or a linked file were taken. It is committed even if
+// they changed nothing, or else the file could make them again after a correction.
+func (f Field) RecordsEdits() bool {
+	if f.Tag != TagImport {
+		return f.Tag == TagLinked
+	}
+	imports, err := appendImport(nil, f)
+	return err == nil && imports[0].Export != ""
+}
+
 // HasImports reports whether the fields may record an import.
 func (fields Fields) HasImports() bool {
 	return slices.ContainsFunc(fields, func(f Field) bool { return f.Tag == TagImport || f.Tag == TagFileAct })
