@@ -87,6 +87,9 @@ func (s *sheet) divide() division {
 	if f.bytes == nil || s.watcher == nil || s.isBulk || hasName(s.present, "_rowid_") {
 		return all
 	}
+	if len(s.ColumnsOf(value.KindFile)) > 0 { // a photo can change while its path doesn't
+		return all
+	}
 	sums := map[uint64]bool{}
 	err := sqlitefile.Each(f.conn, "SELECT sums FROM "+pagesTable+" WHERE tbl = "+value.Text(string(s.ID)).String()+" LIMIT 1", func(stmt *sqlite3.Stmt) error {
 		for packed := stmt.ColumnRawBlob(0); len(packed) >= 8; packed = packed[8:] {
