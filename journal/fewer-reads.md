@@ -3,7 +3,7 @@
 ## Problem
 
 S3 starts to throttle at 5,500 reads a second. A laptop that stays in the great storm was thought to make about 124 requests, and the target was 80.
-That figure was a mean over all laptops, and nine in ten close after 7 requests. Counted by themselves, those that stayed made 582.
+But the simulation gave only a mean over all laptops, and nine in ten close after 7 requests. Counted by themselves, those that stayed made about 580.
 A watcher's commit of one row took about 40, and the target was 12.
 
 Figures are from `lab simulate storm`, with S3's limits, and each is one seed. Waits are in seconds, as p50 / p99.
@@ -18,7 +18,6 @@ These runs have `-laptops 1000 -window 20s -lids 0.9 -behind 1000 -office`, and 
 | the first to pledge does a job | 108 | 36 | 9.41 | 0.88 / 1.67 | 1.25 / 2.49 | 11.1 / 21.9 |
 | a laptop reads only as far as its verdict | 90 | 30 | 8.77 | 0.88 / 1.88 | 1.26 / 3.47 | 9.5 / 21.6 |
 | the last three changes below | 82 | 32 | 8.59 | 0.88 / 1.82 | 1.26 / 4.27 | 9.7 / 11.7 |
-| the same, seed 2 | 71 | 24 | 8.17 | 0.88 / 1.76 | 1.26 / 2.64 | 9.2 / 12.2 |
 
 The least is about 50. Saving takes 7, finding the files 8, and reading them 22. Somebody must also read each pack once to join it, which is 10 for each laptop that stays.
 
@@ -31,6 +30,25 @@ The least is about 50. Saving takes 7, finding the files 8, and reading them 22.
 - **A laptop that has its verdict goes on following,** though the lander has left. It used to get ready to merge. The simulation charges only a lander for building tables, so most of the last gain in the p99 is not real.
 
 We first let the lander pledge too. Its uplink was then busy, and with 600 laptops and no office machine the p99 for merged went from 6.5 to 9.9 s.
+
+### Before and after
+
+Laptops come at 50 a second, each 1,000 behind, and nine in ten close. Each cell has one figure for each seed, and the waits are p99s.
+
+| | requests | MB | saved | merged | up to date |
+| --- | --- | --- | --- | --- | --- |
+| 1,000 with an office machine, before | 582, 560, 611 | 9.8, 9.1, 9.7 | 1.62, 1.69, 1.45 | 2.3, 2.8, 2.5 | 24.6, 22.7, 24.6 |
+| after | 82, 71, 70 | 8.6, 8.2, 8.6 | 1.82, 1.76, 1.64 | 4.3, 2.6, 2.9 | 11.7, 12.2, 11.8 |
+| 3,000 with one, after | 90 | 13.9 | 1.75 | 2.5 | 20.7 |
+| 1,000 without one, before | 667, 595 | 9.3, 8.9 | 1.74, 1.89 | 15.0, 15.3 | 15.8, 16.1 |
+| after | 547, 428 | 9.3, 8.8 | 1.81, 1.71 | 17.2, 14.7 | 18.2, 15.9 |
+
+With an office machine the p99 for saved is higher on all three seeds, and we don't know why. The medians are equal, and four seeds of 600 laptops showed no such shift. Other changes also lie between the two builds.
+
+Among 3,000, 50 of the 90 requests are for joined files, so wider files are the next step there.
+
+**Without an office machine the target is far off.** Nothing is merged for 12 s, so laptops have caught up by then, and follow the merges pack by pack. A job's file comes about 3 s too late for them, and waiting for it would delay them as long.
+Their links are idle while they wait. The cure would be a file of the packs that are still queued, or a lander that starts to merge sooner. That file was not built.
 
 ## Watchers
 
