@@ -78,8 +78,80 @@ We ran both ways on 4,300 merges of the tests and the model. 4,255 gave the same
 | A node cache of 180 MB in place of 6 | 13.4, 18.0, 19.2 | The peak memory rose from 235 to 385 MB. In an earlier pair of runs it gained 6% |
 | No replay of the merge commit | 16.1, 14.4, 16.5 | It is the check that every other laptop can build the head |
 
-What is left is flat: the two builds of each leaf, its lookup, and a dozen passes over each commit's edits. Reaching 8 ms needs one read of each leaf for all three uses, and the edits kept decoded.
-A rehearsal still repeats the whole merge, and so doubles the cost of entries that another lander left.
+What was left then was flat: the two builds of each leaf, its lookup, and a dozen passes over each commit's edits. Reaching 8 ms needs one read of each leaf for all three uses, and the edits kept decoded.
+
+## Merging once
+
+Entries that another lander left were merged twice, since the [rehearsal](deadly-entries.md) threw its work away. And each merge built its leaves twice, the second time in the replay.
+
+These are seconds of CPU for the sync of `lab fleet queue --scale 0.02` and its rehearsals, on copies of one host. Each row adds to the one above, and is one run under a profiler, at a load of 100 to 400.
+
+| | 400 backlogs |
+| --- | --- |
+| before | 17.4 |
+| the rehearsal sends its commits down a pipe, and the sync builds the head from them | 9.5 |
+| it saves commits and tables to the laptop's disk instead, which also needs less code | 8.4 |
+| a commit is recorded from the edits in memory, and its replay is the only build | 7.4 |
+
+The last row keeps both of the replay's proofs. Others can build the head, since that is how it was built. It has the merge's rows, since the edits that the replay applied are compared with the merger's.
+We also thought of keeping the first build, and comparing sums of hashes of the edits in place of the replay. One write that the sum missed could then land a commit that nobody can build.
+
+Keeping a backlog's joined edits in memory took a later pass over them from 2.3% of a profile to 0.5%.
+
+Three runs in turn then gave 14.5, 13.5 and 13.8 s before, and 7.0, 6.4 and 6.3 s after. The later program also had changes to the chunk store. That is **35 ms and 16.5 ms for a backlog**.
+With no rehearsal it took 6.1, 8.0 and 6.1 s, so the protection is now nearly free. On the clock the runs took 13.8, 12.7 and 12.2 s, against 7.2, 18.5 and 6.7. We did not trace the slow one.
+
+What remains, without a rehearsal:
+
+| | share |
+| --- | --- |
+| looking up and writing their rows, of which reading leaves is 9 | 23% |
+| rewriting leaves | 19% |
+| moves, duplicates, constraints and splits | 21% |
+| three passes over a batch's edits: to record, replay and compare | 9% |
+| unpacking, checking and joining packs | 7% |
+| the garbage collector | 6% |
+| the laptop's own indexes | 5% |
+
+Two trials lost:
+
+- **Reading the next backlog's leaves on the second core** ([patch](lander-read-ahead.patch)). Merging took 4.6, 4.9 and 5.0 s in place of 5.6, 5.0 and 5.1, for 13% more CPU. An idle machine or a cold disk might favour it.
+  So backlogs are still merged one after another. Only a backlog's tables, the build, and the sync beside its rehearsal use both cores.
+- **A hint for the B-tree of pending edits.** Its share went from 6.2% to 5.4%, which is noise.
+
+## The lander's own downloads
+
+In a burst the lander merged one entry with each swap, for 12 s. The laptops that had stayed were each fetching every pack, and the host throttled all alike.
+The lander took its slow listings for a full link, and cut its downloads to a few at a time. A listing during which the host throttled no longer counts so.
+
+It then still stood idle for seconds with hundreds of entries at hand. Their downloads were goroutines that raced for the window, so old entries could come last, and [no entry may overtake](bugs/K13-sync-overtakes-its-earlier-one.md) an older one. They now go in order.
+
+These are p99s of the wait for `merged`, closed or not, with no office machine. Each is seed 1 of `lab simulate storm -- -laptops 1000 -behind 1000 -lids 0.9 -merge-cost 10ms`, which is less than a merge costs on the busy machine above.
+
+| | `-window 5s` | `-window 20s -kill-lander 15s` |
+| --- | --- | --- |
+| before | 32.1, 32.8 | |
+| throttled listings | 26.8 | 21.6 |
+| downloads in order | 21.9 | 18.4 |
+| with pledged jobs of joining, and other changes | 25.3 | |
+| target | 16 | 20 |
+
+The burst's target is **not met**. Nobody can merge for the first 12 s, which go to downloading the backlog of the absence and to the 5 s that the simulation charges for building it. Then 1,000 merges take 10 s, while the others still use up the host's reads.
+In the same bursts `saved` had a p99 of 2.1 to 4.7 s. In the two worst, the lead passed through four laptops in the first 3 s, before any merge.
+
+## The first merge of a plain storm
+
+With 100 laptops that were 500 behind, the p99 of `merged` rose from 5.17, 4.44 and 4.41 s at eed2e1ef to 5.14, 4.96 and 5.35 s at 2597ea71. It is the wait of the first laptops, until one has caught up. We have **not cured** this.
+
+Our guess was the leaves kept as patches, or the indexes that follow beside the build. But one laptop alone used 1.90 and 1.79 s of CPU until its merge at eed2e1ef, and 1.90 and 1.72 s in a build later than 2597ea71. It also received a tenth less.
+
+Traces of 15 real laptops, on two seeds of each build, showed two other differences:
+
+- Downloads began about 0.8 s after the start before. Now a laptop that tries for the lead starts them once its swap has ended, at 1.0 to 1.4 s. They used to start during the search for its base, which now ends with the upload.
+- Before, the first lander made the first merge. Now another laptop caught up sooner, and the handover took 0.4 s and a poll. A laptop that offers starts to merge only once it is named.
+
+Starting a candidate's downloads at once ([patch](lander-early-downloads.patch)) gave p99s of 6.61, 7.27 and 7.05 s in place of 6.60, 7.22 and 7.18, in the simulation with 40 laptops. The medians fell by up to 0.3 s.
+That shows too little to take it. The machine was too busy to time it with real laptops. Merging while an offer is on its way was not tried.
 
 ## Reviews
 
