@@ -34,6 +34,8 @@ type auditor struct {
 	reachedAt map[chunk.Hash]int
 	// spoilt are the joined files that were damaged on purpose.
 	spoilt []string
+	// takenOut has the chunk, if any, that was taken out of each.
+	takenOut map[string]chunk.Hash
 	// held is all that each ref has ever held, and deletedAt the generation that last deleted it.
 	held      map[string]*history.Ancestry
 	deletedAt map[string]int
@@ -66,6 +68,7 @@ func newAuditor(w *World, h *host) *auditor {
 		reachable: reachable,
 		graph:     history.New(table.NewEnv(&chunk.Memory{Under: reachable}, os.TempDir, nil)),
 		reachedAt: map[chunk.Hash]int{},
+		takenOut:  map[string]chunk.Hash{},
 		held:      map[string]*history.Ancestry{},
 		deletedAt: map[string]int{},
 		decided:   map[id]bool{},

@@ -251,15 +251,16 @@ func readPack(data []byte) (chunks [][]byte, err error) {
 	return chunks, err
 }
 
-// withoutChunk returns a pack that is sound but for one chunk that is left out. Anything else it returns as it is.
-func withoutChunk(data []byte, which dice) []byte {
+// withoutChunk returns a pack that is sound but for one chunk that is left out, and its hash. Anything else it returns as it is.
+func withoutChunk(data []byte, which dice) ([]byte, chunk.Hash) {
 	chunks, err := pack.Decode(data, pack.Max, "a pack")
 	if err != nil || len(chunks) == 0 {
-		return data
+		return data, chunk.Hash{}
 	}
 	i := int(which % dice(len(chunks)))
 	for signature.IsChunk(chunks[i].Data) { // nothing shows that one is missing, so its commit goes instead
 		i--
 	}
-	return must.Get(pack.Encode(slices.Delete(chunks, i, i+1)))
+	leftOut := chunks[i].Hash
+	return must.Get(pack.Encode(slices.Delete(chunks, i, i+1))), leftOut
 }

@@ -165,7 +165,7 @@ func (w *World) postBadTicket(d dice) {
 	case 3:
 		pack = make([]byte, 600<<10)
 	default:
-		pack = withoutChunk(pack, d.with("chunk"))
+		pack, _ = withoutChunk(pack, d.with("chunk"))
 	}
 	sum := chunk.Sum(pack)
 	says := fmt.Sprintf("%s-%d-%x-%d-0-%020x", name, max(len(pack), 1), sum[:16], generation, 0)

@@ -65,12 +65,7 @@ func (a *auditor) checkJoined(by *process, name string, data []byte) error {
 	if !net.says(want) || !slices.Equal(waiting, wantWaiting) {
 		return fmt.Errorf("%s does not say what records %d to %d do", name, n.after+1, n.last)
 	}
-	err = a.checkJoinedChunks(name, n, chunks)
-	if err != nil && slices.ContainsFunc(a.spoilt, n.isWiderThan) { // it was made from that one
-		a.spoilt = append(a.spoilt, name)
-		return nil
-	}
-	return err
+	return a.checkJoinedChunks(name, n, chunks)
 }
 
 func (n joinedName) isWiderThan(name string) bool {
@@ -90,18 +85,51 @@ func (a *auditor) isJobOf(by *process, n joinedName) bool {
 
 func isPledge(name string) bool { return strings.Contains(name, pledgeWord) }
 
-// checkJoinedChunks checks that a joined file has every chunk that its records made reachable.
+// checkJoinedChunks checks that a joined file has every chunk that its records made reachable, but for those that a
+// spoilt part has hidden from its maker. If it lacks any of those, it is spoilt too.
 func (a *auditor) checkJoinedChunks(name string, n joinedName, chunks [][]byte) error {
 	packed := map[chunk.Hash]bool{}
 	for _, data := range chunks {
 		packed[chunk.Sum(data)] = true
 	}
+	hidden := a.hiddenFrom(n)
+	isWhole := true
 	for h, generation := range a.reachedAt {
-		if n.after < generation && generation <= n.last && !packed[h] {
+		if generation <= n.after || generation > n.last || packed[h] {
+			continue
+		}
+		if !hidden[h] {
 			return fmt.Errorf("%s lacks chunk %s, of record %d", name, h.Short(), generation)
 		}
+		isWhole = false
+	}
+	if !isWhole {
+		a.world.result.Counts["joined files made from spoilt ones"]++
+		a.spoilt = append(a.spoilt, name)
 	}
 	return nil
+}
+
+// hiddenFrom returns the chunks that were taken out of a wide file's parts, and all that those lead to.
+func (a *auditor) hiddenFrom(n joinedName) map[chunk.Hash]bool {
+	hidden := map[chunk.Hash]bool{}
+	for part, h := range a.takenOut {
+		if n.isWiderThan(part) {
+			a.markFrom(h, hidden)
+		}
+	}
+	return hidden
+}
+
+func (a *auditor) markFrom(h chunk.Hash, marked map[chunk.Hash]bool) {
+	if marked[h] || !a.reachable.Has(h) {
+		return
+	}
+	marked[h] = true
+	refs := pack.Chunk{Data: must.Get(a.reachable.Get(h))}.Refs()
+	for i := range refs.Len() {
+		a.markFrom(refs.At(i), marked)
+	}
 }
 
 func readSummary(data []byte) (net record, waiting []entry, err error) {
@@ -157,9 +185,10 @@ func (w *World) spoilJoined(d dice) {
 	if err != nil {
 		return
 	}
-	newName, data := spoiltCopy(name, got.Data, d)
+	newName, data, takenOut := spoiltCopy(name, got.Data, d)
 	w.locked(func() {
 		w.home.audit.spoilt = append(w.home.audit.spoilt, name, newName)
+		w.home.audit.takenOut[newName] = takenOut
 		w.note("joined files spoilt", d)
 	})
 	w.serve(nil, request{verb: "delete", name: name})
@@ -169,26 +198,26 @@ func (w *World) spoilJoined(d dice) {
 }
 
 // spoiltCopy returns what takes the place of a sound joined file, or no bytes if nothing does.
-func spoiltCopy(name string, data []byte, d dice) (string, []byte) {
+func spoiltCopy(name string, data []byte, d dice) (newName string, spoilt []byte, takenOut chunk.Hash) {
 	n := must.Get(readJoinedName(name))
 	switch d.with("kind") % 6 {
 	case 0:
-		return name, nil
+		return name, nil, takenOut
 	case 1:
-		return name, data[:len(data)/2]
+		return name, data[:len(data)/2], takenOut
 	case 2:
 		data = bytes.Clone(data)
 		data[d.with("byte")%dice(len(data))] ^= 1
-		return name, data
+		return name, data, takenOut
 	case 3: // a sound pack, with other words than its name vouches for
-		return name, withEmptySummary(data, n)
+		return name, withEmptySummary(data, n), takenOut
 	case 4: // from a faulty laptop
-		data = withoutChunk(data, d.with("chunk"))
+		data, takenOut = withoutChunk(data, d.with("chunk"))
 	default: // from a log that the host has lost
 		n.lastID = fmt.Appendf(nil, "%010x", uint32(d))
 		data = withEmptySummary(data, n)
 	}
-	return n.of(data), data
+	return n.of(data), data, takenOut
 }
 
 // withEmptySummary returns a joined file that matches a name but for its digest, and whose records do nothing.
