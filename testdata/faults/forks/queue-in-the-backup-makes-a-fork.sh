@@ -6,9 +6,7 @@ start_bucket "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT, n COUNTER); CREATE
 curated; must on ana sync; save office "INSERT INTO t VALUES (2, $BIG, 0)"
 files() { http "$url/surveys?list-type=2&prefix=rivers/" | grep -o '<Key>[^<]*' | cut -c6-; }
 edit ana "UPDATE t SET v = $BIG, n = n + 1"
-before=$(http "$url/surveys/rivers/manifest" | cksum)
-is_queued() { [ "$(http -f "$url/surveys/rivers/manifest" | cksum)" != "$before" ]; }
-rule link drop 'GET .*/packs/'; begin ana sync; within 30 is_queued || broke "her sync was never queued"; stop $pid; lift link; rm -rf ana
+rule link drop 'GET .*/packs/'; begin ana sync; within 30 grep -qs '^saved' ana.said || broke "her sync was never queued"; stop $pid; lift link; rm -rf ana
 triggered || must on office sync
 kept=$(files) || broke "the host has no files"
 for file in $kept; do must http -f --create-dirs -o "backup/$file" "$url/surveys/$file"; done
