@@ -102,6 +102,7 @@ func (l *laptop) drawEdit(clash float64) *draft {
 	if !l.plays(Rules) && !l.plays(Rejections) && l.chance(0.02) {
 		table := []string{judge.Samples, "tallies", "cells"}[l.rng.IntN(3)]
 		d.add(`ALTER TABLE %s ADD COLUMN "%s" INTEGER DEFAULT 7`, table, d.Name)
+		d.Alters = table
 	}
 	return d
 }

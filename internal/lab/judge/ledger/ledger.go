@@ -91,6 +91,8 @@ type Deed struct {
 	// Settles is a place at which a linked file clashed with its own laptop. The answer is a decision like any other,
 	// and Writes has the place only if the file won.
 	Settles Place `json:",omitzero"`
+	// Alters is a table to which it adds a column.
+	Alters string `json:",omitempty"`
 	// Curator says that a curator made it, and Reviews that it merges what waited for one.
 	Curator bool `json:",omitempty"`
 	Reviews bool `json:",omitempty"`

@@ -99,7 +99,25 @@ func (m meeting) rowsThatWait(guarded bool) map[Place]Clash {
 			}
 		}
 	}
+	m.spreadOverAltered(rows)
 	return rows
+}
+
+// spreadOverAltered lets all of a backlog's rows in a table wait, if it has altered that table and any of them waits.
+func (m meeting) spreadOverAltered(rows map[Place]Clash) {
+	for i := range m.theirs.minus(m.ours).members() {
+		table := m.nodes[i].deed.Alters
+		if table == "" {
+			continue
+		}
+		inTable := slices.DeleteFunc(m.brought(), func(s *story) bool { return s.Table != table })
+		if !slices.ContainsFunc(inTable, func(s *story) bool { return rows[s.row()] != Never }) {
+			continue
+		}
+		for _, s := range inTable {
+			rows[s.row()] = max(rows[s.row()], May)
+		}
+	}
 }
 
 func (sp *split) isOpenIn(history set) bool {

@@ -63,3 +63,23 @@ func TestAnAnswerToAFileKeepsABacklogWholeOnlyInItsOwnRow(t *testing.T) {
 		}
 	}
 }
+
+func TestARowWaitsWithAClashOnlyInATableThatItsBacklogAltered(t *testing.T) {
+	for _, c := range []struct {
+		anns   Place
+		alters string
+		want   Clash
+	}{
+		{note, note.Table, May},
+		{note, "another", Never},
+		{note, "", Never},
+		{other, note.Table, Never},
+	} {
+		s := newTale(t)
+		s.set("ann", "base", c.anns)
+		s.Add("bob", Commit{Parents: []string{"base"}, Deed: Deed{Writes: writes{note: {Value: "bob"}, far: {Value: "bob"}}, Alters: c.alters}})
+		if got := s.meet(s.history("ann"), s.history("bob")).rowsThatWait(true)[far.row()]; got != c.want {
+			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}
