@@ -79,3 +79,16 @@ A replaced answer is now deleted too.
 
 A new property test gives 16 tangled branches single answers in any order, and compares `trail_resolutions` with the last of each. It failed on 1 of 3,000 seeds before, and on none of 9,000 after. That seed is now a test of its own.
 The two storms were not played again, so it is only by their symptoms that they are this fault.
+
+## A tangle's base among several branches
+
+The model found a site that stayed while its sample went. Two branches were each tangled with a rebuild of the sites. One had deleted the site and got `ours`, and the other got `base`.
+I took it for the first branch's cascade. In fact the second branch's base was older than the sample, so `base` deleted the row that `ours` had kept, in either order of the answers.
+
+| option | result |
+| --- | --- |
+| Refuse `base` while another tangle over those rows is open | Not built. The sample is lost just the same if `ours` comes first |
+| Let `base` spare a row that only ours has | Not built. That row's parent may be a copy which the answer removes |
+| Refuse `base` for any tangle in a merge of several branches | Taken. Each branch has a base of its own, so the merge has no one base |
+
+It also refuses `base` where the other branches have nothing to do with the tangle. Reviewed by itself, the branch still takes `base`, which deletes the sample and names it. So does `theirs` in any review.

@@ -67,6 +67,21 @@ func (o *Open) refusalOf(c *record.Conflict, a Answer) error {
 	return nil
 }
 
+// requireOwnBase refuses to take one source's base where that would also decide about what other sources have: in a count
+// that includes the source's change, and in a tangle, whose base may lack rows that theirs have.
+func (o *Open) requireOwnBase(c *record.Conflict, a Answer) error {
+	if !a.takes(Base) {
+		return nil
+	}
+	if c.Kind == record.Tangle && len(o.Sources) > 1 {
+		return fmt.Errorf("%s has no one base, since each branch of this merge has its own: take ours or theirs, or review that branch by itself", c)
+	}
+	if sources, err := o.included(c); !slices.Contains(sources, c.Source) {
+		return err
+	}
+	return fmt.Errorf("%s: %w: take ours or theirs, or give a value", c, ErrNotAsShown)
+}
+
 // takes reports whether the answer is to take this side.
 func (a Answer) takes(side Side) bool { return table.Fold(a.Take) == side.String() }
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"tabletrail/internal/data/merge/record"
@@ -34,14 +33,6 @@ func (o *Open) withIncluded(c *record.Conflict) (*record.Conflict, error) {
 	now.Sides[Base] = c.Sides[Theirs]
 	now.Adding = record.Included
 	return &now, nil
-}
-
-// requireOwnBase refuses to take a base that withIncluded has replaced.
-func (o *Open) requireOwnBase(c *record.Conflict, a Answer) error {
-	if sources, err := o.included(c); !a.takes(Base) || !slices.Contains(sources, c.Source) {
-		return err
-	}
-	return fmt.Errorf("%s: %w: take ours or theirs, or give a value", c, ErrNotAsShown)
 }
 
 // includedIn returns the sources whose changes a value for a count includes: its own, and those that the count has.
