@@ -50,6 +50,28 @@ Among 3,000, 50 of the 90 requests are for joined files, so wider files are the 
 **Without an office machine the target is far off.** Nothing is merged for 12 s, so laptops have caught up by then, and follow the merges pack by pack. A job's file comes about 3 s too late for them, and waiting for it would delay them as long.
 Their links are idle while they wait. The cure would be a file of the packs that are still queued, or a lander that starts to merge sooner. That file was not built.
 
+## A plain storm with real laptops
+
+We ran bfd3855b and 6738f0e1 in turn on a quiet AMD EPYC with 32 cores. The later build served the bucket for both, through `--host-program`. Many other changes lie between the two, so this times none by itself.
+
+The command was `lab fleet storm --scale 0.02 --laptops 100 --window 20s --behind 500 --writers 8 --cores 2 --seed N`. Each cell has seeds 611, 612 and 613, and all six runs were judged correct.
+
+| for a laptop | bfd3855b | 6738f0e1 |
+| --- | --- | --- |
+| saved, p99 | 1.73, 1.84, 1.69 s | 1.72, 1.82, 1.75 s |
+| merged, p99 | 4.96, 4.58, 4.99 s | 4.55, 4.75, 4.74 s |
+| up to date, median | 4.11, 4.16, 4.17 s | 4.33, 4.43, 4.40 s |
+| up to date, p99 | 5.45, 5.16, 5.53 s | 5.59, 5.39, 5.72 s |
+| requests, median | 54, 52, 56 | 44, 48, 46 |
+| requests, p99 | 195, 205, 196 | 103, 103, 101 |
+| sent, median | 33.5, 31.9, 33.6 KB | 28.0, 29.7, 28.2 KB |
+| received, median | 2.26, 2.27, 2.26 MB | 2.23, 2.24, 2.24 MB |
+| CPU, median | 1.92, 2.25, 2.10 s | 2.04, 2.18, 2.06 s |
+| peak memory, median | 122, 125, 126 MB | 131, 131, 131 MB |
+| written, median | 62.5, 62.5, 62.5 MB | 73.8, 71.1, 73.9 MB |
+
+The host gets a sixth fewer requests. But on every seed a laptop is up to date about 0.2 s **later**, and writes 14 to 18% more. We have not traced either.
+
 ## Watchers
 
 These runs have `-laptops 50 -every 60s -window 300s`, and seed 1.

@@ -142,6 +142,7 @@ In the same bursts `saved` had a p99 of 2.1 to 4.7 s. In the two worst, the lead
 ## The first merge of a plain storm
 
 With 100 laptops that were 500 behind, the p99 of `merged` rose from 5.17, 4.44 and 4.41 s at eed2e1ef to 5.14, 4.96 and 5.35 s at 2597ea71. It is the wait of the first laptops, until one has caught up. We have **not cured** this.
+Those were seeds 511 to 513 on a quiet machine. As medians of the p99s, `merged` went from 4.44 to 5.14 s, and `saved` from 2.01 to 1.73 s. [A later comparison](fewer-reads.md#a-plain-storm-with-real-laptops) shows no clear change in either.
 
 Our guess was the leaves kept as patches, or the indexes that follow beside the build. But one laptop alone used 1.90 and 1.79 s of CPU until its merge at eed2e1ef, and 1.90 and 1.72 s in a build later than 2597ea71. It also received a tenth less.
 
