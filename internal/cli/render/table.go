@@ -38,10 +38,13 @@ func newCell(v value.Value) cell {
 
 // runeWidth returns how many columns of a terminal a character fills.
 func runeWidth(r rune) int {
+	if r < 0x300 { // no mark or wide character comes before that
+		return 1
+	}
 	switch kind := width.LookupRune(r).Kind(); {
 	case kind == width.EastAsianWide || kind == width.EastAsianFullwidth:
 		return 2
-	case r < 0x300 || !unicode.In(r, unicode.Mn, unicode.Me, unicode.Cf):
+	case !unicode.In(r, unicode.Mn, unicode.Me, unicode.Cf):
 		return 1
 	}
 	return 0
