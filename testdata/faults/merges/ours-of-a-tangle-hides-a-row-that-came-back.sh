@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Ann renumbers the sites by a rebuild. Cy's edit of a sample is held, and so is Bob's deletion of the mill.
 # The office reviews both, and takes theirs for Cy's tangle, which brings the first mill back.
-# Expected: Bob's tangle shows the mill as ours, since ours keeps it.
+# Expected: Bob's tangle shows the mill as ours, since ours keeps it. The control takes ours for Cy's.
 . "$(dirname "$0")/../lib.sh"
 start "CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT);
   CREATE TABLE samples (id INTEGER PRIMARY KEY, site INTEGER REFERENCES sites (id) ON UPDATE CASCADE ON DELETE CASCADE, species TEXT);
@@ -14,7 +14,7 @@ on ann sql "PRAGMA foreign_keys = OFF; CREATE TABLE fresh (id INTEGER PRIMARY KE
   DROP TABLE sites; ALTER TABLE fresh RENAME TO sites; UPDATE samples SET site = site + 1; PRAGMA foreign_keys = ON"
 on ann sync -m renumber; on cy sync -m toad; on bob sync -m delete
 quiet office review
-on office sql "UPDATE trail_conflicts SET take = 'theirs' WHERE row_key = '[1]'"
-shown=$(ask office "SELECT count(*) FROM trail_conflicts WHERE ours LIKE '%mill%'")
+on office sql "UPDATE trail_conflicts SET take = '$(pick theirs ours)' WHERE row_key = '[1]'"
+shown=$(ask office "SELECT count(*) > 0 FROM trail_conflicts WHERE ours LIKE '%mill%'")
 on office resolve --ours
 want "mills after ours" "$(ask office "SELECT count(*) FROM sites WHERE name = 'mill'")" "$shown"
