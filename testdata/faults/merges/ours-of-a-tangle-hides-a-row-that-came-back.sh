@@ -14,7 +14,8 @@ on ann sql "PRAGMA foreign_keys = OFF; CREATE TABLE fresh (id INTEGER PRIMARY KE
   DROP TABLE sites; ALTER TABLE fresh RENAME TO sites; UPDATE samples SET site = site + 1; PRAGMA foreign_keys = ON"
 on ann sync -m renumber; on cy sync -m toad; on bob sync -m delete
 quiet office review
-on office sql "UPDATE trail_conflicts SET take = '$(pick theirs ours)' WHERE row_key = '[1]'"
-shown=$(ask office "SELECT count(*) > 0 FROM trail_conflicts WHERE ours LIKE '%mill%'")
+take=theirs; [ -z "${CONTROL:-}" ] || take=ours
+on office sql "UPDATE trail_conflicts SET take = '$take' WHERE row_key = '[1]'"
+shown=$(ask office "SELECT count(*) FROM trail_conflicts WHERE ours LIKE '%mill%'")
 on office resolve --ours
 want "mills after ours" "$(ask office "SELECT count(*) FROM sites WHERE name = 'mill'")" "$shown"
