@@ -285,6 +285,9 @@ func TestLostCopiesAreMadeAgain(t *testing.T) {
 	r.wipe(4)
 	r.settled(0, 1, 2, 3) // others stand in
 	r.restart(4)
+	for i := range r.Nodes { // the stand-ins' copies alone would look settled
+		waitFor(t, "each node has its share", func() bool { return r.gauge(i, "bodies_missing") == 0 && r.gauge(i, "bodies_held") > 0 })
+	}
 	r.settled(0, 1, 2, 3, 4) // and hand back
 
 	// Damage that a read meets is mended.
