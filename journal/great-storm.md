@@ -32,15 +32,51 @@ The laptops were on 24 virtual machines of 8 AMD EPYC cores, and the host on ano
 
 ## Results
 
-Each cell is p50 / p99 / maximum, with waits in seconds. `saved` is of all laptops. The rest are of the tenth that stay, since the others hear no more. Each row is one run, and a bold figure misses its target.
+Each cell is p50 / p99 / maximum, with waits in seconds. `saved` is of all laptops. The rest are of the tenth that stay, since the others hear no more.
+Each row is one run, and no run is left out. A bold figure misses its target.
 
 | run | seed | saved | merged | up to date | requests |
 | --- | --- | --- | --- | --- | --- |
 | office, on 16 machines | 1 | 0.97 / 1.74 / 2.40 | 1.4 / 3.1 / 3.9 | 12.6 / 28.1 / 28.9 | **86** / 169 / 197 |
+| office | 2 | 0.96 / 1.64 / 2.56 | 1.4 / 2.6 / 2.9 | 12.9 / 19.8 / 20.2 | **88** / 200 / 235 |
+| office | 3 | 0.95 / 1.80 / 2.24 | 1.3 / 3.4 / 3.7 | 12.3 / 18.6 / 19.6 | **96** / 192 / 212 |
+| office | 4 | 0.95 / 1.72 / 2.22 | 1.3 / 2.2 / 2.8 | 11.6 / 18.0 / 18.4 | **93** / 173 / 182 |
+| office | 5 | 0.95 / **3.15** / 5.02 | 1.3 / **19.0** / 19.2 | 13.0 / 19.6 / 20.3 | **84** / 268 / 300 |
 | no office, on 16 machines | 1 | 1.33 / **2.01** / 3.25 | 2.6 / 7.8 / 8.3 | 12.6 / 30.9 / 31.2 | 80 / 408 / 4,901 |
+| no office | 2 | 1.33 / **2.001** / 3.10 | 2.6 / 7.4 / 7.9 | 12.6 / 19.4 / 22.8 | **86** / 428 / 4,967 |
 | office, landers killed | 1 | 1.15 / 3.38 / 5.12 | 2.9 / 16.4 / 18.5 | 15.1 / 19.9 / 43.7 | 100 / 621 / 2,468 |
+| no office, landers killed | 1 | 1.35 / 3.60 / 4.66 | 12.8 / **20.4** / 20.7 | 15.8 / 22.5 / 77.9 | 256 / 615 / 5,276 |
 | office, five nodes, leader killed | 1 | 1.00 / 2.32 / 3.13 | 1.4 / 3.7 / 4.1 | 12.8 / 19.6 / 21.1 | 86 / 170 / 210 |
 | office, one swap a second | 1 | 1.51 / 2.41 / 2.81 | 3.6 / 4.5 / 5.2 | 13.0 / 19.4 / 20.4 | 74 / 187 / 257 |
 | office, the great burst | 1 | 1.14 / 2.08 / 3.35 | 5.7 / 8.0 / 8.1 | 10.2 / 17.5 / 19.1 | 214 / 570 / 589 |
+| no office, the great burst | 1 | 1.55 / 2.12 / 2.50 | 10.4 / 12.5 / 12.6 | 14.7 / 17.2 / 17.6 | 389 / 566 / 1,342 |
+| 62ddca3f, no office | 1 | 1.49 / 2.02 / 3.55 | 12.3 / 21.7 / 22.2 | 34.8 / 51.6 / 57.6 | 1,699 / 2,623 / 5,202 |
+| 7b87ae2c, no office, judged wrong | 1 | 2.08 / 3.08 / 3.83 | all three over 120 | all three over 120 | 3,383 / 8,545 / 8,668 |
 
-The judge found every answer right in each of these.
+The judge found every answer right in all runs but the last. In a storm it checked 2.3 million rows, and every laptop that stayed.
+
+- **Landers killed** is `--kill-every 30s`, so it strikes at 30 s and again at 60 s. The office machine stays off, and a laptop syncs again at once.
+- **The five nodes** were machines of 4 cores. Each had a quarter of S3's caps, so that the four survivors had them whole. The leader's process was killed at 31 s, and the office machine's swaps paused for 0.8 s. A leader that freezes was not tried.
+- **7b87ae2c** told 62 of its 321 staying laptops of their merge within the deadline. The judge's own sync then took about 19 minutes to empty the queue.
+  It found eight splits that hold nothing that clashes, and 2,889 complaints about rows. That fits this release's known needless hold of a whole table, but I did not trace it.
+
+## What it shows
+
+**With an office machine, four seeds of five meet both waits.** In the fifth, the office machine stopped landing at about 59 s, though it was still running and its machine was at most half busy.
+Two laptops that had only just started took over, and had to catch up on 4,000 syncs first. Every laptop that took over 3 s to be saved began between 58.8 and 59.7 s.
+I don't know the cause: I had let the laptops' machines go, with the traces, before I read this result. It may be the program or a stalled virtual disk, and it is the first thing to look for again.
+
+**Without one, `saved` sits on its target and not under it.** It is no better than 62ddca3f's at the p99. The gains over that release are in `merged`, in being up to date, and in requests, which fell to a twentieth.
+
+**A lost lander holds up merging for about 15 s,** and a second loss comes before a laptop has worked off the first.
+
+**The lander has little slack.** The office machine used 67 to 76 s of CPU in the five seeds, or 22 to 25 ms a backlog, with all its listing, swapping and building. A laptop that landed used 56 to 59 s. The aim for merging is 8 ms.
+
+**The median laptop that stays makes 80 to 96 requests,** so that target is missed. But the host refused nothing in those seven storms. Requests failed without an injected fault 1,432 times in the burst with no office, 19,490 times for 62ddca3f and 649,544 for 7b87ae2c. I take those for its 503s.
+
+## Wrong guesses
+
+- That 16 machines were enough. A laptop that stays uses 7 to 9 s of CPU at the median, and up to 18. The busiest machine averaged 70%, and the p99 until up to date was 28 to 31 s, against 18 to 20 on 24 machines.
+  There the median machine averaged about a quarter, and the busiest up to 58%, or 82% in a burst. Single seconds still came near 100%, so the tail of "up to date" is partly the machines'.
+- That the judge would cope. It took 14 minutes, since for each hold it looked at every cell that the shared branch had gained. With [a patch](great-storm-quick-judge.patch) that is not merged yet, it looks at the backlog's own rows, which are all that it ever used, and takes 2.5.
+  Both judged the first run, and agreed. Only the quicker judged the others.
