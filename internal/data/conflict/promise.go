@@ -149,7 +149,7 @@ func (o *Open) hasRows(ctx context.Context, c *record.Conflict, side Side, both 
 		row, err := o.rowAt(c.Table, c.Sides[side].Key)
 		return row.Data != nil || c.Sides[side].Data == nil || o.keyRefers(c.Table), err
 	}
-	shown := firstKeysOn(c.Rows(), side)
+	shown := idsOn(c.Rows(), side)
 	for _, m := range c.Rows() {
 		if sharesID(m, side, shown) || both && !m.Changed(Theirs) {
 			continue

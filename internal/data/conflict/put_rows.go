@@ -171,21 +171,22 @@ func (o *Open) ourRow(ctx context.Context, m record.Member) (rowops.Row, error) 
 	return now, nil
 }
 
-// firstKeysOn returns the first keys of those of some rows that a side has.
-func firstKeysOn(members []record.Member, side Side) map[rowName]bool {
-	keys := map[rowName]bool{}
+// idsOn returns the IDs of those of some rows that a side has, by their first keys.
+func idsOn(members []record.Member, side Side) map[rowName][]table.RowID {
+	ids := map[rowName][]table.RowID{}
 	for _, m := range members {
 		if row := m.Sides[side]; row.Data != nil {
-			keys[rowName{m.Table.ID, row.ID().First}] = true
+			name := rowName{m.Table.ID, row.ID().First}
+			ids[name] = append(ids[name], row.ID())
 		}
 	}
-	return keys
+	return ids
 }
 
-// sharesID reports whether a side lacks a row, and may have another with its ID, as rows from before format 5 can.
-func sharesID(m record.Member, side Side, firstKeys map[rowName]bool) bool {
+// sharesID reports whether a side lacks a row, and has another with its ID, as rows from before format 5 can.
+func sharesID(m record.Member, side Side, ids map[rowName][]table.RowID) bool {
 	return m.Sides[side].Data == nil && slices.ContainsFunc(m.Sides[:], func(row rowops.Row) bool {
-		return row.Data != nil && firstKeys[rowName{m.Table.ID, row.ID().First}]
+		return row.Data != nil && slices.ContainsFunc(ids[rowName{m.Table.ID, row.ID().First}], row.Is)
 	})
 }
 

@@ -39,7 +39,7 @@ func (o *Open) hasLayout(l *table.Layout) bool {
 
 func (o *Open) standingTangle(ctx context.Context, c *record.Conflict) (stands rowops.Row, overtaken bool, err error) {
 	members := slices.Clone(c.Members)
-	ours := firstKeysOn(members, Ours)
+	ours := idsOn(members, Ours)
 	for n, m := range members {
 		if sharesID(m, Ours, ours) {
 			continue
