@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"log"
 	"maps"
 	"path/filepath"
 	"sync"
@@ -43,6 +44,9 @@ type DB struct {
 	// Linked, if it is set before first use, is told whenever a linked file's edits are taken in, it is refreshed, or either
 	// can't be done. The call that tried goes on all the same.
 	Linked func(Link)
+	// Unsettled, if it is set before first use, is told whenever a revision names a date after which nothing is known to have
+	// landed, so that other laptops may get another commit for it. Otherwise the note goes to the standard logger.
+	Unsettled func(note string)
 
 	repo        *repo.Repo
 	laptop      *laptop.Laptop
@@ -64,6 +68,7 @@ func opened(r *repo.Repo, err error) (*DB, error) {
 	db := &DB{repo: r, pools: map[string]*sql.DB{}}
 	db.laptop = &laptop.Laptop{Repo: r, Sign: db.sign}
 	r.Files.MayEvict = func() bool { return attached.MayEvict(db.laptop) }
+	r.Unsettled = db.tellUnsettled
 	r.Env.Keys = readers.NewKeyring(r)
 	if r.HasOlderMerge() {
 		if db.upgradeNote, err = committing.ReopenMerge(context.Background(), db.laptop); err != nil {
@@ -71,6 +76,14 @@ func opened(r *repo.Repo, err error) (*DB, error) {
 		}
 	}
 	return db, nil
+}
+
+func (db *DB) tellUnsettled(note string) {
+	if db.Unsettled == nil {
+		log.Print("tabletrail: ", note)
+		return
+	}
+	db.Unsettled(note)
 }
 
 // Init makes an empty database in dir, which is made too if need be, and opens it.

@@ -11,6 +11,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"strings"
+	"sync"
 
 	"tabletrail"
 
@@ -75,6 +76,7 @@ func (a *app) inDB(run func(context.Context, *tabletrail.DB, []string) error) fu
 		}
 		db.NeedsName = a.needsName
 		db.Linked = a.tellLink
+		db.Unsettled = a.tellOnce()
 		err = errors.Join(run(cmd.Context(), db, args), late(db.CloseContext(cmd.Context())))
 		if db.Changed() && cmd.Name() != "sync" { // whose code tells of the host, and which is safe to repeat
 			return late(err)
@@ -140,6 +142,20 @@ func (a *app) print(v any, format string, args ...any) error {
 // tell prints a line for the person, apart from the command's result.
 func (a *app) tell(format string, args ...any) {
 	fmt.Fprintln(a.stderr, printable(fmt.Sprintf(format, args...)))
+}
+
+// tellOnce returns a function that tells each line only the first time. It is safe for concurrent use.
+func (a *app) tellOnce() func(line string) {
+	var mu sync.Mutex
+	told := map[string]bool{}
+	return func(line string) {
+		mu.Lock()
+		defer mu.Unlock()
+		if !told[line] {
+			told[line] = true
+			a.tell("%s", line)
+		}
+	}
 }
 
 func (a *app) tellAll(lines []string) {

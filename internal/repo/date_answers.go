@@ -44,6 +44,10 @@ func (w *Work) atDate(name string, head *history.Commit, date string) (*history.
 	_, end, _ := ParsePeriod(date) // byDate has read it
 	remote, branch := w.sharedBranchOf(name)
 	home := w.Metadata.Remotes[w.Metadata.logOf(remote)]
+	if w.Repo.Unsettled != nil && len(w.Metadata.Remotes) > 0 && !w.isSettled(home.Landings, branch, end.Unix()) {
+		w.Repo.Unsettled(fmt.Sprintf("%s is not settled yet: this laptop knows of no later landing, so others may get another commit than %s for it",
+			date, found.Hash.Short()))
+	}
 	branches, err := history.LoadRefs(w.Repo.Store, home.Branches)
 	if home.Role != Home || branches[branch].IsZero() || end.Unix() >= w.Metadata.HomeRead() || err != nil {
 		return found, err
@@ -57,6 +61,15 @@ func (w *Work) atDate(name string, head *history.Commit, date string) (*history.
 			ErrUnknownRevision, date, earlier.Short(), describeCommit(found))
 	}
 	return found, nil
+}
+
+// isSettled reports whether a branch's newest landing in a list is later than a Unix time. Any that follows is then later
+// too, or has a span in which that time is refused. Until then one may still come that is dated before it.
+func (w *Work) isSettled(list chunk.Hash, branch string, at int64) bool {
+	for newest, err := range w.Timeline(list, branch) {
+		return err == nil && max(newest.Time, newest.Until) > at
+	}
+	return false
 }
 
 func (n *Metadata) answers() (all []answer) {

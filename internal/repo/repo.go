@@ -59,6 +59,8 @@ type Repo struct {
 	Graph *history.Graph
 	// Files has the bytes of FILE cells.
 	Files *filestore.Store
+	// Unsettled, if it is set, is given a sentence whenever a date stands for a commit that may not be its last answer.
+	Unsettled func(note string)
 
 	signer    members.Signer
 	book      savedBook

@@ -54,7 +54,16 @@ These were weighed, and not built.
 
 The price is that one clock which is far ahead has later work on that drive refused by date, where it used to be outvoted. The drive can't tell one fast clock from slow ones that follow it.
 
-### What can't be mended
+### What seemed beyond mending
 
 In two cases the host's bytes and times are just those of a sync that was on time. One is a reading from a write-protected drive, followed by a slow clock. The other is a swap that stalls in mid-upload on a bucket that dates it by the start, before its laptop has told of that.
 A new laptop must treat each as it treats the punctual sync, and so must answer. The earlier reader saw just what it sees in a quiet week, and so must answer too. Only the second option above ends both cases, by refusing ordinary work.
+
+## Settled dates
+
+That argument allowed only an answer or a refusal. It also missed two far likelier cases: a laptop that has not fetched since the date, and one that knows only a stick. Both answered in silence.
+
+The second option is now built with a mark in place of its refusal. A date is settled once the branch's newest landing is later. A bucket's clock dates each further landing later still, and a drive gives a slow one a span, so two settled answers can't differ. Any other answer is given with a line that says that it is not settled. The rule needs no request, no record and no reader's clock.
+
+The price is that line on a date after the newest work, also in a quiet week. Counting a drive's note of a reading as settling was weighed, and dropped: a swap on a share can stall after it has looked at that note.
+A host that has lost work still gives what it has, until the work is put back. `unsettled_date.txt` and `stall-on-a-bucket-that-dates-by-the-start` are the tests.

@@ -8,6 +8,7 @@ for send in push sync; do
   edit ann "UPDATE counts SET n = $((n + 1))"
   if triggered; then rule link hold 'PUT .*/manifest'; begin ann $send; caught link; fi
   during=$(moment); must on office fetch; gives office "$during" $n
+  on office tables --at "$during" 2>&1 | grep "not settled" >/dev/null || wrong "the office is not told that its answer may not last"
   if triggered; then lift link; wait $pid; else must on ann $send; fi
   after=$(moment)
   look $S3 --endpoint "$via"; keeps new "$during" $n; gives new "$after" $((++n))
