@@ -39,7 +39,6 @@ func (s *sheet) playPlain(ctx context.Context, op, name string, values []value.V
 		return false, err
 	}
 	if r.cells == nil {
-		s.adds = true
 		s.bear(r, key, birth)
 	}
 	s.mayTakeBack = s.mayTakeBack || !table.SameCells(r.cells, cells)

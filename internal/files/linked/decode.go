@@ -105,7 +105,7 @@ func (s *sheet) encodeValues(ctx context.Context, r *row, now []value.Value) (ke
 			continue
 		}
 		v, err := s.fit(ctx, s.types[i], now[i])
-		if isRounded(c.Type, values[i], now[i], v) {
+		if s.keepsDigits(i, values[i], now[i], v) {
 			continue
 		}
 		if err != nil {
@@ -154,15 +154,6 @@ func (s *sheet) startOf(r *row) (values, spelled []value.Value, err error) {
 		return nil, nil, err
 	}
 	return slices.Clone(s.values[:len(s.Columns)]), spelled, nil
-}
-
-// isRounded reports whether a program has only lost digits of a value: GDAL those of a time, or pandas those of an integer.
-func isRounded(t value.Type, was, written, fitted value.Value) bool {
-	if was.Class() == value.ClassInt {
-		rounded := float64(was.Int())
-		return same(written, value.Real(rounded)) || same(written, value.Int(int64(rounded)))
-	}
-	return t.Kind == value.KindTimestamp && sqlitefile.IsCutFrom(fitted, was)
 }
 
 // placePoint gives a row's columns the place of its point, if that was moved.

@@ -214,6 +214,9 @@ func (r *reading) findings() (found Findings) {
 		if added := s.added(); len(added) > 0 {
 			found.Notes = append(found.Notes, fmt.Sprintf("what was added to %s in the file stays there, and is not shared: %s", s.Name, strings.Join(added, ", ")))
 		}
+		if kept := s.rounding.kept; len(kept) > 0 {
+			found.Notes = append(found.Notes, fmt.Sprintf("a program wrote %s of %s in a form with fewer digits, and the database keeps them all", strings.Join(kept, ", "), s.Name))
+		}
 		if s.name == "" {
 			found.Notes = append(found.Notes, fmt.Sprintf("the file had lost the table %s, which the database keeps", s.Name))
 		} else if at := slices.Index(s.names, ""); at >= 0 && s.refusal == nil {

@@ -229,10 +229,6 @@ func (d doubter) mark(ctx context.Context, s *sheet, marker *bases.Marker) error
 	if len(d.spots) == 0 {
 		return nil
 	}
-	mayBeSwept, err := d.mayBeSwept(s)
-	if err != nil {
-		return err
-	}
 	comparer := newComparer(s.Layout)
 	for c, err := range table.DiffByID(tree.Diff(s.taken, s.held)) {
 		columns, readErr := comparer.changed(c)
@@ -243,7 +239,7 @@ func (d doubter) mark(ctx context.Context, s *sheet, marker *bases.Marker) error
 		if c.Old == nil {
 			doubt = bases.Doubt{Name: s.Name, Table: s.Layout, Keys: [][]byte{c.NewKey}, Cells: c.New, Existence: true}
 		}
-		for _, doubt.Column = range d.doubted(s, c, columns, mayBeSwept) {
+		for _, doubt.Column = range d.doubted(s, c, columns) {
 			if err := marker.Mark(ctx, doubt); err != nil {
 				return err
 			}
@@ -252,27 +248,13 @@ func (d doubter) mark(ctx context.Context, s *sheet, marker *bases.Marker) error
 	return nil
 }
 
-// mayBeSwept reports whether a table may have lost rows that its writer never saw: it was emptied or filled again, or a
-// deletion may have cascaded to it.
-func (r *reading) mayBeSwept(s *sheet) (bool, error) {
-	if s.watcher == nil || s.adds || s.held.Root().IsZero() {
-		return true, nil
-	}
-	for _, parent := range r.parentsOf(s) {
-		if n, err := Count(tree.Diff(parent.taken, parent.held)); n.Deleted > 0 || err != nil {
-			return true, err
-		}
-	}
-	return false, nil
-}
-
 // doubted returns those of a change's columns that are in doubt, or -1 for all the row.
-func (d doubter) doubted(s *sheet, c table.RowChange, columns []int, mayBeSwept bool) []int {
+func (d doubter) doubted(s *sheet, c table.RowChange, columns []int) []int {
 	spots, first := d.spots[s.ID], c.ID().First
 	switch {
 	case c.Old == nil && spots.has(spotOf(c.NewKey, keyFreed)),
 		c.Old != nil && spots.hasPassed(c.OldKey),
-		c.New == nil && mayBeSwept && spots.has(spotOf(first, rowCame)),
+		c.New == nil && spots.has(spotOf(first, rowCame)),
 		d.namesPassedKey(s, c, columns):
 		return []int{-1}
 	}

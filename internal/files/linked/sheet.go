@@ -42,9 +42,8 @@ type sheet struct {
 	// unsettled have changed since held was last brought up to date.
 	unsettled []*row
 	// births are those of the new rows, apart from any that an earlier stage has taken in.
-	births []table.Birth
-	// adds says that the log has a new row, or one that takes the place of another.
-	adds bool
+	births   []table.Birth
+	rounding rounding
 
 	// held is the base with all the file's edits, and taken with those that have been taken in before.
 	held, taken tree.Tree
@@ -177,7 +176,6 @@ func (s *sheet) play(ctx context.Context, op string, was, values []value.Value) 
 		s.set(r, nil)
 		return nil
 	}
-	s.adds = s.adds || r.values == nil || op == opInserted
 	key := pick(values, s.key)
 	to := s.nameOf(key)
 	if to == name && r.values == nil && slices.ContainsFunc(key, value.Value.IsNull) { // a trigger may be about to give it a key
@@ -188,7 +186,6 @@ func (s *sheet) play(ctx context.Context, op string, was, values []value.Value) 
 		if err != nil {
 			return err
 		}
-		s.adds = s.adds || other.values != nil
 		s.set(other, nil)
 		s.rows[name], s.rows[to] = &row{key: pack(was)}, r
 	} else if (op == opInserted || r.values == nil) && !s.isPasted(ctx, r, values) {

@@ -143,7 +143,7 @@ func (r *reading) withDoubts(ctx context.Context, g *history.Graph, base table.S
 	marker := bases.NewMarker(g, bases.Version{Data: &base})
 	doubter, err := r.newDoubter()
 	for i := 0; i < len(r.sheets) && err == nil; i++ {
-		err = errors.Join(doubter.mark(ctx, r.sheets[i], marker), r.sheets[i].markUnknown(ctx, marker))
+		err = errors.Join(doubter.mark(ctx, r.sheets[i], marker), r.sheets[i].markUnknown(ctx, marker), r.sheets[i].markRounded(ctx, marker))
 	}
 	if err != nil {
 		return base, err

@@ -49,6 +49,7 @@ func TestADeletionDoesNotSweepAwayARowThatJustCame(t *testing.T) {
 	for name, script := range map[string]string{
 		"a cascade":        "PRAGMA foreign_keys = ON; DELETE FROM sites WHERE id = 1",
 		"an emptied table": "DELETE FROM visits",
+		"a condition":      "DELETE FROM visits WHERE day NOT IN ('2026-03-01', '2026-03-02')",
 	} {
 		t.Run(name, func(t *testing.T) {
 			inBoth(t, func(o *office) {
@@ -66,10 +67,10 @@ func TestADeletionDoesNotSweepAwayARowThatJustCame(t *testing.T) {
 
 func TestOrdinaryEditsAfterARefreshDoNotClash(t *testing.T) {
 	inBoth(t, func(o *office) {
-		o.ben.Exec("UPDATE sites SET basin = 'Verde' WHERE id = 3; UPDATE sites SET id = 7 WHERE id = 2; INSERT INTO sites (id, name) VALUES (4, 'pol'), (5, 'dam')")
+		o.ben.Exec("UPDATE sites SET basin = 'Verde' WHERE id = 3; UPDATE sites SET id = 7 WHERE id = 2; INSERT INTO sites (id, name) VALUES (4, 'pol')")
 		o.share()
 		o.edit(`UPDATE sites SET name = 'old ' || name WHERE id IN (3, 7); UPDATE sites SET name = 'pool' WHERE id = 4;
-			DELETE FROM sites WHERE id = 5; UPDATE visits SET depth = 9 WHERE site = 7`)
+			DELETE FROM visits WHERE site = 1; UPDATE visits SET depth = 9 WHERE site = 7`)
 		o.share()
 		o.edit("UPDATE sites SET name = 'deep pool' WHERE id = 4")
 		o.share()

@@ -1,0 +1,86 @@
+package linked
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"tabletrail/internal/data/merge/bases"
+	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/files/sqlitefile"
+	"tabletrail/internal/storage/tree"
+)
+
+// Programs lose digits: GDAL those of a time, and pandas those of an integer. If the value has come back in a form that
+// can't hold them, nobody edited it. Otherwise a person may have, so the cell is a conflict row.
+
+// A rounding is what a sheet has met of that.
+type rounding struct {
+	// kept names the columns that came back in such a form.
+	kept      []string
+	isInDoubt bool
+}
+
+// isRounded reports whether a value is another without its last digits.
+func isRounded(t value.Type, was, now value.Value) bool {
+	if was.Class() == value.ClassInt {
+		const mostExact = 1 << 53
+		rounded := float64(was.Int())
+		isLong := was.Int() > mostExact || was.Int() < -mostExact
+		return isLong && !same(was, now) && (same(now, value.Real(rounded)) || same(now, value.Int(int64(rounded))))
+	}
+	return t.Kind == value.KindTimestamp && sqlitefile.IsCutFrom(now, was)
+}
+
+// keepsDigits reports whether a cell stays as it was, though the file has it otherwise.
+func (s *sheet) keepsDigits(column int, was, written, fitted value.Value) bool {
+	c := s.Columns[column]
+	switch {
+	case !isRounded(c.Type, was, written) && !isRounded(c.Type, was, fitted):
+		return false
+	case c.Type.Kind == value.KindTimestamp && s.layer.FeatureID != "": // a GeoPackage never had them
+		return true
+	case same(written, fitted):
+		s.rounding.isInDoubt = true
+		return false
+	}
+	if !slices.Contains(s.rounding.kept, c.Name) {
+		s.rounding.kept = append(s.rounding.kept, c.Name)
+	}
+	return true
+}
+
+// markRounded compares each row with what it was. A new one is compared with the row that had its key, since a program that
+// deletes its rows and adds them again loses digits too.
+func (s *sheet) markRounded(ctx context.Context, marker *bases.Marker) error {
+	if !s.rounding.isInDoubt {
+		return nil
+	}
+	for c, err := range table.DiffByID(tree.Diff(s.taken, s.held)) {
+		if err == nil && c.Old == nil {
+			c.OldKey = c.NewKey
+			c.Old, _, err = s.taken.Get(c.NewKey)
+		}
+		if err == nil && c.Old != nil && c.New != nil {
+			err = s.markRoundedCells(ctx, marker, c)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *sheet) markRoundedCells(ctx context.Context, marker *bases.Marker, c table.RowChange) error {
+	was, wasErr := rowops.Decode(s.Layout, c.OldKey, c.Old)
+	now, nowErr := rowops.Decode(s.Layout, c.NewKey, c.New)
+	err := errors.Join(wasErr, nowErr)
+	for i := 0; i < len(s.Columns) && err == nil; i++ {
+		if isRounded(s.Columns[i].Type, was[i], now[i]) {
+			err = marker.Mark(ctx, bases.Doubt{Name: s.Name, Table: s.Layout, Keys: [][]byte{c.OldKey}, Column: i})
+		}
+	}
+	return err
+}
