@@ -36,11 +36,30 @@ I took that for the whole mend, but it serves only the laptop that keeps the fil
 | Drop each edit that the table had at that commit | It guesses, since a second copy or a later save may have made the edit anew. |
 | Ask if such an edit has since been taken back | Chosen. It needs no new field. |
 
-An edit that is imported and put back within one commit is in no version of the table, so another laptop still makes it again.
+An edit that is imported and put back within one commit is in no version of the table, so another laptop made it again.
+
+| what the commit says of it | |
+| --- | --- |
+| The places that the file edited | A new row's key is a value, and a large import would write a second tree. |
+| How many edits there were | An edit by hand can make up the number. |
+| That the table changed after the import | Any edit by hand would stop every later save. |
+| That its diff hides some edit | Chosen. The working set keeps the edits until the commit, which sends one bit. Another laptop then asks about any edit that the table lacks. |
+
+After `undo` or a change of schema the edits are not compared, and the bit is set.
 
 ## Two saves on two laptops
 
-Ana imports a save that made 111 into 666. Before they sync, Ben imports a later one that has 111 again. Her 666 stays, and that is the rule. A linked file has a log that shows both steps, but Ben's CSV is byte for byte the untouched export. With further edits it is byte for byte a colleague's copy that edited other cells. Recording it would make every untouched export a commit, and clashing would hold every pair of copies for review. A workbook's author and time of saving don't say which save it came from either. If Ben has synced first, the import asks. These options were reasoned through, and not built.
+Ana imports a save that made 111 into 666. Before they sync, Ben imports a later one that has 111 again. Her 666 stayed. I first called that the rule, since Ben's file is byte for byte an untouched export or a colleague's copy. But one laptop asks about those same two files, so the result depended on when people synced.
+
+Each import of an export now records its time, and the merge asks what one laptop would have: the base is unknown in all that the earlier import's commit wrote in that table.
+
+| option | |
+| --- | --- |
+| Clash in both imports' edits | It needs no clock. But a later save that only adds would be held, and neither `--ours` nor `--theirs` would keep two copies' edits. |
+| Take the one that landed first for the earlier | The 666 stays unasked whenever Ben syncs first. |
+| Go by the laptops' clocks | Chosen. A wrong clock gives what one laptop gives for the files in the other order. |
+
+The price is that two people's copies of one export, imported on two laptops before they sync, need one answer. An import without edits must be recorded too. Leaving that uncommitted would stop the next plain `sync` or `pull`, so the import commits it, in a survey with a remote. My first version also marked a row that both sides had added, which made a tangle of one file imported twice.
 
 ## Sources
 

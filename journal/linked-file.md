@@ -54,7 +54,7 @@ Now an intake is committed even if it changes no cell. Only a log in which no ro
 | Clash if both are of one export | Separate copies on separate laptops are ordinary work. |
 | Clash if they share an entry, or one has unlogged edits that the other may have had | Chosen. The base is unknown in all that either commit wrote in that table. |
 
-So the later save's further edits are held too, as are those of two copies in which a program rewrote the same table. A file without a log still has the first fault, since a save that takes back its only edit equals an untouched copy. CSV and XLSX exports have both.
+So the later save's further edits are held too, as are those of two copies in which a program rewrote the same table. A file without a log still has the first fault, since a save that takes back its only edit equals an untouched copy.
 
 ## References, with foreign keys off
 
@@ -64,7 +64,11 @@ Two more faults were found beside that one. A reference that a cascade had chang
 
 ## A `DELETE` of a row that nobody saw
 
-`DELETE ... WHERE id NOT IN (...)` also takes a row that a refresh brought after the script had read the table. Its entry is the same as if somebody had picked that row in QGIS. Asking always would stop each removal of a colleague's row, however old. Asking only about recent rows, or when several go, is a guess that still lets some through. The statement deletes the same rows in any shared database, and in `tabletrail sql`. So that is the rule. The commit counts the rows, and a revert brings them back.
+`DELETE ... WHERE id NOT IN (...)` also takes a row that a refresh brought after the script had read the table. Its entry is the same as if somebody had picked that row in QGIS. Asking only about recent rows, or when several go, is a guess that lets some through. I first let it pass, since the statement deletes the same rows in any shared database. But Ben's row was gone and nobody had seen it. Now it always asks, as for a replaced cell, and the code that told a sweep from a plain `DELETE` is gone. Removing a colleague's row takes one answer, or `--reloaded` first.
+
+## Lost digits
+
+pandas turns 9007199254740993 into 9007199254740992, and a person may type the same. That was left out in silence. If the cell comes back as a `REAL` in a rewritten table, or a time in GDAL's spelling, the program could not have kept the digits, so they stay and a note says so. Otherwise it is a conflict row. Having the row wait would leave no way to say that it was meant.
 
 ## Kills, and an edited header
 
@@ -79,7 +83,7 @@ Widening a part's condition in `trail_link` did make its import delete the rows 
 - One copy's digests made its untouched sibling seem to take those edits back.
 - A second intake listed the first one's births again. The commit then took a corrected key for a new row.
 - Births that come from the log seemed to make the record of an import needless. But a row that gets another key before its first commit loses its ID, so two laptops that took one file doubled it. Keeping the ID would send the replaced key, which may be a person's number. So an intake that adds rows records an import, and the merge holds such twins as it does for any export.
-- Deleting a row that a refresh had brought was in doubt only if the table also gained a key. `REPLACE` gains none, and neither does a cascade. Asking about every such deletion would stop the removal of a crew's duplicate, so a plain `DELETE` still passes.
+- Deleting a row that a refresh had brought was in doubt only if the table also gained a key. `REPLACE` gains none, and neither does a cascade.
 - The tables that a part leaves out kept their rows in the merge's base. So a swap of two sites handed over their unseen owners, and a corrected key was refused for orphans that were only outside.
 - A copy of the database's folder shared the files outside it. It took their edits, and left them on a commit that the original lacked.
 - A clash first stopped the whole sync. Now the other work is saved first.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/origin"
@@ -16,9 +17,9 @@ import (
 )
 
 // Another laptop's import is known only by what its commit changed, so an edit that agreed with the table left no trace.
-// If the old value has been put back since, the file would make that edit again.
+// Nor did one that was taken back before the commit. If the table has the old value now, the file would make that edit again.
 
-// askAgreed returns a Question if the file has an edit that the table had at such an import, and has lost since.
+// askAgreed returns a Question if the file has an edit that the table may have had at such an import, and has lost since.
 func (im *importer) askAgreed(ctx context.Context, d *draft) error {
 	if im.base.export == "" || d.edits() == 0 || slices.Contains(splitSaves(im.SameAs), SameAsNone) {
 		return nil
@@ -52,6 +53,15 @@ func (im *importer) askAgreedAt(ctx context.Context, d *draft, i repo.Import) er
 	} else if err != nil {
 		return err
 	}
+	saves, err := i.Commit.Fields.Saves()
+	if err != nil {
+		return err
+	}
+	why := "the table had the file's edit of %s when the same export was imported %s, and it has been taken back since"
+	if slices.ContainsFunc(saves, func(s history.Save) bool { return s.Import == i.ID && s.HidesEdits }) {
+		why = "the file's edit of %s may have come when the same export was imported %s, and been taken back before that commit"
+		then = d.rows
+	}
 	row, err := d.firstRedone(ctx, then)
 	if row == nil {
 		return err
@@ -60,8 +70,7 @@ func (im *importer) askAgreedAt(ctx context.Context, d *draft, i repo.Import) er
 	if d.earlier != nil {
 		known = slices.Clone(d.earlier.ids)
 	}
-	why := fmt.Sprintf("the table had the file's edit of %s when the same export was imported %s, and it has been taken back since: "+
-		"if this is that file, take the edit back there too, or make its new edits in a new export",
+	why = fmt.Sprintf(why+": if this is that file, take the edit back there too, or make its new edits in a new export",
 		origin.Describe(d.layout, row), origin.Credit(i.Commit))
 	return &Question{Kind: AskRepeat, Why: why, Choices: []Choice{separateFile(known)}}
 }

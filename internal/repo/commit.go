@@ -131,6 +131,9 @@ func (w *Work) writeAlone(ctx context.Context, draft history.Draft, who Authorsh
 	}
 	draft.Fields = w.Facts.Without(history.Field.IsOnlyForWorkingSet)
 	draft.Data = w.Data
+	if draft.Fields, err = w.withSavesChecked(ctx, draft.Fields); err != nil {
+		return err
+	}
 	if draft.Fields, err = w.withSamplesChecked(ctx, draft.Fields); err != nil {
 		return err
 	}

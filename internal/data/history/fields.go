@@ -82,7 +82,7 @@ type Field struct {
 
 // IsOnlyForWorkingSet reports whether a commit leaves the field out.
 func (f Field) IsOnlyForWorkingSet() bool {
-	return f.Tag == TagTakenBack || f.Tag == TagOriginals || f.Tag == TagAltered || f.Tag == TagFilledFrom
+	return f.Tag == TagTakenBack || f.Tag == TagOriginals || f.Tag == TagAltered || f.Tag == TagFilledFrom || f.Tag == TagSavedEdits
 }
 
 // Fields are in the order in which they were recorded, and a tag may be there many times. No method changes the

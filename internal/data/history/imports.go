@@ -15,6 +15,8 @@ const (
 	TagDownload     Tag = 94 // what was new in a download of a source; package files reads it
 	TagGuessed      Tag = 95 // the types that an import guessed for a table's columns
 	TagLinked       Tag = 96 // which edits of a linked file's table it took in; package linked reads it
+	TagSave         Tag = 97 // an export came back
+	TagSavedEdits   Tag = 98 // only in a working set: the edits that it came with
 )
 
 // MostSampled is how many rows an Import's Sample names.
@@ -73,7 +75,7 @@ func (i Import) Undone() Field {
 // they changed nothing, or else the file could make them again after a correction.
 func (f Field) RecordsEdits() bool {
 	if f.Tag != TagImport {
-		return f.Tag == TagLinked
+		return f.Tag == TagLinked || f.Tag == TagSave || f.Tag == TagSavedEdits
 	}
 	imports, err := appendImport(nil, f)
 	return err == nil && imports[0].Export != ""

@@ -42,7 +42,7 @@ func (s *sheet) keepsDigits(column int, was, written, fitted value.Value) bool {
 		return false
 	case c.Type.Kind == value.KindTimestamp && s.layer.FeatureID != "": // a GeoPackage never had them
 		return true
-	case same(written, fitted):
+	case same(written, fitted) && (written.Class() == was.Class() || s.watcher != nil):
 		s.rounding.isInDoubt = true
 		return false
 	}

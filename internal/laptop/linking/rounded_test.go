@@ -15,7 +15,7 @@ func TestAnEditThatMayBeARoundingIsAskedAbout(t *testing.T) {
 	for name, c := range map[string]struct{ script, clashes, after string }{
 		"an integer": {"UPDATE tags SET n = " + short, "cell tags [" + long + "] n", long + " " + short + " " + fine},
 		"a real":     {"UPDATE tags SET n = CAST(n AS REAL)", "cell tags [" + long + "] n", long + " " + short + " " + fine},
-		"a key":      {"UPDATE tags SET id = " + short, "cell tags [" + long + "] id", short + " " + long + " " + fine},
+		"a key":      {"UPDATE tags SET id = " + short, "delete tags [" + long + "]", short + " " + long + " " + fine},
 		"a time":     {"UPDATE tags SET at = '" + cut + "'", "cell tags [" + long + "] at", long + " " + long + " " + cut},
 		"a new row":  {"REPLACE INTO tags SELECT id, CAST(n AS REAL), at FROM tags", "tangle tags [" + long + "]", long + " " + short + " " + fine},
 	} {

@@ -19,12 +19,13 @@ func TestARewrittenTableIsCompared(t *testing.T) {
 	inBoth(t, func(o *office) {
 		o.edit("PRAGMA foreign_keys = OFF; UPDATE sites SET id = 7 WHERE id = 1;" +
 			rewrite("sites", "SELECT id, upper(name) AS name, longitude, latitude FROM sites UNION ALL SELECT NULL, 'POOL', 1, 2") +
-			rewrite("notes", "SELECT note, CAST(n AS REAL) AS n, trail_row FROM notes UNION ALL SELECT 'copy', 2, max(trail_row) FROM notes") +
+			rewrite("notes", "SELECT note, CAST(n AS REAL) AS n, trail_row FROM (SELECT note, n, trail_row FROM notes UNION ALL SELECT 'copy', 2, max(trail_row) FROM notes)") +
 			"DELETE FROM notes WHERE rowid = 1")
 		o.ben.Exec("UPDATE sites SET basin = 'Verde' WHERE id = 2; INSERT INTO visits (site, day) VALUES (1, '2026-05-01')")
 		o.share()
 		o.want(o.ben, "name, basin, (SELECT count(*) FROM visits WHERE site = id)", "sites", "FORD Salt 1, MARSH Verde 1, POOL 0, WEIR Gila 2")
 		o.want(o.ben, "note, n", "notes", "copy 2, dry 1, wet 9007199254740993")
+		o.wantTold("wrote n of notes in a form with fewer digits")
 		o.edit("UPDATE sites SET name = 'dam' WHERE id = 7")
 		o.wantInFile("SELECT count(*) FROM trail_edits", "1")
 	})
