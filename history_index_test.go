@@ -23,6 +23,7 @@ import (
 	"tabletrail/internal/lab/model/play"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/tree"
 )
 
 var (
@@ -100,7 +101,7 @@ func checkOldRows(t *testing.T, dir string) {
 				fresh := history.New(g.Env)
 				fresh.AdoptIndex(g.IndexRoot())
 				got, _, err := must(must(fresh.Version(c)).Rows(t.Context(), position, row.Key())).Get(row.Key())
-				if !history.SameRow(got, row.Value()) {
+				if !tree.SameValue(got, row.Value()) {
 					t.Errorf("at %s, row %x of %s is %x, want %x: %v", nameOf(c), row.Key(), want.Name, got, row.Value(), err)
 				}
 			}

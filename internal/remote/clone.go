@@ -90,7 +90,7 @@ func (client *Client) SnapshotPacks(ctx context.Context, s format.Snapshot) ([]f
 
 // UnlessUnusable returns an error, unless it only says that a file of a snapshot is gone or damaged.
 func UnlessUnusable(err error) error {
-	if format.IsDamage(err) || errors.Is(err, bucket.ErrNotFound) {
+	if chunk.IsDamage(err) || errors.Is(err, bucket.ErrNotFound) {
 		return nil
 	}
 	return err

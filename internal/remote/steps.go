@@ -130,7 +130,7 @@ func (f *fetcher) noteArrival(s source, r downloaded) {
 
 // isFilesFault reports whether a download failed because of the file, and not of the link or this laptop's disk.
 func isFilesFault(err error) bool {
-	return format.IsDamage(err) || errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrDenied) || errors.Is(err, chunk.ErrNewerFormat)
+	return chunk.IsDamage(err) || errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrDenied) || errors.Is(err, chunk.ErrNewerFormat)
 }
 
 // has reports whether a pack needs no download.

@@ -11,6 +11,7 @@ import (
 	"tabletrail/internal/members/signature"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
 )
 
 // isUpgraded reports whether a view, which may be nil, is of a manifest in this release's format.
@@ -27,7 +28,7 @@ func (client *Client) CheckUpgrade(ctx context.Context, v *View) error {
 		return err
 	}
 	refs, err := client.CatchUp(ctx, v)
-	if err != nil && !format.IsDamage(err) { // a repair goes by what the laptop has
+	if err != nil && !chunk.IsDamage(err) { // a repair goes by what the laptop has
 		return err
 	}
 	return client.requireUpgrader(ctx, refs)

@@ -10,6 +10,7 @@ import (
 	"tabletrail/internal/base/remedy"
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/remote/format"
+	"tabletrail/internal/storage/chunk"
 )
 
 // A View is the manifest as it was read. An empty host has one of generation 0.
@@ -101,7 +102,7 @@ func (client *Client) readManifest(ctx context.Context, get manifestGetter, mayA
 		return nil, err
 	default:
 		v.Manifest, err = format.DecodeManifest(got.Data)
-		if format.IsDamage(err) && mayAskAgain && len(got.Data) <= format.MaxManifest {
+		if chunk.IsDamage(err) && mayAskAgain && len(got.Data) <= format.MaxManifest {
 			return client.readManifest(ctx, client.GetManifest, false)
 		}
 		if err == nil {

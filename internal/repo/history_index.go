@@ -37,7 +37,7 @@ func (r *Repo) dropHistoryIndex() error {
 // despiteHistoryIndex runs a collection, which stops at damage. If it does, it tries again without the index of history.
 func (r *Repo) despiteHistoryIndex(ctx context.Context, drop func(context.Context) (store.Freed, error)) (store.Freed, error) {
 	freed, err := drop(ctx)
-	if isDamage(err) && r.dropHistoryIndex() == nil {
+	if chunk.IsDamage(err) && r.dropHistoryIndex() == nil {
 		return drop(ctx)
 	}
 	return freed, err

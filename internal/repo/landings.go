@@ -122,7 +122,7 @@ func (n *Metadata) landingsIn(list chunk.Hash, branches ...string) iter.Seq2[Lan
 // canReadLandings reports whether there is no damage to a remote's list.
 func (n *Metadata) canReadLandings(remote string) bool {
 	for _, err := range n.landingsOn(remote, "") {
-		return !isDamage(err)
+		return !chunk.IsDamage(err)
 	}
 	return true
 }

@@ -116,7 +116,7 @@ func (r *Repo) canRead(h chunk.Hash, depth int) bool {
 	}
 	data, err := r.Store.Get(h)
 	if err != nil || depth == 0 {
-		return !isDamage(err)
+		return !chunk.IsDamage(err)
 	}
 	_, refs, _, _ := chunk.Split(data) // bytes without a header refer to nothing
 	for i := range refs.Len() {

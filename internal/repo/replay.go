@@ -56,7 +56,7 @@ const rememberEvery = 5 * time.Second
 // It keeps few snapshots at a time, and may replace s.Repo as it goes.
 func (s *Scratch) ReplayAll(ctx context.Context, heads []chunk.Hash, done Rebuilt, remember func(Rebuilt)) (r Replayed, err error) {
 	stack, total, err := s.replayTree(heads, done, &r)
-	if isDamage(err) {
+	if chunk.IsDamage(err) {
 		return Replayed{Damage: []error{err}}, nil
 	}
 	task := progress.Start(ctx, "rebuilding commits", progress.Chunks, int64(total))
@@ -101,7 +101,7 @@ func (p *replay) round(ctx context.Context) error {
 	nodes := slices.Clone(p.waiting[rest:])
 	failed := make([]error, len(nodes))
 	err := table.Each(ctx, len(nodes), func(ctx context.Context, i int) error {
-		if failed[i] = nodes[i].replay(ctx, p.graph); isDamage(failed[i]) {
+		if failed[i] = nodes[i].replay(ctx, p.graph); chunk.IsDamage(failed[i]) {
 			return nil
 		}
 		return failed[i]
@@ -177,8 +177,4 @@ func (s *Scratch) keepOnly(ctx context.Context, keep []chunk.Hash) error {
 	old := s.Repo
 	reopened.Env.TempDir, s.Repo = s.Env.TempDir, reopened
 	return old.Close()
-}
-
-func isDamage(err error) bool {
-	return errors.Is(err, chunk.ErrCorrupt) || errors.Is(err, chunk.ErrMissing)
 }

@@ -51,7 +51,7 @@ func (r *Repo) Verify(ctx context.Context) (v Verified, err error) {
 	if err == nil {
 		err = r.verifyIndexes(ctx, s, &v)
 	}
-	if isDamage(err) {
+	if chunk.IsDamage(err) {
 		v.Damage = append(v.Damage, err)
 		err = nil
 	}
@@ -175,7 +175,7 @@ func (r *Repo) rebuild(ctx context.Context) (Verified, error) {
 	}
 	env := table.NewEnv(forgetfulStore{healingStore{r.Store}}, r.Store.TempDir, nil)
 	committed, stamps, err := r.rebuildCaches(ctx, s, history.New(env))
-	if err != nil && !isDamage(err) { // Verify names the damage
+	if err != nil && !chunk.IsDamage(err) { // Verify names the damage
 		return Verified{}, err
 	}
 	err = r.update(func(s *State) error {
@@ -189,7 +189,7 @@ func (r *Repo) rebuild(ctx context.Context) (Verified, error) {
 		return Verified{}, err
 	}
 	// This drops the damaged copies, and damaged snapshots that nothing keeps.
-	if _, err := r.Store.Collect(ctx); err != nil && !isDamage(err) {
+	if _, err := r.Store.Collect(ctx); err != nil && !chunk.IsDamage(err) {
 		return Verified{}, err
 	}
 	return r.Verify(ctx)

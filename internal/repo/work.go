@@ -59,7 +59,7 @@ func (r *Repo) View() (*Work, error) {
 	if w.Head, err = r.Graph.Named(context.Background(), w.Head); err != nil {
 		return nil, err
 	}
-	if err := w.loadUncommitted(s); isDamage(err) && s.Working != s.Committed {
+	if err := w.loadUncommitted(s); chunk.IsDamage(err) && s.Working != s.Committed {
 		return nil, fmt.Errorf("%w: %w", ErrDamagedChanges, err)
 	} else if err != nil {
 		return nil, err

@@ -40,3 +40,8 @@ func Distinct(texts []string) []string {
 		return repeated
 	})
 }
+
+// Overlap reports whether two short lists have an item in common.
+func Overlap[T comparable](a, b []T) bool {
+	return slices.ContainsFunc(a, func(item T) bool { return slices.Contains(b, item) })
+}

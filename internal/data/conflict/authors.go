@@ -339,7 +339,7 @@ func (f *authorFinder) readChange(l *table.Layout, key []byte, was, now *table.R
 			wrote := rowops.Wrote(was, now, c.Column)
 			return wrote, wrote && (l.Columns[c.Column].Type.Kind == value.KindCounter || bytes.Equal(now.Raw(c.Column), c.Sides[side].Data))
 		default:
-			return true, (now == nil) != rowops.Same(c.Sides[side].Key, key)
+			return true, (now == nil) != tree.SameValue(c.Sides[side].Key, key)
 		}
 	})
 }

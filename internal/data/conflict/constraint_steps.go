@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tabletrail/internal/base/seq"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/merge/schemaops"
@@ -65,7 +66,7 @@ func (e *enforcer) doWithout(ctx context.Context, v *table.Violation, columns []
 func (e *enforcer) replacedBy(v *table.Violation, columns []int) (replaced []schemaops.Rule) {
 	own := schemaops.RulesOf(v.Table.Schema)
 	for _, r := range e.rulesIn(e.from, v.Table) {
-		overlaps := slices.ContainsFunc(r.Columns(v.Table), func(i int) bool { return slices.Contains(columns, i) })
+		overlaps := seq.Overlap(r.Columns(v.Table), columns)
 		tookPlace := func(now schemaops.Rule) bool {
 			return now.IsBrokenBy(v) && (r.SameName(now) || overlaps && r.SameKind(now))
 		}
@@ -108,7 +109,7 @@ func (e *enforcer) putParents(ctx context.Context, l *table.Layout, key []byte, 
 	steps := e.steps
 	links := e.editor.Catalog().Links()
 	for _, link := range links {
-		refers := slices.ContainsFunc(link.ChildColumns, func(i int) bool { return slices.Contains(columns, i) })
+		refers := seq.Overlap(link.ChildColumns, columns)
 		if link.Child != l || !refers || key == nil || depth > len(links) {
 			continue
 		}
@@ -231,7 +232,7 @@ func (e *enforcer) putAlone(ctx context.Context, l *table.Layout, key []byte, th
 	}
 	p := &placement{table: l, Change: change}
 	untouched := func(r reference) bool {
-		return p.Was.Data != nil && !slices.ContainsFunc(r.link.ChildColumns, func(i int) bool { return slices.Contains(columns, i) })
+		return p.Was.Data != nil && !seq.Overlap(r.link.ChildColumns, columns)
 	}
 	if p.Now, err = e.withParentsNow(ctx, e.from, l, p.Now, untouched); err != nil {
 		return nil, err

@@ -10,6 +10,7 @@ import (
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
+	"tabletrail/internal/storage/tree"
 )
 
 // An answer that changes a place closes it: a later source may change it again only by an answer that was given with
@@ -84,7 +85,7 @@ func (all *closures) within(f footprint) (found []closure) {
 // isAnsweredBy reports whether an answer for a later source is about a closure's place.
 func (c closure) isAnsweredBy(a storedAnswer, first firstIDs) bool {
 	sameColumn := c.column < 0 || a.column == "" || first.of(a.column) == first.of(c.table.Columns[c.column].ID)
-	sameRow := rowops.Same(a.key, c.key) || rowops.Same(a.key, c.by.key)
+	sameRow := tree.SameValue(a.key, c.key) || tree.SameValue(a.key, c.by.key)
 	return first.of(a.table) == first.of(c.table.ID) && sameRow && sameColumn && !a.takes(Ours) && a.kind != record.Rule
 }
 

@@ -1,7 +1,6 @@
 package history
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 
@@ -44,9 +43,6 @@ func readSide(data []byte) (cells, rest []byte, ok bool) {
 	return data[n:end], data[end:], true
 }
 
-// SameRow reports whether two states of a row are equal; nil, for no row, differs from a row with no cells.
-func SameRow(a, b []byte) bool { return (a == nil) == (b == nil) && bytes.Equal(a, b) }
-
 // changeOf returns what c itself holds for a table, or nothing unless c declares that table alike.
 func (g *Graph) changeOf(c *Commit, l *table.Layout) (TableChange, error) {
 	if len(c.tables) == 0 {
@@ -77,7 +73,7 @@ func net(row []step, undone int) (c tree.Change, chained bool) {
 		if i == back {
 			left = row[0].Old // both directions start from the same state
 		}
-		chained = chained && SameRow(left, row[i].Old)
+		chained = chained && tree.SameValue(left, row[i].Old)
 	}
 	c.New = row[len(row)-1].New
 	if back == len(row) {
@@ -102,7 +98,7 @@ func (g *Graph) netChanges(sources []source, undone int) tree.Changes {
 				yield(tree.Change{}, fmt.Errorf("%w: the edits of row %.40x don't follow from each other", chunk.ErrCorrupt, c.Key))
 				return
 			}
-			if !SameRow(c.Old, c.New) && !yield(c, nil) {
+			if !tree.SameValue(c.Old, c.New) && !yield(c, nil) {
 				return
 			}
 		}

@@ -56,7 +56,7 @@ func (b *borrowedRows) advance() { b.row, b.err, b.more = b.next() }
 // amountsTo reports whether a row's edits make just this change.
 func amountsTo(row []step, c tree.Change) bool {
 	sum, chained := net(row, 0)
-	return chained && SameRow(sum.Old, c.Old) && SameRow(sum.New, c.New)
+	return chained && tree.SameValue(sum.Old, c.Old) && tree.SameValue(sum.New, c.New)
 }
 
 // covers moves past a change's row, if that is the present one, and reports whether its edits make the change.
@@ -129,7 +129,7 @@ func overridesAmong(keys [][]byte, from tree.Tree, to *tree.Editor, borrowed ite
 // isOneChange reports whether a row's edits follow from each other, and leave it changed.
 func isOneChange(row []step) bool {
 	sum, chained := net(row, 0)
-	return chained && !SameRow(sum.Old, sum.New)
+	return chained && !tree.SameValue(sum.Old, sum.New)
 }
 
 func changeAt(key []byte, was, now *tree.Finder) (tree.Change, error) {

@@ -114,7 +114,7 @@ func looksRewritten(was, now tree.Tree, most int64) bool {
 		_, share := math.Modf(float64(i) * math.Phi) // even steps would fall in with a change to every tenth row
 		key, _ := now.KeyAt(int64(share * float64(after)))
 		old, _, _ := was.Get(key)
-		if cells, _, _ := now.Get(key); SameRow(old, cells) {
+		if cells, _, _ := now.Get(key); tree.SameValue(old, cells) {
 			return false
 		}
 	}

@@ -36,7 +36,7 @@ func checkVersion(t *testing.T, seed uint64, written, fresh *history.Graph, c *h
 			key := value.AppendKey(nil, value.Int(k))
 			rows := must.Get(must.Get(reopened(t, fresh, fresh.Env.Trees.Chunks()).Version(c)).Rows(t.Context(), position, key))
 			got, _, _ := rows.Get(key)
-			if cells, _, _ := whole.Rows.Get(key); !history.SameRow(got, cells) {
+			if cells, _, _ := whole.Rows.Get(key); !tree.SameValue(got, cells) {
 				t.Fatalf("seed %d, height %d: row %d of %s is %x, want %x", seed, c.Height, k, whole.Name, got, cells)
 			}
 		}

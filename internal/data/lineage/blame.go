@@ -10,6 +10,7 @@ import (
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/tree"
 )
 
 // Blame returns, for each column of the row with this key, the commit that gave the cell its value. It is nil if the
@@ -111,7 +112,7 @@ func (t *trace) better(s *stage, first, other *history.Commit) (*history.Commit,
 // sharedWriters returns the writers of the row in the parents of s, if they and s all agree. Most stages end here.
 func (t *trace) sharedWriters(s *stage, parents []*stage, cells []byte, earlier [][]*history.Commit) (shared []*history.Commit) {
 	for _, parent := range parents {
-		if parent.era != s.era || !history.SameRow(t.states[parent.place].cells, cells) || shared != nil && !slices.Equal(shared, earlier[parent.place]) {
+		if parent.era != s.era || !tree.SameValue(t.states[parent.place].cells, cells) || shared != nil && !slices.Equal(shared, earlier[parent.place]) {
 			return nil
 		}
 		shared = earlier[parent.place]

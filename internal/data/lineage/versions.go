@@ -148,7 +148,7 @@ func (t *trace) change(ctx context.Context, i int) tree.Changes {
 		if s.own.Whole {
 			c.Old, err = t.inherited(ctx, s)
 		}
-		if err != nil || !s.own.Whole || !history.SameRow(c.Old, c.New) {
+		if err != nil || !s.own.Whole || !tree.SameValue(c.Old, c.New) {
 			yield(c, err)
 		}
 	}
@@ -156,7 +156,7 @@ func (t *trace) change(ctx context.Context, i int) tree.Changes {
 
 // onlyMarks reports whether a change gives a row another mark, and no more.
 func onlyMarks(c tree.Change) bool {
-	return !history.SameRow(c.Old, c.New) && table.SameCells(c.Old, c.New)
+	return !tree.SameValue(c.Old, c.New) && table.SameCells(c.Old, c.New)
 }
 
 // repeats reports whether a change is a merge's that tells nothing new.
@@ -165,12 +165,12 @@ func (v *versions) repeats(s *stage, c tree.Change) bool {
 		delete(v.settled, string(c.Key))
 		return false
 	}
-	if (s.IsLanders() || s.TurnsDown()) && history.SameRow(c.Old, c.New) { // it only kept out what was held, or turned down
+	if (s.IsLanders() || s.TurnsDown()) && tree.SameValue(c.Old, c.New) { // it only kept out what was held, or turned down
 		return true
 	}
 	earlier, ok := v.settled[string(c.Key)]
 	v.settled[string(c.Key)] = bytes.Clone(c.New)
-	return ok && history.SameRow(earlier, c.New) || c.Old == nil && c.New == nil
+	return ok && tree.SameValue(earlier, c.New) || c.Old == nil && c.New == nil
 }
 
 func (v *versions) wanted(version Version) bool {
@@ -237,7 +237,7 @@ func yieldWritten(prefix []byte, from, to tree.Tree, yield func(tree.Change, err
 		if err == nil {
 			c.Old, _, err = from.Get(c.Key)
 		}
-		if err == nil && history.SameRow(c.Old, c.New) {
+		if err == nil && tree.SameValue(c.Old, c.New) {
 			continue
 		}
 		if !yield(c, err) || err != nil {

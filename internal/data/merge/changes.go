@@ -130,7 +130,7 @@ func (l *lookahead) yieldJoined(earlier tree.Change, yield func(tree.Change, err
 	if sameRow {
 		earlier.New = l.change.New
 	}
-	if !rowops.Same(earlier.Old, earlier.New) && !yield(earlier, nil) {
+	if !tree.SameValue(earlier.Old, earlier.New) && !yield(earlier, nil) {
 		return false
 	}
 	if sameRow {

@@ -7,6 +7,7 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/tree"
 )
 
 // OnlyPutsBack reports whether the first commit of a split does nothing but take back changes of its own backlog, as
@@ -87,7 +88,7 @@ func takesBack(ctx context.Context, g *history.Graph, input merge.Input, backlog
 		if err != nil {
 			return false, err
 		}
-		if cells, found := written[string(change.Key)]; found && history.SameRow(cells, change.Old) {
+		if cells, found := written[string(change.Key)]; found && tree.SameValue(cells, change.Old) {
 			delete(written, string(change.Key))
 		}
 	}

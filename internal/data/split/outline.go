@@ -145,7 +145,7 @@ func (p *part) changesAt(keys iter.Seq[string]) tree.Changes {
 			c.Old, _, errOld = was.Get(c.Key)
 			c.New, _, errNew = now.Get(c.Key)
 			err := errors.Join(errOld, errNew)
-			if (err != nil || !history.SameRow(c.Old, c.New)) && !yield(c, err) || err != nil {
+			if (err != nil || !tree.SameValue(c.Old, c.New)) && !yield(c, err) || err != nil {
 				return
 			}
 		}

@@ -96,3 +96,12 @@ func RenameIdentifiers(sql string, rename func(name string) string) string {
 	}
 	return Splice(sql, edits)
 }
+
+// NameList writes names in brackets, as a key or an index lists its columns.
+func NameList(names []string) string {
+	quoted := make([]string, len(names))
+	for i, name := range names {
+		quoted[i] = QuoteIfNeeded(name)
+	}
+	return "(" + strings.Join(quoted, ", ") + ")"
+}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"tabletrail/internal/base/seq"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -68,7 +69,7 @@ func (id RowID) Is(other RowID) bool {
 		return id.Birth == other.Birth
 	}
 	theirs := other.Births()
-	return slices.ContainsFunc(id.Births(), func(b Birth) bool { return slices.Contains(theirs, b) })
+	return seq.Overlap(id.Births(), theirs)
 }
 
 // IsPartOf reports whether a row is another, less one of that one's births for which it has room.

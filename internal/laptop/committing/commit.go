@@ -12,9 +12,9 @@ import (
 	"tabletrail/internal/laptop"
 	"tabletrail/internal/laptop/gate"
 	"tabletrail/internal/laptop/news"
-	"tabletrail/internal/remote/format"
 	"tabletrail/internal/remote/ship"
 	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
 )
 
 // A Result is a new commit, with what its author should be warned of.
@@ -41,7 +41,7 @@ func CommitAfter(ctx context.Context, l *laptop.Laptop, prepare func(*repo.Work)
 		was := w.Head
 		blobs, _ := findLargeBlobs(ctx, w) // only a warning, which must not cost the commit
 		missing, err := ship.Missing(ctx, w)
-		if err != nil && !format.IsDamage(err) { // damage elsewhere must not cost it either
+		if err != nil && !chunk.IsDamage(err) { // damage elsewhere must not cost it either
 			return err
 		}
 		if err := w.Commit(ctx, who, message); err != nil {

@@ -8,9 +8,9 @@ import (
 
 	"tabletrail/internal/data/filestore"
 	"tabletrail/internal/laptop"
-	"tabletrail/internal/remote/format"
 	"tabletrail/internal/remote/ship"
 	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
 )
 
 // verifyFiles adds to v what is wrong with the files that this copy has, or owes.
@@ -24,7 +24,7 @@ func verifyFiles(ctx context.Context, l *laptop.Laptop, v *Verification) error {
 
 func badFiles(ctx context.Context, l *laptop.Laptop, v *Verification) (bad []repo.BadFile, err error) {
 	v.Files, bad, err = l.Repo.VerifyFiles(ctx)
-	if format.IsDamage(err) && len(v.Damage) > 0 { // the list of debts is among that
+	if chunk.IsDamage(err) && len(v.Damage) > 0 { // the list of debts is among that
 		return nil, nil
 	}
 	if len(v.Damage) > 0 || err != nil { // the tables may not be readable

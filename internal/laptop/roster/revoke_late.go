@@ -11,6 +11,7 @@ import (
 	"tabletrail/internal/laptop/gate"
 	"tabletrail/internal/members"
 	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/tree"
 )
 
 // A curator may invite or admit somebody whom another has revoked, before either has heard of the other. The two then meet
@@ -160,7 +161,7 @@ func (log memberLog) writtenBy(ctx context.Context, c *history.Commit, address s
 	now, err := log.personAt(ctx, c, address)
 	return slices.DeleteFunc(now, func(row members.Row) bool {
 		old, had := was.Row(row.Key)
-		return had && history.SameRow(old.Cells(), row.Cells())
+		return had && tree.SameValue(old.Cells(), row.Cells())
 	}), err
 }
 

@@ -76,7 +76,7 @@ func drops(g *history.Graph, c *history.Commit, name string) (bool, error) {
 }
 
 func (w *wishes) has(at place, cells []byte) bool {
-	return w.anything[at.table] || slices.ContainsFunc(w.values[at], func(wished []byte) bool { return history.SameRow(wished, cells) })
+	return w.anything[at.table] || slices.ContainsFunc(w.values[at], func(wished []byte) bool { return tree.SameValue(wished, cells) })
 }
 
 // wrongRows returns, as they should be, the rows that the move changed unasked, or left otherwise than a curator wrote them.
@@ -104,7 +104,7 @@ func (h *hearing) wrongRows() (wrong []Row, err error) {
 // isAskedFor reports whether somebody who may has written these cells in a row's place.
 func (h *hearing) isAskedFor(row Row, cells []byte) bool {
 	if h.meets != nil {
-		if onMain, _, err := h.meets[row.Table].Get(row.Key); err == nil && history.SameRow(onMain, cells) {
+		if onMain, _, err := h.meets[row.Table].Get(row.Key); err == nil && tree.SameValue(onMain, cells) {
 			return true
 		}
 	}

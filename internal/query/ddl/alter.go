@@ -172,7 +172,7 @@ func (c *change) dropColumn(s *table.Schema) {
 		if !x.Constraint && slices.ContainsFunc(x.Columns, isIt) {
 			c.Fail(fmt.Errorf("can't drop column %s: index %s uses it", name, x.Name))
 		}
-		return goes(x.Columns, "UNIQUE "+list(x.Columns))
+		return goes(x.Columns, "UNIQUE "+sqltext.NameList(x.Columns))
 	})
 	s.ForeignKeys = slices.DeleteFunc(s.ForeignKeys, func(x table.ForeignKey) bool { return goes(x.Columns, "the foreign key to "+x.Parent) })
 	s.Checks = slices.DeleteFunc(s.Checks, func(x table.Check) bool {

@@ -216,7 +216,7 @@ func (c *change) createView() error {
 	name := c.TableName()
 	columns := ""
 	if c.Peek(0).Is("(") {
-		columns = " " + list(c.Names())
+		columns = " " + sqltext.NameList(c.Names())
 	}
 	c.Expect("AS")
 	query := c.Until()

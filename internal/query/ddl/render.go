@@ -57,22 +57,22 @@ func TableObjects(s table.Schema) []Object {
 			clause(" DEFAULT ", c.Default)+clause(" COLLATE ", string(c.Collate)))
 	}
 	if len(s.Key) > 0 {
-		lines = append(lines, "PRIMARY KEY "+list(s.Key))
+		lines = append(lines, "PRIMARY KEY "+sqltext.NameList(s.Key))
 	}
 	for _, index := range s.Indexes {
 		if index.Constraint {
-			lines = append(lines, named(index.Name)+"UNIQUE "+list(index.Columns))
+			lines = append(lines, named(index.Name)+"UNIQUE "+sqltext.NameList(index.Columns))
 			continue
 		}
-		sql := "CREATE " + when(index.Unique, "UNIQUE ") + "INDEX " + sqltext.QuoteIfNeeded(index.Name) + " ON " + name + " " + list(index.Columns)
+		sql := "CREATE " + when(index.Unique, "UNIQUE ") + "INDEX " + sqltext.QuoteIfNeeded(index.Name) + " ON " + name + " " + sqltext.NameList(index.Columns)
 		objects = append(objects, Object{"index", index.Name, s.Name, sql})
 	}
 	for _, c := range s.Checks {
 		lines = append(lines, named(c.Name)+"CHECK ("+c.Expr+")")
 	}
 	for _, fk := range s.ForeignKeys {
-		lines = append(lines, named(fk.Name)+"FOREIGN KEY "+list(fk.Columns)+" REFERENCES "+sqltext.QuoteIfNeeded(fk.Parent)+
-			when(len(fk.ParentColumns) > 0, " "+list(fk.ParentColumns))+clause(" ON DELETE ", fk.OnDelete)+clause(" ON UPDATE ", fk.OnUpdate)+
+		lines = append(lines, named(fk.Name)+"FOREIGN KEY "+sqltext.NameList(fk.Columns)+" REFERENCES "+sqltext.QuoteIfNeeded(fk.Parent)+
+			when(len(fk.ParentColumns) > 0, " "+sqltext.NameList(fk.ParentColumns))+clause(" ON DELETE ", fk.OnDelete)+clause(" ON UPDATE ", fk.OnUpdate)+
 			when(fk.Deferred, " DEFERRABLE INITIALLY DEFERRED"))
 	}
 	objects[0].SQL = "CREATE TABLE " + name + " (\n  " + strings.Join(lines, ",\n  ") + "\n)"
@@ -90,12 +90,4 @@ func clause(words, text string) string { return when(text != "", words+text) }
 
 func named(name string) string {
 	return when(name != "", "CONSTRAINT "+sqltext.QuoteIfNeeded(name)+" ")
-}
-
-func list(names []string) string {
-	quoted := make([]string, len(names))
-	for i, name := range names {
-		quoted[i] = sqltext.QuoteIfNeeded(name)
-	}
-	return "(" + strings.Join(quoted, ", ") + ")"
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tabletrail/internal/base/seq"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/storage/tree"
@@ -19,23 +20,19 @@ const (
 	maxOrphans = 100_000
 )
 
-func overlap(a, b []int) bool {
-	return slices.ContainsFunc(a, func(i int) bool { return slices.Contains(b, i) })
-}
-
 // RefersBy reports whether a column is part of one of the table's foreign keys.
 func (t *Table) RefersBy(column int) bool { return slices.Contains(t.referring, column) }
 
 // follow handles the foreign keys at both ends of a row that has been stored. before are the cells that it had
 // under the same key, if any.
 func (t *Table) follow(old, row Row, before []byte, columns []int) error {
-	if len(t.referring) > 0 && (before == nil || overlap(columns, t.referring)) {
+	if len(t.referring) > 0 && (before == nil || seq.Overlap(columns, t.referring)) {
 		err := t.checker.ForeignKeys(t.writer.ctx, tree.Change{Key: row.Key, Old: before, New: row.Cells}, t.writer.noteOrphan)
 		if err != nil {
 			return err
 		}
 	}
-	if old.Key == nil || !overlap(columns, t.referred) {
+	if old.Key == nil || !seq.Overlap(columns, t.referred) {
 		return nil
 	}
 	return t.cascade(old, row)

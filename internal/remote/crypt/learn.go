@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tabletrail/internal/base/seq"
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/members"
 	"tabletrail/internal/members/signature"
@@ -163,7 +164,7 @@ func (b *Bucket) requireOurs(ctx context.Context, held *ring, g *grant) error {
 	if len(held.Keys) > 0 && g.survey != held.Survey {
 		return other
 	}
-	if slices.ContainsFunc(g.keys(), func(key hostKey) bool { return slices.Contains(had, key) }) {
+	if seq.Overlap(g.keys(), had) {
 		return nil
 	}
 	people, err := rollOf(ctx, b.repo)

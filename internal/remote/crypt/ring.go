@@ -10,7 +10,6 @@ import (
 	"tabletrail/internal/base/keywrap"
 	"tabletrail/internal/members"
 	"tabletrail/internal/members/signature"
-	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
 )
@@ -63,7 +62,7 @@ func (invited Invited) KeyID() []byte {
 // loadRing returns a laptop's. One that is damaged or is another laptop's counts as empty, since key files fill it again.
 func loadRing(r *repo.Repo, notes *repo.Metadata) (*ring, error) {
 	var wrapped []byte
-	if found, err := notes.Recall(ringNote, &wrapped); format.IsDamage(err) || !found && err == nil {
+	if found, err := notes.Recall(ringNote, &wrapped); chunk.IsDamage(err) || !found && err == nil {
 		return &ring{}, nil
 	} else if err != nil {
 		return nil, err
@@ -165,7 +164,7 @@ func (held *ring) unlock(f keyFile, own ed25519.PrivateKey) (hostKey, bool) {
 // grantOf returns that of one of the newest keys, or nil if the laptop's copy of its file is gone.
 func grantOf(notes *repo.Metadata, key hostKey) (*grant, error) {
 	var file []byte
-	if _, err := notes.Recall(key.id().fileName(), &file); err != nil && !format.IsDamage(err) {
+	if _, err := notes.Recall(key.id().fileName(), &file); err != nil && !chunk.IsDamage(err) {
 		return nil, err
 	}
 	f, isSigned := decodeKeyFile(key.id(), file)

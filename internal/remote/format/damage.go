@@ -3,8 +3,6 @@ package format
 import (
 	"errors"
 	"fmt"
-
-	"tabletrail/internal/storage/chunk"
 )
 
 // ErrDamaged means that a file which the manifest names is spoilt or missing.
@@ -17,8 +15,3 @@ func (d hostDamage) Unwrap() []error { return []error{d.error, ErrDamaged} }
 
 // Damagef is fmt.Errorf for an error that also wraps ErrDamaged.
 func Damagef(format string, args ...any) error { return hostDamage{fmt.Errorf(format, args...)} }
-
-// IsDamage reports whether an error means that stored data is spoilt or missing.
-func IsDamage(err error) bool {
-	return errors.Is(err, chunk.ErrCorrupt) || errors.Is(err, chunk.ErrMissing)
-}

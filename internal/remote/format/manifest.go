@@ -146,7 +146,7 @@ func DecodeManifest(data []byte) (*Manifest, error) {
 	end := max(0, len(data)-len(Digest{}))
 	version, body, err := afterHeader(data[:end], manifestMagic, "the manifest")
 	// Every format ends in this checksum, so a bad bit in the format's number is not taken for a later release.
-	if sum := Checksum(data[:end]); !IsDamage(err) && !bytes.Equal(sum[:], data[end:]) {
+	if sum := Checksum(data[:end]); !chunk.IsDamage(err) && !bytes.Equal(sum[:], data[end:]) {
 		return nil, Damagef("%w: the manifest does not match its checksum", chunk.ErrCorrupt)
 	}
 	if err != nil {

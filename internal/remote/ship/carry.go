@@ -63,7 +63,7 @@ func Carry(ctx context.Context, client *remote.Client, before *repo.Metadata) (t
 			taken.Add(f)
 			task.Add(f.Size)
 		})
-		if format.IsDamage(err) {
+		if chunk.IsDamage(err) {
 			damage, err = cmp.Or(damage, err), nil
 		}
 		return err
@@ -179,7 +179,7 @@ func holdAll(ctx context.Context, client *remote.Client, s format.Shipment, file
 			err = receive(ctx, client, s, f, filestore.Held)
 		}
 		switch {
-		case format.IsDamage(err):
+		case chunk.IsDamage(err):
 			damage = cmp.Or(damage, err)
 			continue
 		case err != nil:
@@ -228,7 +228,7 @@ func Copy(ctx context.Context, from, to *remote.Client) (copied Tally, err error
 		}
 		err = takeOn(ctx, from, s, lacking, func(value.File) {})
 		unlock()
-		if format.IsDamage(err) {
+		if chunk.IsDamage(err) {
 			damage, err = cmp.Or(damage, err), nil
 		}
 		if err != nil {

@@ -18,6 +18,7 @@ import (
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
 )
 
 // ErrNotSent means that no host of the laptop's has a file.
@@ -350,7 +351,7 @@ func (src *source) list(ctx context.Context, f *Fetcher, s format.Shipment) ([]p
 
 func (src *source) fetch(ctx context.Context, f *Fetcher, s format.Shipment, file value.File) error {
 	list, err := src.list(ctx, f, s)
-	if format.IsDamage(err) {
+	if chunk.IsDamage(err) {
 		return fmt.Errorf("%s %w on %s: %w", file, ErrSpoilt, src.name, err)
 	}
 	if err == nil {

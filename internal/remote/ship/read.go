@@ -107,7 +107,7 @@ func receive(ctx context.Context, client *remote.Client, s format.Shipment, f pl
 	if errors.Is(err, filestore.ErrDamaged) {
 		err = format.Damagef("%w: its bytes in %s don't match its hash", chunk.ErrCorrupt, s.List.PiecesPrefix())
 	}
-	if format.IsDamage(err) {
+	if chunk.IsDamage(err) {
 		return fmt.Errorf("%s %w on %s: %w", f.File, ErrSpoilt, client.Name, err)
 	}
 	return err

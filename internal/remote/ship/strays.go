@@ -12,6 +12,7 @@ import (
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
+	"tabletrail/internal/storage/chunk"
 )
 
 // Strays returns the whole shipments on a host that some entries of its log don't name. After
@@ -83,7 +84,7 @@ func salvage(ctx context.Context, laptop *remote.Client, shipments []format.Ship
 			taken++
 			task.Add(f.Size)
 		}
-		if err := takeOn(ctx, laptop, s, lacking, took); !format.IsDamage(err) {
+		if err := takeOn(ctx, laptop, s, lacking, took); !chunk.IsDamage(err) {
 			return err
 		}
 		return nil // cleanup was quicker, so no log had named it, and its sender still has the files
@@ -136,7 +137,7 @@ func describeStray(ctx context.Context, b bucket.Bucket, name format.FileName) (
 	if err == nil {
 		files, err = format.DecodeShipmentList(got.Data, name)
 	}
-	if format.IsDamage(err) || errors.Is(err, bucket.ErrNotFound) {
+	if chunk.IsDamage(err) || errors.Is(err, bucket.ErrNotFound) {
 		return none, nil
 	}
 	if err != nil {

@@ -135,7 +135,7 @@ func (a *audit) check(ctx context.Context, s format.Shipment, sizesOnly bool) er
 	if described, _ := format.NewShipment(s.List.FileName, files); err == nil && (described.Bytes != s.Bytes || !slices.Equal(described.Keys, s.Keys)) {
 		err = format.Damagef("%w: %s is not as the log says", chunk.ErrCorrupt, s.List.ListName())
 	}
-	if format.IsDamage(err) {
+	if chunk.IsDamage(err) {
 		for _, key := range s.Keys {
 			a.note(s, key, fmt.Errorf("the file %x: %w", key[:6], err))
 		}
@@ -160,7 +160,7 @@ func (a *audit) check(ctx context.Context, s format.Shipment, sizesOnly bool) er
 	return nil
 }
 
-func isDamage(err error) bool { return format.IsDamage(err) || errors.Is(err, filestore.ErrDamaged) }
+func isDamage(err error) bool { return chunk.IsDamage(err) || errors.Is(err, filestore.ErrDamaged) }
 
 // matchAll checks files that lie end to end, and reads each piece once however small they are.
 func matchAll(ctx context.Context, client *remote.Client, s format.Shipment, files []placed) error {

@@ -65,7 +65,7 @@ func (a *audit) checkQueue(ctx context.Context, client *remote.Client, log *whol
 		switch {
 		case err == nil:
 			a.waiting = append(a.waiting, work.asked.Head)
-		case format.IsDamage(err):
+		case chunk.IsDamage(err):
 			a.damagedEntries = append(a.damagedEntries, DamagedEntry{Entry: e, Err: err})
 		default:
 			return err
@@ -84,7 +84,7 @@ func (a *audit) giveUpUnread(ctx context.Context, client *remote.Client, m *form
 		if err == nil {
 			sound, err = a.standsOnRefs(work)
 		}
-		if err != nil && !format.IsDamage(err) {
+		if err != nil && !chunk.IsDamage(err) {
 			return nil, err
 		}
 		if !sound {
@@ -169,7 +169,7 @@ func (a *audit) wreckEntries(ctx context.Context, client *remote.Client, log *wh
 			continue
 		}
 		work, err := a.readEntry(ctx, client, log.Manifest, e)
-		if format.IsDamage(err) {
+		if chunk.IsDamage(err) {
 			continue
 		}
 		if err != nil {

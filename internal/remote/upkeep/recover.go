@@ -207,12 +207,12 @@ func (r *recovery) dropAudit() {
 // itself damaged the view has only a version.
 func readAsFound(ctx context.Context, client *remote.Client) (*remote.View, []*format.Record, error) {
 	v, err := client.ReadManifest(ctx)
-	if format.IsDamage(err) {
+	if chunk.IsDamage(err) {
 		got, err := client.GetManifest(ctx, "")
 		if err != nil {
 			return nil, nil, err
 		}
-		if _, err := format.DecodeManifest(got.Data); !format.IsDamage(err) {
+		if _, err := format.DecodeManifest(got.Data); !chunk.IsDamage(err) {
 			return nil, nil, errTryAgain
 		}
 		return &remote.View{Manifest: &format.Manifest{}, Version: got.Version}, nil, nil
@@ -225,7 +225,7 @@ func readAsFound(ctx context.Context, client *remote.Client) (*remote.View, []*f
 		records, err = client.Records(ctx, v, 1)
 		return err
 	})
-	if format.IsDamage(err) {
+	if chunk.IsDamage(err) {
 		return v, nil, nil
 	}
 	return v, records, err

@@ -148,7 +148,7 @@ func supplyRecord(ctx context.Context, client *remote.Client, m *format.Manifest
 		if err == nil {
 			err = supplyPack(data, into)
 		}
-		if err != nil && !format.IsDamage(err) {
+		if err != nil && !chunk.IsDamage(err) {
 			return err
 		}
 	}

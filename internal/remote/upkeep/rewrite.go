@@ -91,7 +91,7 @@ func (log *wholeLog) nameEntries(ctx context.Context, client *remote.Client, rec
 		if errors.Is(err, bucket.ErrNotFound) {
 			err = unlessMerged(ctx, client, log.Manifest, e, err)
 		}
-		if err != nil && !format.IsDamage(err) {
+		if err != nil && !chunk.IsDamage(err) {
 			return err
 		}
 		if err != nil && (log.queue.Has(e.Request) || log.Unread.Has(e.Request)) {

@@ -301,7 +301,7 @@ func (a *audit) addWreck(rec *format.Record, pack []byte) error {
 
 // unlessDamage returns err, or nil if it only means that a file is spoilt or missing.
 func unlessDamage(err error) error {
-	if format.IsDamage(err) || errors.Is(err, bucket.ErrNotFound) || errors.Is(err, chunk.ErrNewerFormat) {
+	if chunk.IsDamage(err) || errors.Is(err, bucket.ErrNotFound) || errors.Is(err, chunk.ErrNewerFormat) {
 		return nil
 	}
 	return err

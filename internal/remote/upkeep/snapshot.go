@@ -193,7 +193,7 @@ func (a *audit) checkSnapshot(ctx context.Context, client *remote.Client, m *for
 	if err == nil && !a.client.Repo.Graph.Built(c) {
 		err = fmt.Errorf("%w: its packs don't hold all of the tables", chunk.ErrMissing)
 	}
-	if !format.IsDamage(err) {
+	if !chunk.IsDamage(err) {
 		return err
 	}
 	err = fmt.Errorf("the snapshot of commit %s, which new clones can do without: %w", m.Snapshot.Commit.Short(), err)

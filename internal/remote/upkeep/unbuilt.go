@@ -8,6 +8,7 @@ import (
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
 )
 
 // dropUnbuiltReviews takes out of sight each review branch that can't be built from the host's sound files, and says
@@ -25,7 +26,7 @@ func (a *audit) dropUnbuiltReviews(ctx context.Context) (damage []error, err err
 		if fault == nil {
 			continue
 		}
-		if !format.IsDamage(fault) || repo.IsOwnFault(fault) {
+		if !chunk.IsDamage(fault) || repo.IsOwnFault(fault) {
 			return nil, fault
 		}
 		if err := a.dropReview(ctx, branch, head); err != nil {

@@ -110,7 +110,7 @@ func Verify(ctx context.Context, client *remote.Client, repair bool) (Verified, 
 		}
 		return a.checkJoined(ctx, client, log.records())
 	})
-	if format.IsDamage(err) {
+	if chunk.IsDamage(err) {
 		a.Damage = append(a.Damage, fmt.Errorf("the log can't be read: %w", err), remedy.RecoverLog.About(client.Name, errors.New(""),
 			"a recovery starts a new log, and each laptop's next sync then puts back what it has"))
 		return a.Verified, nil
@@ -138,7 +138,7 @@ func (a *audit) readAll(ctx context.Context, client *remote.Client, log *wholeLo
 		a.linked = nil
 		for _, f := range rec.Packs {
 			err := unlessMoved(ctx, client, log.Manifest, f, a.readPack(next))
-			if format.IsDamage(err) {
+			if chunk.IsDamage(err) {
 				faults = append(faults, fmt.Errorf("record %d: %w", rec.Generation, err))
 				a.spoilt[f.Sum] = true
 			} else if err != nil {
@@ -174,7 +174,7 @@ func (a *audit) putLinked(linked [][]byte) error {
 func (a *audit) enterChecked(rec *format.Record, faults []error) error {
 	if len(rec.Inline) > 0 {
 		linked, err := a.client.PutLeaves(rec.Inline, fmt.Sprint("the pack in record ", rec.Generation))
-		if format.IsDamage(err) {
+		if chunk.IsDamage(err) {
 			faults = append(faults, err)
 		} else if err = cmp.Or(err, a.putLinked(linked)); err != nil {
 			return err
@@ -232,7 +232,7 @@ func (a *audit) checkMoves(rec *format.Record, before history.Refs) error {
 			keepers = history.Refs{m.Ref: m.Head}
 		}
 		if kept, err := a.client.Reaches(keepers, old); !kept {
-			if err != nil && !format.IsDamage(err) {
+			if err != nil && !chunk.IsDamage(err) {
 				return err
 			}
 			a.Damage = append(a.Damage, fmt.Errorf("record %d: %w: %s leaves commit %s behind", rec.Generation,

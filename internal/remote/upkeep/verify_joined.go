@@ -29,7 +29,7 @@ func (a *audit) checkJoined(ctx context.Context, client *remote.Client, records 
 		err := c.check(ctx, j)
 		switch {
 		case err == nil, errors.Is(err, bucket.ErrNotFound):
-		case !format.IsDamage(err):
+		case !chunk.IsDamage(err):
 			return err
 		case a.donor == nil:
 			a.Damage = append(a.Damage, fmt.Errorf("a joined file, which laptops can do without: %w", err))

@@ -114,3 +114,6 @@ func Open(h Hash, data []byte, want Kind) (Refs, []byte, error) {
 	}
 	return refs, payload, nil
 }
+
+// IsDamage reports whether an error means that stored data is spoilt or missing.
+func IsDamage(err error) bool { return errors.Is(err, ErrCorrupt) || errors.Is(err, ErrMissing) }

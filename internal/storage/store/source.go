@@ -69,17 +69,13 @@ func (list sources) best(h chunk.Hash) (best source, where entry, err error) {
 			if err == nil && chunk.Sum(data) == h {
 				break
 			}
-			if err != nil && !isDamage(err) {
+			if err != nil && !chunk.IsDamage(err) {
 				return nil, entry{}, err
 			}
 		}
 		best, where = c.in, entry{h, c.at}
 	}
 	return best, where, nil
-}
-
-func isDamage(err error) bool {
-	return errors.Is(err, chunk.ErrCorrupt) || errors.Is(err, chunk.ErrMissing)
 }
 
 type location struct {

@@ -31,7 +31,7 @@ func (s *Store) Verify(ctx context.Context) (count int, damaged []Damage, err er
 		switch {
 		case err == nil:
 			count++
-		case isDamage(err):
+		case chunk.IsDamage(err):
 			damaged = append(damaged, Damage{h, err})
 		default:
 			return nil, err

@@ -131,7 +131,7 @@ func (e *Editor) AmountTo(changes Changes) (bool, error) {
 	// passIdle moves past the edits before a key, or all for nil, and reports whether they change nothing.
 	passIdle := func(end []byte) (bool, error) {
 		for ; pending.valid && (end == nil || bytes.Compare(pending.key, end) < 0); pending.step(false) {
-			if old, _, err := stored.Get(pending.key); !sameState(old, pending.value) || err != nil {
+			if old, _, err := stored.Get(pending.key); !SameValue(old, pending.value) || err != nil {
 				return false, err
 			}
 		}
@@ -142,7 +142,7 @@ func (e *Editor) AmountTo(changes Changes) (bool, error) {
 		if err == nil {
 			idle, err = passIdle(c.Key)
 		}
-		if !idle || !pending.valid || !bytes.Equal(pending.key, c.Key) || !sameState(pending.value, c.New) {
+		if !idle || !pending.valid || !bytes.Equal(pending.key, c.Key) || !SameValue(pending.value, c.New) {
 			return false, err
 		}
 		pending.step(false)

@@ -74,7 +74,7 @@ func wantRanks(t *testing.T, r *rand.Rand, l Layered, m model) {
 		rank, err := l.Rank([]byte(keys[i]))
 		check(t, err)
 		value, _, err := l.Get([]byte(keys[i]))
-		if err != nil || string(key) != keys[i] || rank != int64(i) || !sameState(value, m[keys[i]]) {
+		if err != nil || string(key) != keys[i] || rank != int64(i) || !SameValue(value, m[keys[i]]) {
 			t.Fatalf("entry %d is %.20q, and %.20q has rank %d (%v)", i, key, keys[i], rank, err)
 		}
 	}
@@ -131,7 +131,7 @@ func editLayered(t *testing.T, r *rand.Rand, l Layered, batch, want model) Layer
 		t.Fatalf("writing changed the base (%v)", err)
 	}
 	for key := range batch {
-		if value, _, err := next.Edit().Finder().Get([]byte(key)); err != nil || !sameState(value, want[key]) {
+		if value, _, err := next.Edit().Finder().Get([]byte(key)); err != nil || !SameValue(value, want[key]) {
 			t.Fatalf("%.20q has another value (%v)", key, err)
 		}
 	}

@@ -93,7 +93,7 @@ func (r Run) patch(ctx context.Context, changes Changes) (_ Run, err error) {
 			if err == nil {
 				c, err = p.take(c)
 			}
-			if (err != nil || !sameState(c.Old, c.New)) && !yield(c, err) {
+			if (err != nil || !SameValue(c.Old, c.New)) && !yield(c, err) {
 				return
 			}
 		}
@@ -104,7 +104,8 @@ func (r Run) patch(ctx context.Context, changes Changes) (_ Run, err error) {
 	return r, err
 }
 
-func sameState(a, b []byte) bool { return (a == nil) == (b == nil) && bytes.Equal(a, b) }
+// SameValue reports whether two states of a key are equal. Nil, for no entry, differs from an empty value.
+func SameValue(a, b []byte) bool { return (a == nil) == (b == nil) && bytes.Equal(a, b) }
 
 // A runPatch turns changes of the whole map into changes of a run.
 type runPatch struct{ added, removed *Finder }
@@ -121,10 +122,10 @@ func (p runPatch) take(c Change) (Change, error) {
 	}
 	if !isAdded && !isRemoved {
 		under = c.Old
-	} else if !sameState(c.Old, added) {
+	} else if !SameValue(c.Old, added) {
 		return Change{}, fmt.Errorf("%w: key %.64x", ErrMismatch, c.Key)
 	}
-	asUnder := sameState(under, c.New)
+	asUnder := SameValue(under, c.New)
 	switch {
 	case asUnder && isRemoved:
 		return Change{Key: c.Key, Old: added}, p.removed.editor.Delete(c.Key)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"tabletrail/internal/base/seq"
 	"tabletrail/internal/data/merge/bases"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
@@ -61,6 +62,6 @@ func (p Place) mayDifferFrom(other Place) bool {
 	if p.Table.KeySpace() != other.Table.KeySpace() {
 		return true
 	}
-	sameRow := slices.ContainsFunc(p.spots(), func(at spot) bool { return slices.Contains(other.spots(), at) })
+	sameRow := seq.Overlap(p.spots(), other.spots())
 	return sameRow && !p.Answer.Get("result").Equal(other.Answer.Get("result"))
 }

@@ -11,6 +11,7 @@ import (
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/tree"
 	"tabletrail/internal/storage/wire"
 )
 
@@ -91,13 +92,13 @@ func (c *Conflict) HasTwoRows() bool {
 		return !slices.ContainsFunc(c.Members, func(m Member) bool { return m.Changed(Ours) && m.Changed(Theirs) })
 	}
 	isNew := func(side Side) bool { return c.Sides[side].Key != nil && !bytes.Equal(c.Sides[side].Key, c.Key) }
-	return c.Kind == Delete && !rowops.Same(c.Sides[Ours].Key, c.Sides[Theirs].Key) && (isNew(Ours) || isNew(Theirs))
+	return c.Kind == Delete && !tree.SameValue(c.Sides[Ours].Key, c.Sides[Theirs].Key) && (isNew(Ours) || isNew(Theirs))
 }
 
 // Changed reports whether a side has the row otherwise than the base.
 func (m Member) Changed(side Side) bool {
 	own, base := m.Sides[side], m.Sides[Base]
-	return m.Rehomed[side] || !rowops.Same(own.Key, base.Key) || !rowops.Unchanged(own.Data, base.Data)
+	return m.Rehomed[side] || !tree.SameValue(own.Key, base.Key) || !rowops.Unchanged(own.Data, base.Data)
 }
 
 // underAnotherTable is In for a tangle whose table is gone. It stands as long as it has rows in any other.

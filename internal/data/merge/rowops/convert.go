@@ -65,7 +65,7 @@ func ConvertChanges(c *table.Converter, changes tree.Changes) tree.Changes {
 			if err == nil {
 				change, err = convertChange(c, change)
 			}
-			if (err != nil || !Same(change.Old, change.New)) && !yield(change, err) {
+			if (err != nil || !tree.SameValue(change.Old, change.New)) && !yield(change, err) {
 				return
 			}
 		}

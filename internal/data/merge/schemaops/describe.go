@@ -9,14 +9,6 @@ import (
 
 // The definitions that schema conflicts show are SQL, for people to read.
 
-func describeNames(names []string) string {
-	quoted := make([]string, len(names))
-	for i, name := range names {
-		quoted[i] = sqltext.QuoteIfNeeded(name)
-	}
-	return "(" + strings.Join(quoted, ", ") + ")"
-}
-
 // clause returns words followed by text, if there is any text.
 func clause(words, text string) string {
 	if text == "" {
@@ -45,7 +37,7 @@ func DescribeTable(l *table.Layout) string {
 		parts = append(parts, DescribeColumn(&l.Columns[i]))
 	}
 	if !l.Keyless() {
-		parts = append(parts, "PRIMARY KEY "+describeNames(l.Key))
+		parts = append(parts, "PRIMARY KEY "+sqltext.NameList(l.Key))
 	}
 	for _, r := range RulesOf(l.Schema) {
 		parts = append(parts, r.String())
@@ -57,12 +49,12 @@ func (r Rule) String() string {
 	name := flag(r.Name() != "", "CONSTRAINT "+sqltext.QuoteIfNeeded(r.Name())+" ")
 	switch fk := r.ForeignKey; {
 	case r.IsGlobal():
-		return flag(r.Index.Unique, "UNIQUE ") + "INDEX " + sqltext.QuoteIfNeeded(r.Name()) + " " + describeNames(r.Index.Columns)
+		return flag(r.Index.Unique, "UNIQUE ") + "INDEX " + sqltext.QuoteIfNeeded(r.Name()) + " " + sqltext.NameList(r.Index.Columns)
 	case r.Index != nil:
-		return name + "UNIQUE " + describeNames(r.Index.Columns)
+		return name + "UNIQUE " + sqltext.NameList(r.Index.Columns)
 	case fk != nil:
-		return name + "FOREIGN KEY " + describeNames(fk.Columns) + " REFERENCES " + sqltext.QuoteIfNeeded(fk.Parent) +
-			flag(len(fk.ParentColumns) > 0, " "+describeNames(fk.ParentColumns)) +
+		return name + "FOREIGN KEY " + sqltext.NameList(fk.Columns) + " REFERENCES " + sqltext.QuoteIfNeeded(fk.Parent) +
+			flag(len(fk.ParentColumns) > 0, " "+sqltext.NameList(fk.ParentColumns)) +
 			clause(" ON DELETE ", fk.OnDelete) + clause(" ON UPDATE ", fk.OnUpdate) + flag(fk.Deferred, " DEFERRABLE INITIALLY DEFERRED")
 	default:
 		return name + "CHECK (" + r.Check.Expr + ")"

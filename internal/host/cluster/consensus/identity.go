@@ -17,6 +17,7 @@ import (
 	"slices"
 	"strings"
 
+	"tabletrail/internal/base/seq"
 	"tabletrail/internal/host/cluster/peer"
 	"tabletrail/internal/host/folder"
 )
@@ -31,7 +32,7 @@ type marks []string
 func (m marks) isIdentity() bool { return len(m) > 1 }
 
 func (m marks) shares(other marks) bool {
-	return slices.ContainsFunc(m, func(mark string) bool { return slices.Contains(other, mark) })
+	return seq.Overlap(m, other)
 }
 
 func (m marks) save(f *folder.Folder) error {
