@@ -317,7 +317,7 @@ func (q *inquiry) askToMerge(ours *history.Commit, others ...*history.Commit) {
 		sources = append(sources, conflict.Source{Name: c.Hash.Short(), Commit: c})
 		question = " " + nameOf(c) + question
 	}
-	result, err := conflict.Merge(q.ctx, q.graph, ours, sources, conflict.Mode(q.IntN(3)))
+	result, err := conflict.Merge(q.ctx, q.graph, nil, ours, sources, conflict.Mode(q.IntN(3)))
 	if err != nil {
 		q.note("the merge of"+question, nil, err)
 		return

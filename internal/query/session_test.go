@@ -264,7 +264,7 @@ func TestBrokenRowsCanBeMendedStepByStep(t *testing.T) {
 	edit(func(w *repo.Work) error { return w.Switch(t.Context(), "away") })
 	commit("INSERT INTO t VALUES (1, NULL, 0, 5, 9), (2, 1, 1, 5, NULL)")
 	edit(func(w *repo.Work) error {
-		_, err := w.MergeIn(t.Context(), strict, "main", ann)
+		_, err := w.MergeAll(t.Context(), []repo.Source{{Name: "main", Commit: strict}}, ann, "Merge main")
 		return err
 	})
 	for _, sql := range []string{"UPDATE t SET b = 0", "UPDATE t SET a = NULL", "UPDATE t SET d = 8", "INSERT INTO t VALUES (3, 1, 1, 5, NULL)"} {

@@ -18,8 +18,8 @@ type earlyPacks struct {
 	stored  history.Refs
 }
 
-func newEarlyPacks(stored history.Refs) *earlyPacks {
-	return &earlyPacks{waiting: map[string][][]byte{}, stored: stored}
+func newEarlyPacks() *earlyPacks {
+	return &earlyPacks{waiting: map[string][][]byte{}, stored: history.Refs{}}
 }
 
 func (e *earlyPacks) add(sum format.Digest, linked linkedChunks) {

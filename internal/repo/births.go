@@ -19,8 +19,8 @@ type spareBirth struct {
 	position chunk.Hash
 }
 
-// NewBirth returns a birth that no row has, and has the next commit list it.
-func (w *Work) NewBirth(byQuery bool) (table.Birth, error) {
+// newBirth returns a birth that no row has, and has the next commit list it.
+func (w *Work) newBirth() (table.Birth, error) {
 	var random [4]byte
 	if _, err := io.ReadFull(w.Repo.Graph.Random, random[:]); err != nil {
 		return 0, err
@@ -31,9 +31,6 @@ func (w *Work) NewBirth(byQuery bool) (table.Birth, error) {
 		birth = table.NewBirth(stems[0], chance)
 	}
 	w.Facts = w.Facts.WithStem(birth.Stem())
-	if byQuery {
-		return birth.OfQuery(), nil
-	}
 	return birth, nil
 }
 
@@ -87,7 +84,7 @@ func (in *Inserts) NoteMoved(cells []byte) {
 
 func (in *Inserts) birthFor(w *Work, byQuery bool) (_ table.Birth, err error) {
 	if in.birth == 0 {
-		if in.birth, err = w.NewBirth(false); err != nil {
+		if in.birth, err = w.newBirth(); err != nil {
 			return 0, err
 		}
 	}

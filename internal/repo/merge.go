@@ -47,13 +47,8 @@ func (o MergeOutcome) Err() error {
 // A Source is a commit to be merged in, and what conflict rows call it.
 type Source = conflict.Source
 
-// MergeIn merges theirs into the current branch, and commits if nothing clashes. Otherwise it leaves the merge open,
-// with source named in its conflict rows. That is no error, so that the Work is saved.
-func (w *Work) MergeIn(ctx context.Context, theirs *history.Commit, source string, who Authorship) (MergeOutcome, error) {
-	return w.MergeAll(ctx, []Source{{Name: source, Commit: theirs}}, who, "Merge "+source)
-}
-
-// MergeAll is MergeIn for any number of commits, in order, as one merge.
+// MergeAll merges commits into the current branch, in order, as one merge, and commits if nothing clashes. Otherwise it
+// leaves the merge open, with the sources named in its conflict rows. That is no error, so that the Work is saved.
 func (w *Work) MergeAll(ctx context.Context, sources []Source, who Authorship, message string) (MergeOutcome, error) {
 	if len(sources) == 1 && w.isUpstream(sources[0].Name) {
 		return w.mergeAs(ctx, sources, conflict.Plain, who, message, history.Field{Tag: history.TagPulled})
@@ -173,7 +168,7 @@ func (w *Work) mergeAndCommit(ctx context.Context, sources []Source, mode confli
 	if err != nil {
 		return MergeOutcome{}, err
 	}
-	result, err := conflict.MergeBeside(ctx, w.Repo.Graph, main, w.Head, sources, mode)
+	result, err := conflict.Merge(ctx, w.Repo.Graph, main, w.Head, sources, mode)
 	if err != nil {
 		return MergeOutcome{}, err
 	}

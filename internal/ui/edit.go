@@ -63,7 +63,7 @@ func (s *Server) editRows(ctx context.Context, db *tabletrail.DB, in struct {
 	Columns seenColumns
 }) (outcomes []editOutcome, err error) {
 	err = db.Edit(ctx, func(e *tabletrail.Editor) error {
-		w, err := newRowWriter(e, in.Table, in.Columns, in.Exact)
+		w, err := newRowWriter(e, in.Table, in.Columns)
 		if err != nil {
 			return err
 		}
@@ -174,7 +174,7 @@ type rowWriter struct {
 	parents  parentCheck
 }
 
-func newRowWriter(e *tabletrail.Editor, table string, seen seenColumns, exact bool) (w rowWriter, err error) {
+func newRowWriter(e *tabletrail.Editor, table string, seen seenColumns) (w rowWriter, err error) {
 	state := e.State()
 	w = rowWriter{editor: e, table: table, seen: seen, parents: parentCheck{state, map[string]tabletrail.Witness{}}}
 	if w.was, err = state.Working().Table(table); err != nil {

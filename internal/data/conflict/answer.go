@@ -18,16 +18,15 @@ import (
 type choice struct {
 	rowops.Row
 	// how is a side's name, or byValue, for which side is Theirs.
-	how    string
-	side   Side
-	author string
+	how  string
+	side Side
 	// reference has the conflicts over all the cells of a reference, if this is the choice for one of them.
 	reference []*record.Conflict
 }
 
 // choiceOf returns the choice of one side.
 func choiceOf(c *record.Conflict, side Side) choice {
-	return choice{Row: c.Sides[side], how: side.String(), side: side, author: c.Authors[side]}
+	return choice{Row: c.Sides[side], how: side.String(), side: side}
 }
 
 // An Answer is what someone says to a conflict row.

@@ -30,13 +30,9 @@ const (
 	Review
 )
 
-// Merge merges any number of sources into ours, in order, as one merge.
-func Merge(ctx context.Context, g *history.Graph, ours *history.Commit, sources []Source, mode Mode) (Result, error) {
-	return MergeBeside(ctx, g, nil, ours, sources, mode)
-}
-
-// MergeBeside is Merge for another branch than main, whose head is given unless it is nil. A review judges names by that.
-func MergeBeside(ctx context.Context, g *history.Graph, main, ours *history.Commit, sources []Source, mode Mode) (Result, error) {
+// Merge merges any number of sources into ours, in order, as one merge. If ours is on another branch than main, that
+// one's head may be given, and a review then judges names by it. Otherwise main is nil.
+func Merge(ctx context.Context, g *history.Graph, main, ours *history.Commit, sources []Source, mode Mode) (Result, error) {
 	s, merged, err := playAll(ctx, g, main, ours, sources, mode)
 	if err != nil {
 		return Result{}, err

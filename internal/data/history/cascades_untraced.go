@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"tabletrail/internal/data/table"
-	"tabletrail/internal/data/value"
 	"tabletrail/internal/storage/tree"
 )
 
@@ -93,14 +92,6 @@ type cause struct {
 	gone map[string]bool
 }
 
-func referenceOf(link *table.Link, row *table.Row, columns []int) string {
-	values := make([]value.Value, len(columns))
-	for n, i := range columns {
-		values[n] = row.Column(i)
-	}
-	return link.AsParent(values)
-}
-
 // goneParents returns the references to the parents that a commit deleted, and did not just give another key.
 func goneParents(link *table.Link, changes tree.Changes, commit *Commit) (map[string]bool, error) {
 	gone := map[string]bool{}
@@ -118,7 +109,7 @@ func goneParents(link *table.Link, changes tree.Changes, commit *Commit) (map[st
 		if err != nil {
 			return nil, err
 		}
-		gone[referenceOf(link, row, link.TargetColumns)] = true
+		gone[link.AsParent(row.Pick(link.TargetColumns))] = true
 	}
 	return gone, nil
 }
@@ -135,7 +126,7 @@ func followsFrom(change tree.Change, causes []cause, action string) (bool, error
 	}
 	var emptied []int
 	for _, c := range causes {
-		if !c.gone[referenceOf(c.link, was, c.link.ChildColumns)] {
+		if !c.gone[c.link.AsParent(was.Pick(c.link.ChildColumns))] {
 			continue
 		}
 		if c.link.OnDelete == "CASCADE" {

@@ -47,7 +47,7 @@ func (s *splicer) searchCommit(c *Commit) error {
 	}
 	for _, t := range c.tables {
 		if t.position < len(catalog.Tables) && RefTo(catalog.Tables[t.position]).Is(RefTo(s.layout)) {
-			err = s.searchRows(t.Root, true)
+			err = s.searchRows(t.Root)
 		}
 		if err == nil && len(s.strays) > 0 && !t.Whole && !c.format1 {
 			err = s.searchPieces(t.Root)
@@ -72,17 +72,17 @@ func (s *splicer) searchPieces(edits chunk.Hash) error {
 }
 
 // searchRows looks for the large cells of each edited row in what a tree has under that row's key, be that an edit or a row.
-func (s *splicer) searchRows(root chunk.Hash, lent bool) error {
+func (s *splicer) searchRows(root chunk.Hash) error {
 	return s.graph.Env.Trees.Open(root).Holders(s.rows, func(key []byte, holders []chunk.Hash) error {
 		names := s.cells[string(key)]
 		for _, h := range holders {
 			if slices.Contains(names, h) {
-				s.found(h, tree.Source{Chunk: h, Lent: lent})
+				s.found(h, tree.Source{Chunk: h, Lent: true})
 			}
 		}
 		for _, h := range holders {
 			if slices.ContainsFunc(names, s.lacks) && !slices.Contains(names, h) {
-				if err := s.searchChunk(key, tree.Source{Chunk: h, Lent: lent}); err != nil {
+				if err := s.searchChunk(key, tree.Source{Chunk: h, Lent: true}); err != nil {
 					return err
 				}
 			}

@@ -61,7 +61,7 @@ func readsToAnswer(t *testing.T, others int) int64 {
 	for i := range 2 + others {
 		sources = append(sources, conflict.Source{Name: fmt.Sprint(i), Commit: b.commit(max(0, i-1), 1, cellsOf(2+i, 0))})
 	}
-	merged, err := conflict.Merge(t.Context(), b.graph, ours, sources, conflict.Plain)
+	merged, err := conflict.Merge(t.Context(), b.graph, nil, ours, sources, conflict.Plain)
 	b.ok(err)
 	saved, err := merged.Open.Save(t.Context())
 	b.ok(err)

@@ -21,7 +21,7 @@ func allocationsToOpen(t *testing.T, rows int) float64 {
 	sources := []conflict.Source{{Name: "ana", Commit: l.head("ana")}}
 	return testing.AllocsPerRun(1, func() {
 		b.forget()
-		merged, err := conflict.Merge(t.Context(), b.graph, l.head("ben"), sources, conflict.Plain)
+		merged, err := conflict.Merge(t.Context(), b.graph, nil, l.head("ben"), sources, conflict.Plain)
 		b.ok(err)
 		if merged.Open.Count() != 1 {
 			t.Fatalf("there are %d conflict rows", merged.Open.Count())

@@ -91,7 +91,7 @@ func (b *bench) commit(first, count int, cells []byte) *history.Commit {
 // merge merges with empty caches, and returns the chunks that it read.
 func (b *bench) merge(ours, theirs *history.Commit) (conflict.Result, int64) {
 	b.forget()
-	result, err := conflict.Merge(b.t.Context(), b.graph, ours, []conflict.Source{{Name: "theirs", Commit: theirs}}, conflict.Plain)
+	result, err := conflict.Merge(b.t.Context(), b.graph, nil, ours, []conflict.Source{{Name: "theirs", Commit: theirs}}, conflict.Plain)
 	b.ok(err)
 	return result, b.reads.Load()
 }

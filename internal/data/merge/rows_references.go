@@ -7,7 +7,6 @@ import (
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
-	"tabletrail/internal/data/value"
 )
 
 // The columns of a foreign key name one parent between them. Merged cell by cell, two references could come to name a
@@ -60,16 +59,8 @@ func isDisputed(link *table.Link, base, ours, theirs *table.Row) bool {
 		if a == nil {
 			return false
 		}
-		was := referenceIn(link, a)
-		return !slices.ContainsFunc(was, rowops.IsUnknown) && link.AsParent(was) == link.AsParent(referenceIn(link, b))
+		was := a.Pick(link.ChildColumns)
+		return !slices.ContainsFunc(was, rowops.IsUnknown) && link.AsParent(was) == link.AsParent(b.Pick(link.ChildColumns))
 	}
 	return !same(base, ours) && !same(base, theirs) && !same(ours, theirs)
-}
-
-func referenceIn(link *table.Link, row *table.Row) []value.Value {
-	values := make([]value.Value, len(link.ChildColumns))
-	for n, i := range link.ChildColumns {
-		values[n] = row.Column(i)
-	}
-	return values
 }

@@ -64,7 +64,7 @@ func (r *rowMerger) findMismatchesOf(ctx context.Context, side Side, retyped []i
 		}
 		row := changedRow{Change: change, side: side, converter: converter, was: was, now: now}
 		for _, i := range retyped {
-			if err := r.checkType(ctx, row, i); err != nil {
+			if err := r.checkType(row, i); err != nil {
 				return err
 			}
 		}
@@ -82,7 +82,7 @@ type changedRow struct {
 }
 
 // checkType makes a mismatch of the row's value for merged column i, unless it fits there.
-func (r *rowMerger) checkType(ctx context.Context, row changedRow, i int) error {
+func (r *rowMerger) checkType(row changedRow, i int) error {
 	from := row.converter.Sources[i]
 	column := r.plan.Columns[i]
 	exact := column.Clashes&record.OfType != 0

@@ -183,7 +183,7 @@ func (s *season) review(ctx context.Context) error {
 		var outcome repo.MergeOutcome
 		err := s.edit(ctx, func(w *repo.Work) (err error) {
 			if err = w.MoveTo(ctx, s.shared); err == nil {
-				outcome, err = w.MergeIn(ctx, head, "review", s.sign("curator"))
+				outcome, err = w.MergeAll(ctx, []repo.Source{{Name: "review", Commit: head}}, s.sign("curator"), "Merge review")
 			}
 			return err
 		})

@@ -81,7 +81,7 @@ func scenes(count int) map[string]func(*testing.T) scene {
 				return l.Edit(func(ctx context.Context, w *repo.Work) error {
 					c, err := w.Resolve("origin/main")
 					if err == nil {
-						_, err = w.MergeIn(ctx, c, "origin/main", Who())
+						_, err = w.MergeAll(ctx, []repo.Source{{Name: "origin/main", Commit: c}}, Who(), "Merge origin/main")
 					}
 					return err
 				})

@@ -64,9 +64,7 @@ type Storm struct {
 	// Pushers are further laptops, which each push a branch of their own.
 	Pushers int
 	SwapGap time.Duration
-	// HoldBacklog is as in Config.
-	HoldBacklog bool
-	Log         io.Writer
+	Log     io.Writer
 	// Progress, if set, gets a line for each half minute.
 	Progress io.Writer
 }
@@ -98,7 +96,6 @@ func Percentile(sorted []time.Duration, p int) time.Duration {
 // Play runs the storm, and checks that the host ends with all the work that was reported as landed.
 func (s Storm) Play(t *testing.T) (out Stormed) {
 	config := Config{Seed: s.Seed, Faults: cmp.Or(s.Faults, FieldFaults), SwapGap: s.SwapGap, Sites: 200, Large: true, MergeCost: cmp.Or(s.MergeCost, mergeCost), BuildCost: buildCost, Log: s.Log}
-	config.HoldBacklog = s.HoldBacklog
 	out.Result = Run(t, config, func(w *World) {
 		first := w.Init("office")
 		w.Check(first.Push(repo.MainBranch))
@@ -205,7 +202,7 @@ func (s Storm) play(l *Laptop, u user, out *Stormed) (landed bool) {
 	began := time.Now()
 	l.decided = sync.OnceFunc(func() { out.OnMain = append(out.OnMain, time.Since(began)) })
 	outcome := out.sync(l, u)
-	return outcome != land.Queued && (outcome != land.InReview || !s.HoldBacklog)
+	return outcome != land.Queued
 }
 
 // watch has one laptop send single rows at random times.

@@ -19,7 +19,6 @@ type Merge interface {
 
 // A Finder works out bases, and keeps the virtual ones. It is not safe for concurrent use.
 type Finder struct {
-	graph *history.Graph
 	start func(context.Context, *history.Commit) (Merge, error)
 	// virtual holds the virtual bases made so far, by the commits that they join.
 	virtual map[string]Version
@@ -27,8 +26,8 @@ type Finder struct {
 
 // NewFinder returns a finder that joins commits in the merges that start begins. Those should find their own bases
 // with this finder.
-func NewFinder(g *history.Graph, start func(context.Context, *history.Commit) (Merge, error)) *Finder {
-	return &Finder{graph: g, start: start, virtual: map[string]Version{}}
+func NewFinder(start func(context.Context, *history.Commit) (Merge, error)) *Finder {
+	return &Finder{start: start, virtual: map[string]Version{}}
 }
 
 // needsVirtualBase reports whether there are several nearest ancestors. Each then lacks what another has, which would

@@ -305,18 +305,12 @@ func (r *row) canFollowValues(side Side, link int) bool {
 	return true
 }
 
-// merged returns the naming of the merged tables, in which each tangle is as one side has it.
-func merged(tangles Side) naming {
-	return func(parent *row, column int) Side {
-		switch {
-		case parent.isTangled():
-			return tangles
-		case parent.changed[Theirs][column]:
-			return Theirs
-		default:
-			return Ours
-		}
+// merged is the naming of the merged tables, in which each tangle is as our side has it.
+func merged(parent *row, column int) Side {
+	if !parent.isTangled() && parent.changed[Theirs][column] {
+		return Theirs
 	}
+	return Ours
 }
 
 // answer returns the naming for one side's version of a tangled row. Other tangles are as the merged tables have them.
@@ -325,7 +319,7 @@ func (r *row) answer(side Side) naming {
 		if parent.lead() == r.lead() {
 			return side
 		}
-		return merged(Ours)(parent, column)
+		return merged(parent, column)
 	}
 }
 
@@ -333,7 +327,7 @@ func (r *row) answer(side Side) naming {
 func (r *row) keys() (keys [][]byte) {
 	for _, side := range bothSides {
 		if r.has(side) {
-			keys = append(keys, r.key(side, merged(Ours)), r.key(side, r.answer(side)))
+			keys = append(keys, r.key(side, merged), r.key(side, r.answer(side)))
 		}
 	}
 	return keys
@@ -390,7 +384,7 @@ type claim struct {
 
 // claims returns what a clean row has for itself alone in the merged table.
 func (r *row) claims() []claim {
-	claims := []claim{{value: string(r.key(r.keySide(), merged(Ours)))}}
+	claims := []claim{{value: string(r.key(r.keySide(), merged))}}
 	for _, l := range r.table.referred {
 		if values := r.target(l); !l.byKey && !rowops.HasNull(values) {
 			claims = append(claims, claim{l, l.AsParent(values)})
@@ -402,7 +396,7 @@ func (r *row) claims() []claim {
 // target returns the values by which a link refers to a row in the merged tables, which must have it.
 func (r *row) target(l *link) (values []value.Value) {
 	for _, i := range l.TargetColumns {
-		values = append(values, r.value(merged(Ours)(r, i), i, merged(Ours)))
+		values = append(values, r.value(merged(r, i), i, merged))
 	}
 	return values
 }
