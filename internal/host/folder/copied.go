@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"tabletrail/internal/base/disk"
-	"tabletrail/internal/base/seq"
 )
 
 const placeFile = "PLACE"
@@ -37,7 +36,7 @@ func (f *Folder) CopiedAt() (int64, error) {
 		return 0, err
 	case slices.Equal(stamps, known.Stamps):
 		return known.CopiedAt, nil
-	case err == nil && !seq.Overlap(stamps, known.Stamps):
+	case err == nil && !slices.ContainsFunc(stamps, func(stamp string) bool { return slices.Contains(known.Stamps, stamp) }):
 		known.CopiedAt = time.Now().UnixMilli()
 	}
 	known.Stamps = stamps

@@ -17,7 +17,6 @@ import (
 	"slices"
 	"strings"
 
-	"tabletrail/internal/base/seq"
 	"tabletrail/internal/host/cluster/peer"
 	"tabletrail/internal/host/folder"
 )
@@ -32,7 +31,7 @@ type marks []string
 func (m marks) isIdentity() bool { return len(m) > 1 }
 
 func (m marks) shares(other marks) bool {
-	return seq.Overlap(m, other)
+	return slices.ContainsFunc(m, func(mark string) bool { return slices.Contains(other, mark) })
 }
 
 func (m marks) save(f *folder.Folder) error {
