@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -15,6 +16,8 @@ import (
 const (
 	// usualStake is how much of the link's time may be on its way at once. A drop loses about half of that.
 	usualStake = 3 * time.Second
+	// leastStake takes its place for uploads just after a drop. A part then has 2 s, as any request has at least.
+	leastStake = 2 * time.Second / 3
 	// leastPart is the smallest that anything is cut to. The headers of a request are a twentieth of it.
 	leastPart = 16 << 10
 	// partsAtOnce is how many parts share the link, so that it stays busy while one waits for its answer.
@@ -53,6 +56,8 @@ type gauge struct {
 	// nextAt is when the next part may start. It belongs to whoever has the turn.
 	nextAt time.Time
 	freed  chan struct{}
+	// droppedAt is when a part that was given up last made the window start again, or nil.
+	droppedAt atomic.Pointer[time.Time]
 
 	mu sync.Mutex
 	// measured is the window, or 0 while nothing has crossed. parts and bytes are on their way.
@@ -66,11 +71,19 @@ func newGauge(b bucket.Bucket, c Conditions, first func(time.Duration) int64) *g
 // atStake returns how much of the link's time may be on its way. That must be well over the time of any answer, or a
 // host that is far away or busy would be taken for a narrow link.
 func (g *gauge) atStake() time.Duration {
-	stake := max(usualStake, 3*g.conditions.Latency())
-	if g.isUplink {
-		return max(stake, g.conditions.WriteLatency()*3/2)
+	if !g.isUplink {
+		return max(usualStake, 3*g.conditions.Latency())
 	}
-	return stake
+	// An upload that is cut keeps nothing, so it risks only a share of the time for which the link has held.
+	stake := min(max(g.sinceDrop()/8, leastStake), usualStake)
+	return max(stake, 3*g.conditions.Latency(), g.conditions.WriteLatency()*3/2)
+}
+
+func (g *gauge) sinceDrop() time.Duration {
+	if at := g.droppedAt.Load(); at != nil {
+		return time.Since(*at)
+	}
+	return math.MaxInt64
 }
 
 // window returns how many bytes may be on their way. The lock must be held.
@@ -195,9 +208,11 @@ func (g *gauge) land(f flight, how ending) {
 	defer g.mu.Unlock()
 	windowFor := func(shared int64) int64 { return int64(float64(shared) * atStake.Seconds() / took.Seconds()) }
 	switch {
-	case how == overdue:
+	case how == overdue && took <= g.sinceDrop(): // one that is older fell to the drop that is known
+		now := time.Now()
+		g.droppedAt.Store(&now)
 		g.measured = leastPart
-	case how == unmeasured || g.wasThrottled(f):
+	case how != crossed || g.wasThrottled(f):
 	case took < atStake:
 		g.measured = max(g.window(), windowFor(f.shared))
 	case g.isUplink && g.conditions.WriteLatency() == 0 && f.size <= leastPart:
