@@ -62,6 +62,8 @@ type gauge struct {
 	mu sync.Mutex
 	// measured is the window, or 0 while nothing has crossed. parts and bytes are on their way.
 	measured, parts, bytes int64
+	// shown is the widest window that a part's own speed has borne out. Unlike measured, it owes nothing to the first guess.
+	shown int64
 }
 
 func newGauge(b bucket.Bucket, c Conditions, first func(time.Duration) int64) *gauge {
@@ -101,6 +103,17 @@ func (g *gauge) estimate() int64 {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.window()
+}
+
+// surely is estimate without the first guess, which is far too high for a link that is narrow but near.
+func (g *gauge) surely() int64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	window := g.window()
+	if window == unbounded {
+		return window
+	}
+	return min(window, max(g.shown, partsAtOnce*leastPart))
 }
 
 // distrust starts small in place of the first guess, since an earlier command was cut short on this link.
@@ -207,6 +220,9 @@ func (g *gauge) land(f flight, how ending) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	windowFor := func(shared int64) int64 { return int64(float64(shared) * atStake.Seconds() / took.Seconds()) }
+	if how == crossed {
+		g.shown = max(g.shown, windowFor(f.shared))
+	}
 	switch {
 	case how == overdue && took <= g.sinceDrop(): // one that is older fell to the drop that is known
 		now := time.Now()

@@ -66,11 +66,11 @@ func (l *Link) MayCut(size int64) bool {
 	return size > leastPart || l.up.largest > 0 && size > l.up.largest
 }
 
-// WholeSize returns how many bytes go up in a few seconds. A file that is never cut should be no larger.
-func (l *Link) WholeSize() int64 { return l.up.estimate() }
+// WholeSize returns how many bytes surely go up in a few seconds. A file that is never cut should be no larger.
+func (l *Link) WholeSize() int64 { return l.up.surely() }
 
 // MayCarryWhole reports whether an upload that is never cut is worth a try.
-func (l *Link) MayCarryWhole(size int64) bool { return size/4 <= l.WholeSize() }
+func (l *Link) MayCarryWhole(size int64) bool { return size/4 <= l.up.estimate() }
 
 // TryWhole stores a file that is never cut, and that nothing needs. It reports false if it has given up, since the link
 // is too slow. The file may then arrive all the same.

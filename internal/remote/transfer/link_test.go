@@ -149,3 +149,16 @@ func TestAFileThatIsNeverCutIsGivenUpOnALinkThatOnlySeemedWide(t *testing.T) {
 		})
 	}
 }
+
+func TestAFileThatIsNeverCutIsSizedByWhatHasCrossed(t *testing.T) {
+	for _, rate := range []int64{12_500, 250_000} {
+		synctest.Test(t, func(t *testing.T) {
+			link := linkTo(narrow{bucket.NewMemory(), int(rate), make(chan struct{}, 1)}, 20*time.Millisecond)
+			first := link.WholeSize()
+			must.Do(link.Put(t.Context(), Absent("f"), noise(5000), func(int64) {}))
+			if next := link.WholeSize(); max(first, next) > 4*rate || next < 2*rate {
+				t.Errorf("at %d bytes a second it may have %d bytes at first, and then %d", rate, first, next)
+			}
+		})
+	}
+}
