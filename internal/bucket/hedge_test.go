@@ -48,6 +48,22 @@ func TestStalledRequestIsHedged(t *testing.T) {
 	})
 }
 
+func TestHedgesThatFallIntoTheSameDropAreSoonFollowed(t *testing.T) {
+	for silence := time.Second; silence < time.Minute; silence += 2 * time.Second {
+		onLink(t, edge, func(t *testing.T, h *simHost, b bucket.Bucket) {
+			small := warm(t, h, b)
+			h.always(blackHole)
+			time.AfterFunc(silence, func() { h.always(fine) })
+			took := timed(func() {
+				inParallel(4, 4, func(int) { fetch(t, b, "small", bucket.GetOptions{Length: 100}, small[:100]) })
+			})
+			if took > 2*silence+6*time.Second {
+				t.Errorf("a silence of %v cost %v", silence, took)
+			}
+		})
+	}
+}
+
 func TestStallIsNoticedBesideOtherTraffic(t *testing.T) {
 	onLink(t, field, func(t *testing.T, h *simHost, b bucket.Bucket) {
 		small := warm(t, h, b)

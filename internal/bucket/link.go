@@ -14,6 +14,8 @@ const (
 	leastLatency  = 50 * time.Millisecond  // a nearer host says nothing about bandwidth
 	// A longer time to the first byte counts as this. It may include a sleep of the laptop, and all patience follows from it.
 	mostLatency = 5 * time.Second
+	// Over this round trip, a new connection takes seconds. A spare request then costs far less than the wait for one.
+	farTrip = 600 * time.Millisecond
 
 	// TCP starts with about this much in flight, so nearly any link carries it
 	// in a round trip. It stands in for a rate that hasn't been measured.
@@ -99,7 +101,7 @@ func (l *link) begin(s attemptState, detour int) *Trace {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if s.hedge {
-		if l.hedges >= 4+l.flying/16 {
+		if l.hedges >= l.mostHedges() {
 			return nil
 		}
 		l.hedges++
@@ -120,6 +122,14 @@ func (l *link) begin(s attemptState, detour int) *Trace {
 		l.uploads[&t.state] = true
 	}
 	return t
+}
+
+func (l *link) mostHedges() int {
+	most := 4 + l.flying/16
+	if l.isFar() { // the earlier hedges of each call may have fallen into the same drop
+		return (mostFarRivals - 1) * most
+	}
+	return most
 }
 
 // end records that an attempt is over. A back end that doesn't trace is first
@@ -230,6 +240,16 @@ func (l *link) trip() time.Duration {
 	return firstPatience / 2
 }
 
+// leastTrip is the quickest answer. The first ones may hide the set-up of their connection, since a proxy accepts at once.
+func (l *link) leastTrip() time.Duration {
+	if l.read.mean == 0 && l.cold.mean > 0 {
+		return min(l.quickest.answer, l.cold.mean/3)
+	}
+	return l.quickest.answer
+}
+
+func (l *link) isFar() bool { return l.leastTrip() > farTrip }
+
 func (l *link) recentBytes(now time.Time) float64 {
 	return l.recent * math.Exp(-now.Sub(l.recentAt).Seconds()/l.trip().Seconds())
 }
@@ -245,7 +265,7 @@ func (l *link) patience(s *attemptState) time.Duration {
 	}
 	switch {
 	case s.answered && !s.write && !s.list: // the host has begun, and another attempt would go on from there
-		d = l.quickest.answer
+		d = l.leastTrip()
 	case s.cold && !s.answered && l.cold.mean == 0:
 		d *= 3
 	case s.cold && !s.answered, d == 0:
@@ -255,6 +275,22 @@ func (l *link) patience(s *attemptState) time.Duration {
 		return firstPatience
 	}
 	return max(d, leastPatience)
+}
+
+// farHedgeAfter bounds the wait before a small request to a far host is hedged. When several calls are silent, the link has
+// dropped, and their hedges may have left before it was back. The next ones then don't wait for those to connect.
+func (l *link) farHedgeAfter(s *attemptState) time.Duration {
+	wait := 2 * l.leastTrip()
+	if s.hedge && l.hedges > 1 {
+		return wait
+	}
+	if l.read.mean > 0 {
+		wait = l.patience(&attemptState{write: s.write, list: s.list})
+	}
+	if s.cold {
+		wait = max(wait, l.cold.mean+l.leastTrip())
+	}
+	return wait + l.sendTime(s, true)
 }
 
 // sendTime is how long the attempt's request may take to go up. Small uploads
@@ -308,6 +344,9 @@ func (l *link) overdue(t *Trace, scale int, floor, most time.Duration) time.Dura
 	if !s.answered {
 		allowed += l.sendTime(s, floor == 0) * time.Duration(max(scale/stallScale, 1))
 	}
+	if floor == 0 && l.isFar() && s.upload < bytesPerTrip {
+		allowed = min(allowed, l.farHedgeAfter(s)*time.Duration(max(scale-1, 1)))
+	}
 	if left := s.heard.Add(allowed).Sub(now); left > 0 {
 		return min(left, patience) // look again, since the estimates may fall
 	}
@@ -321,6 +360,12 @@ func (l *link) hasAnswer(t *Trace) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return t.state.answered
+}
+
+func (l *link) leadsFar() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.isFar()
 }
 
 func (l *link) wasReached() bool {

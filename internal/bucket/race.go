@@ -17,6 +17,8 @@ const (
 	leastListStall = 10 * time.Second
 	// At most this many attempts at one call are out at once.
 	mostRivals = 3
+	// A small request to a far host is hedged sooner, so it needs more attempts to outlast as long a drop.
+	mostFarRivals = 6
 )
 
 // A call is one request, which may be attempted many times.
@@ -63,7 +65,7 @@ func (c call[T]) run(ctx context.Context, r *retrier, p plan) (T, error) {
 	if r.opt.Local {
 		return c.do(ctx)
 	}
-	rc := &race[T]{call: c, plan: p, link: &r.link, ended: make(chan *attempt[T], mostRivals)}
+	rc := &race[T]{call: c, plan: p, link: &r.link, ended: make(chan *attempt[T], mostFarRivals)}
 	defer rc.cancelAllBut(nil)
 	rc.start(ctx)
 	timer := time.NewTimer(rc.watch(ctx))
@@ -145,7 +147,7 @@ func (rc *race[T]) watch(ctx context.Context) time.Duration {
 func (rc *race[T]) hedgeIfDue(ctx context.Context, next time.Duration) time.Duration {
 	last := rc.live[len(rc.live)-1]
 	refused := rc.together && len(rc.live) < rc.started
-	if !rc.hedge || refused || last.abandoned || rc.started == mostRivals {
+	if !rc.hedge || refused || last.abandoned || rc.started >= rc.mostRivals() {
 		return next
 	}
 	wait := rc.link.overdue(last.trace, rc.started, 0, 0)
@@ -156,6 +158,13 @@ func (rc *race[T]) hedgeIfDue(ctx context.Context, next time.Duration) time.Dura
 		wait = leastPatience / 2
 	}
 	return min(next, wait)
+}
+
+func (rc *race[T]) mostRivals() int {
+	if !rc.together && rc.upload < bytesPerTrip && rc.link.leadsFar() {
+		return mostFarRivals
+	}
+	return mostRivals
 }
 
 func (rc *race[T]) cancelAllBut(keep *attempt[T]) {

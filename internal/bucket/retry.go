@@ -91,7 +91,8 @@ type tries struct {
 	since            time.Time
 	failures, stalls int
 	sent             bool // some attempt may have reached the host
-	// pressing is set for a read that somebody waits for, if its last attempt was throttled.
+	// pressing is set for a read that somebody waits for, if its last attempt was throttled. On a far link it is set
+	// after any other failure, since seconds will go on connecting once the link is back.
 	pressing bool
 }
 
@@ -143,7 +144,10 @@ func repeat[T any](ctx context.Context, r *retrier, c call[T], progress func(T) 
 			return value, err
 		}
 		r.noteFailure(ctx, &t, err, sentAt)
-		t.pressing = !c.write && !canWait(ctx) && errors.Is(err, ErrThrottled)
+		t.pressing = r.link.leadsFar()
+		if errors.Is(err, ErrThrottled) {
+			t.pressing = !c.write && !canWait(ctx)
+		}
 		if progress != nil && progress(value) && ctx.Err() == nil {
 			t = tries{since: time.Now(), sent: true}
 			continue
@@ -246,8 +250,9 @@ func (r *retrier) Get(ctx context.Context, name string, opt GetOptions) (Object,
 	got, err := repeat(ctx, r, call[Object]{what: "fetch " + name, do: func(ctx context.Context) (Object, error) {
 		return r.resume(ctx, name, opt, *kept.Load())
 	}}, func(part Object) bool {
-		// A small file that is polled has probably changed again, so the first time its start is not worth keeping.
-		isStale := opt.IfNot != "" && part.Size <= bytesPerTrip && furthest == 0
+		// A small file that is polled, or whose size the caller doesn't know, may well have changed again. So the first time
+		// its start is not worth keeping.
+		isStale := (opt.IfNot != "" || opt.Length > part.Size) && part.Size <= bytesPerTrip && furthest == 0
 		if part.Version != "" && !isStale {
 			kept.Store(&part)
 		}

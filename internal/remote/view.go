@@ -67,10 +67,16 @@ func (client *Client) getManifestTwice(ctx context.Context, unless bucket.Versio
 	one, other := async.Start(get), async.Start(get)
 	select {
 	case <-one.Ended():
-		return one.Wait()
 	case <-other.Ended():
-		return other.Wait()
+		one, other = other, one
 	}
+	if bucket.Latency(client.Bucket) > format.PoorLink { // the next two requests should find both connections free
+		select {
+		case <-other.Ended():
+		case <-time.After(format.PoorLink / 2):
+		}
+	}
+	return one.Wait()
 }
 
 type manifestGetter func(ctx context.Context, unless bucket.Version) (bucket.Object, error)
