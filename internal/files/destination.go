@@ -68,12 +68,12 @@ func (e *exporter) fillWhole(ctx context.Context, path string) (err error) {
 	if !e.isLogged() {
 		return e.whole.Write(ctx, path)
 	}
-	header := linked.Header{Branch: e.branch, Commit: e.record.Commit}
+	header := linked.Header{Branch: e.branch}
 	if header.Options, err = (LinkLayout{Format: e.format, Points: e.Points, IsExport: true}).For(""); err != nil {
 		return err
 	}
 	describe := func(context.Context, linked.Header, table.Snapshot) (sqlitefile.Whole, error) { return *e.whole, nil }
-	if err := linked.Create(ctx, path, &header, e.data, describe); err != nil {
+	if err := linked.Create(ctx, path, &header, e.commit, e.data, describe); err != nil {
 		return err
 	}
 	return linked.SumPages(ctx, path, e.data)

@@ -86,6 +86,7 @@ type exporter struct {
 	repo   *repo.Repo
 	format Format
 	branch string
+	commit *history.Commit
 	// version is what is exported. data has all its tables, if build finds that they are needed.
 	version *history.Version
 	data    table.Snapshot
@@ -176,6 +177,7 @@ func (e *exporter) begin(ctx context.Context, name string) error {
 		e.record.Author = who.Author
 	}
 	e.branch = w.Branch
+	e.commit = commit
 	e.record.Path = origin.FullPath(e.Name)
 	e.record.Guarded = !e.Verbatim
 	return nil

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"fmt"
 	"slices"
 
 	"tabletrail/internal/data/table"
@@ -75,4 +76,9 @@ func (i Intake) mayPrecede(other Intake) bool {
 		return true
 	}
 	return !i.Unlogged.IsZero() && (other.IsRewritten || !i.IsRewritten)
+}
+
+// Secret returns a key for one purpose. It takes the commit itself to work that out, and not just its hash.
+func (c *Commit) Secret(purpose string) chunk.Hash {
+	return chunk.Sum(fmt.Appendf(nil, "%q %x %d %s", purpose, c.nonce, c.Time.Unix(), c.Parents))
 }

@@ -12,10 +12,12 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/sqlitefile"
 	"tabletrail/internal/query/lite"
+	"tabletrail/internal/storage/chunk"
 )
 
 // patience is how long another program's lock is waited for.
@@ -28,7 +30,11 @@ type File struct {
 	Only table.ID
 	// Attach, if it is set, reads what was written in a FILE column of one of the base's tables, such as a path.
 	Attach func(base table.Table, cell value.Value) (value.Value, error)
+	// IsTouched says that another program has written to the file since its last refresh.
+	IsTouched bool
 
+	// salt is that of the spots, once the file has been read.
+	salt    chunk.Hash
 	conn    *sqlite3.Conn
 	objects objects
 	// bytes, if they are set, have all that conn reads.
@@ -86,11 +92,23 @@ func (f *File) Distrust() {
 	}
 }
 
+// mayHideEdits reports whether a table of so many rows is to be compared, since a program may have switched the triggers off.
+// A large one takes too long for that, unless nothing in the log explains why the file was written.
+func (f *File) mayHideEdits(rows int64) (bool, error) {
+	const mostRows = 100_000
+	if !f.IsTouched || rows <= mostRows {
+		return f.IsTouched, nil
+	}
+	isEdited, err := f.mayBeEdited()
+	return !isEdited, err
+}
+
 // Create fills the file at path, which is empty or missing, with the part of some tables that a header names. Of that, the
-// caller sets Branch, Commit, Part and Options. After an error the file is of no use.
-func Create(ctx context.Context, path string, h *Header, data table.Snapshot, describe Describer) error {
+// caller sets Branch, Part and Options. After an error the file is of no use.
+func Create(ctx context.Context, path string, h *Header, base *history.Commit, data table.Snapshot, describe Describer) error {
 	h.Link, h.Data = rand.Text(), data.Hash()
 	h.First = data.Catalog.Hash()
+	h.vouch(base, chunk.Sum([]byte(rand.Text())))
 	data, err := h.Part.Cut(ctx, data)
 	if err != nil {
 		return err

@@ -3,12 +3,14 @@ package linked
 import (
 	"context"
 	"crypto/rand"
+	"crypto/subtle"
 	"encoding/json"
 	"errors"
 	"fmt"
 
 	"github.com/ncruces/go-sqlite3"
 
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/part"
@@ -37,6 +39,10 @@ type Header struct {
 	Part   part.Spec  `json:"part,omitzero"`
 	// Check shows whether the base or the part has been edited. The rows that the file never had would then seem deleted.
 	Check chunk.Hash `json:"check"`
+	// Salt hides that of the spots, which would otherwise give away the keys of rows that have left a part.
+	Salt chunk.Hash `json:"salt"`
+	// IsLittered says that another program has written to the file, and may have left old text in its unused bytes.
+	IsLittered bool `json:"is_littered,omitempty"`
 	// Options are for the Describer. Any names in them are those of the First catalog.
 	First   chunk.Hash      `json:"first"`
 	Options json.RawMessage `json:"options,omitempty"`
@@ -67,14 +73,36 @@ func readHeader(conn *sqlite3.Conn, objects objects) (h Header, err error) {
 		return h, errors.New("a later release of tabletrail made it: upgrade this one")
 	case err != nil || h.Generation == "" || h.Tables == nil:
 		return h, fmt.Errorf("its table %s is damaged", headerTable)
-	case h.Check != h.check():
-		return h, fmt.Errorf("its table %s has been edited, so nothing says which rows the file began with: put that back as it was", headerTable)
 	}
 	return h, nil
 }
 
-func (h *Header) check() chunk.Hash {
-	return chunk.Sum(fmt.Appendf(nil, "%s %s %s %q %q %q", h.Link, h.Commit, h.Data, h.Part.Only, h.Part.With, h.Part.Without))
+// A file names its base, but whoever has only the file lacks that commit. So the commit is the key of Check and of Salt.
+
+func (h *Header) check(base *history.Commit) chunk.Hash {
+	return base.Secret(fmt.Sprintf("%s %s %s %q %q %q", h.Link, h.Salt, h.Data, h.Part.Only, h.Part.With, h.Part.Without))
+}
+
+// mask hides a salt, or shows one that is hidden.
+func (h *Header) mask(base *history.Commit, salt chunk.Hash) chunk.Hash {
+	key := base.Secret(h.Link)
+	subtle.XORBytes(salt[:], salt[:], key[:])
+	return salt
+}
+
+// vouch gives the header its base, once its Data and Part are set.
+func (h *Header) vouch(base *history.Commit, salt chunk.Hash) {
+	h.Commit = base.Hash
+	h.Salt = h.mask(base, salt)
+	h.Check = h.check(base)
+}
+
+// verify returns the salt that vouch was given.
+func (h *Header) verify(base *history.Commit) (salt chunk.Hash, err error) {
+	if h.Check != h.check(base) {
+		return salt, fmt.Errorf("its table %s has been edited, so nothing says which rows the file began with: put that back as it was", headerTable)
+	}
+	return h.mask(base, h.Salt), nil
 }
 
 // seal ends the writing of a file whose log is empty. It begins a generation, and lets the triggers record.
@@ -107,7 +135,6 @@ func highestIDs(conn *sqlite3.Conn) (map[string]int64, error) {
 }
 
 func (h *Header) write(conn *sqlite3.Conn) error {
-	h.Check = h.check()
 	text, err := json.Marshal(h)
 	if err != nil {
 		return err

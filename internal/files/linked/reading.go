@@ -33,7 +33,7 @@ type reading struct {
 // read takes for taken in what the head's history records, and what some facts do.
 func (f *File) read(ctx context.Context, w *repo.Work, facts history.Fields) (*reading, error) {
 	r := &reading{}
-	written, err := r.findBase(ctx, w.Repo, f.Header)
+	written, err := r.findBase(ctx, w.Repo, f)
 	if err != nil {
 		return nil, err
 	}
@@ -97,24 +97,27 @@ func (r *reading) holdBackChildren() error {
 	return nil
 }
 
-// findBase sets commit and base, and returns just the tables that the file was given.
-func (r *reading) findBase(ctx context.Context, db *repo.Repo, h Header) (written table.Snapshot, err error) {
-	if !db.Store.Has(h.Commit) {
-		return written, fmt.Errorf("it shows the commit %s, which this laptop lacks: sync the laptop that it came from, and then this one", h.Commit.Short())
+// findBase sets commit, base and the file's salt, and returns just the tables that the file was given.
+func (r *reading) findBase(ctx context.Context, db *repo.Repo, f *File) (written table.Snapshot, err error) {
+	if !db.Store.Has(f.Commit) {
+		return written, fmt.Errorf("it shows the commit %s, which this laptop lacks: sync the laptop that it came from, and then this one", f.Commit.Short())
 	}
-	if r.commit, err = db.Graph.Load(h.Commit); err != nil {
+	if r.commit, err = db.Graph.Load(f.Commit); err != nil {
 		return written, err
 	}
-	if r.base, err = db.Graph.Snapshot(ctx, r.commit); err == nil && r.base.Hash() != h.Data {
-		if !db.Store.Has(h.Data) {
+	if f.salt, err = f.verify(r.commit); err != nil {
+		return written, err
+	}
+	if r.base, err = db.Graph.Snapshot(ctx, r.commit); err == nil && r.base.Hash() != f.Data {
+		if !db.Store.Has(f.Data) {
 			return written, errUncommitted
 		}
-		r.base, err = db.Env.Load(h.Data)
+		r.base, err = db.Env.Load(f.Data)
 	}
 	if err != nil {
 		return written, err
 	}
-	if written, err = h.Part.Cut(ctx, r.base); err != nil || h.Part.IsWhole() {
+	if written, err = f.Part.Cut(ctx, r.base); err != nil || f.Part.IsWhole() {
 		return written, err
 	}
 	r.edge = part.EdgeOf(r.base, written)

@@ -44,9 +44,11 @@ type refresher struct {
 	RefreshOptions
 	Refreshed
 	describe Describer
-	// next is the header that the file is to have, and target its tables.
-	next   Header
-	target table.Snapshot
+	// next is the header that the file is to have, and target its part of the survey's tables.
+	next           Header
+	target, survey table.Snapshot
+	// mustWipe says that the file's unused bytes may have a row which has left the part.
+	mustWipe bool
 }
 
 // Refresh makes the file show the head of the current branch, all or nothing. The error may wrap ErrEdited or ErrLocked.
@@ -68,6 +70,7 @@ func (f *File) Refresh(ctx context.Context, db *repo.Repo, describe Describer, o
 	}
 	f.Header = r.next
 	r.Wrote = true
+	r.wipe()
 	// A GIS reads without locks, and may have cached pages of the half-written file. Another change makes it drop them.
 	_ = f.conn.Exec("UPDATE " + headerTable + " SET nudges = nudges + 1") // whoever has a lock by now sees the change anyway
 	return r.Refreshed, nil
@@ -95,6 +98,9 @@ func (r *refresher) plan(ctx context.Context, db *repo.Repo) (isDue bool, err er
 	if r.next.Part, err = r.Part.Follow(db.Env, r.base.Catalog, w.Data.Catalog); err != nil {
 		return false, err
 	}
+	r.next.vouch(w.Head, r.salt)
+	r.next.IsLittered = r.IsLittered || r.IsTouched
+	r.survey = w.Data
 	if r.target, err = r.next.Part.Cut(ctx, w.Data); err != nil || r.Discard {
 		return true, err
 	}
@@ -104,7 +110,7 @@ func (r *refresher) plan(ctx context.Context, db *repo.Repo) (isDue bool, err er
 
 // isIdle reports whether nothing has happened to the file or to the branch.
 func (r *refresher) isIdle(head table.Snapshot) (isIdle bool, err error) {
-	if r.Commit != r.next.Commit || r.Data != r.next.Data || r.Branch != r.next.Branch || r.Reloaded || !r.objects.hasLog() {
+	if r.Commit != r.next.Commit || r.Data != r.next.Data || r.Branch != r.next.Branch || r.Reloaded || r.IsTouched || !r.objects.hasLog() {
 		return false, nil
 	}
 	for _, t := range Tables(head) {
@@ -259,7 +265,7 @@ func (r *refresher) do(ctx context.Context, whole sqlitefile.Whole, jobs []job) 
 			err = r.rebuild(ctx, whole, j)
 		}
 		if err == nil && j.changes != nil {
-			err = r.noteReplaced(ctx, j)
+			err = errors.Join(r.noteReplaced(ctx, j), r.noteLeavers(j))
 		}
 		if err != nil {
 			return err
@@ -285,7 +291,7 @@ func (r *refresher) prepare(ctx context.Context, whole sqlitefile.Whole, j job) 
 }
 
 func (r *refresher) noteReplaced(ctx context.Context, j job) error {
-	spots, err := spotsOf(ctx, j.to.Layout, j.changes)
+	spots, err := spotsOf(ctx, r.salt, j.to.Layout, j.changes)
 	if err == nil && j.from.ID != j.to.ID {
 		err = sqlitefile.Run(r.conn, "UPDATE "+replacedTable+" SET tbl = ? WHERE tbl = ?", value.Text(string(j.to.ID)), value.Text(string(j.from.ID)))
 	}

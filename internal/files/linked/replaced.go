@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/fnv"
 	"maps"
 	"slices"
 
@@ -17,6 +16,7 @@ import (
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/sqlitefile"
+	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
 )
 
@@ -39,11 +39,10 @@ const (
 	keyFilled = "filled" // a row came to this key
 )
 
-func spotOf[K ~string | ~[]byte](key K, what table.ID) spot {
-	sum := fnv.New64a()
-	sum.Write([]byte(what))
-	sum.Write([]byte(key))
-	return spot(sum.Sum64())
+func spotOf[K ~string | ~[]byte](salt chunk.Hash, key K, what table.ID) spot {
+	salted := append(make([]byte, 0, 128), salt[:16]...)
+	sum := chunk.Sum(append(append(salted, what...), key...))
+	return spot(binary.LittleEndian.Uint64(sum[:]))
 }
 
 // A comparer finds the columns in which two versions of a row differ.
@@ -73,7 +72,7 @@ func (c *comparer) changed(change table.RowChange) (_ []int, err error) {
 }
 
 // spotsOf returns those that some changes replace.
-func spotsOf(ctx context.Context, l *table.Layout, changes tree.Changes) (spots []spot, err error) {
+func spotsOf(ctx context.Context, salt chunk.Hash, l *table.Layout, changes tree.Changes) (spots []spot, err error) {
 	comparer := newComparer(l)
 	for c, err := range table.DiffByID(changes) {
 		columns, readErr := comparer.changed(c)
@@ -83,16 +82,16 @@ func spotsOf(ctx context.Context, l *table.Layout, changes tree.Changes) (spots 
 		first := c.ID().First
 		switch {
 		case c.New == nil:
-			spots = append(spots, spotOf(c.OldKey, keyFreed))
+			spots = append(spots, spotOf(salt, c.OldKey, keyFreed))
 			continue
 		case c.Old == nil:
-			spots = append(spots, spotOf(first, rowCame))
+			spots = append(spots, spotOf(salt, first, rowCame))
 			continue
 		case c.Moved():
-			spots = append(spots, spotOf(c.OldKey, keyFreed), spotOf(c.NewKey, keyFilled))
+			spots = append(spots, spotOf(salt, c.OldKey, keyFreed), spotOf(salt, c.NewKey, keyFilled))
 		}
 		for _, i := range columns {
-			spots = append(spots, spotOf(first, l.Columns[i].ID))
+			spots = append(spots, spotOf(salt, first, l.Columns[i].ID))
 		}
 	}
 	return spots, nil
@@ -162,7 +161,7 @@ func (f *File) recall(id table.ID) (map[int64][]spot, error) {
 
 // forgetEdited drops the spots that the file has itself written since. Whoever did that has been asked.
 func (s *sheet) forgetEdited(ctx context.Context) error {
-	edited, err := spotsOf(ctx, s.Layout, tree.Diff(s.Rows, s.held))
+	edited, err := spotsOf(ctx, s.file.salt, s.Layout, tree.Diff(s.Rows, s.held))
 	if len(edited) == 0 {
 		return err
 	}
@@ -170,7 +169,7 @@ func (s *sheet) forgetEdited(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		edited = append(edited, spotOf(c.Key, keyFreed))
+		edited = append(edited, spotOf(s.file.salt, c.Key, keyFreed))
 	}
 	slices.Sort(edited)
 	all, err := s.file.recall(s.ID)
@@ -199,8 +198,8 @@ func (set spotSet) has(s spot) bool {
 }
 
 // hasPassed reports whether a key has gone from one row to another.
-func (set spotSet) hasPassed(key []byte) bool {
-	return set.has(spotOf(key, keyFreed)) && (set.has(spotOf(key, keyFilled)) || set.has(spotOf(key, rowCame)))
+func (set spotSet) hasPassed(salt chunk.Hash, key []byte) bool {
+	return set.has(spotOf(salt, key, keyFreed)) && (set.has(spotOf(salt, key, keyFilled)) || set.has(spotOf(salt, key, rowCame)))
 }
 
 // A doubter finds the edits that may have been made on what a refresh has replaced.
@@ -252,13 +251,13 @@ func (d doubter) mark(ctx context.Context, s *sheet, marker *bases.Marker) error
 func (d doubter) doubted(s *sheet, c table.RowChange, columns []int) []int {
 	spots, first := d.spots[s.ID], c.ID().First
 	switch {
-	case c.Old == nil && spots.has(spotOf(c.NewKey, keyFreed)),
-		c.Old != nil && spots.hasPassed(c.OldKey),
-		c.New == nil && spots.has(spotOf(first, rowCame)),
+	case c.Old == nil && spots.has(spotOf(s.file.salt, c.NewKey, keyFreed)),
+		c.Old != nil && spots.hasPassed(s.file.salt, c.OldKey),
+		c.New == nil && spots.has(spotOf(s.file.salt, first, rowCame)),
 		d.namesPassedKey(s, c, columns):
 		return []int{-1}
 	}
-	return slices.DeleteFunc(columns, func(i int) bool { return !spots.has(spotOf(first, s.Columns[i].ID)) })
+	return slices.DeleteFunc(columns, func(i int) bool { return !spots.has(spotOf(s.file.salt, first, s.Columns[i].ID)) })
 }
 
 // namesPassedKey reports whether a change puts a row under a parent whose key was another's.
@@ -269,7 +268,7 @@ func (d doubter) namesPassedKey(s *sheet, c table.RowChange, columns []int) bool
 		}
 		row, _ := rowops.Decode(s.Layout, c.NewKey, c.New) // which this program has just encoded
 		isToKey := !slices.ContainsFunc(link.Target.KeyColumns, func(i int) bool { return !slices.Contains(link.TargetColumns, i) })
-		return row != nil && isToKey && d.spots[link.Target.ID].hasPassed(rowops.ParentKey(link, pick(row, link.ChildColumns)))
+		return row != nil && isToKey && d.spots[link.Target.ID].hasPassed(s.file.salt, rowops.ParentKey(link, pick(row, link.ChildColumns)))
 	})
 }
 

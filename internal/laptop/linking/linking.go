@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 
@@ -53,6 +54,18 @@ type link struct {
 	Generation string `json:"generation"`
 	// Folder is where the database was, if the file is outside it. A copy of the database must leave that file alone.
 	Folder string `json:"folder,omitempty"`
+	// Stamp is the file's, as the last refresh left it.
+	Stamp string `json:"stamp,omitempty"`
+}
+
+// stampOf returns a text that changes whenever a file, or the log beside it, is written.
+func stampOf(path string) (stamp string) {
+	for _, name := range []string{path, path + "-wal"} {
+		if info, err := os.Stat(name); err == nil && info.Size() > 0 {
+			stamp += fmt.Sprintln(info.Size(), info.ModTime().UnixNano())
+		}
+	}
+	return stamp
 }
 
 func (ls Links) folderFor(path string) string {
@@ -97,7 +110,7 @@ func (ls Links) recall(path string) (known link, isLinked bool, err error) {
 
 func (ls Links) remember(path string, h linked.Header) error {
 	return ls.Repo.ChangeMetadata(func(notes *repo.Metadata) error {
-		return notes.Remember(ls.recordName(path), link{h.Link, h.Generation, ls.folderFor(path)}, h.Commit, h.Data)
+		return notes.Remember(ls.recordName(path), link{h.Link, h.Generation, ls.folderFor(path), stampOf(path)}, h.Commit, h.Data)
 	})
 }
 
@@ -124,6 +137,7 @@ func (ls Links) with(ctx context.Context, path string, use func(*linked.File) er
 		if f.Generation != known.Generation {
 			f.Distrust()
 		}
+		f.IsTouched = f.Generation != known.Generation || stampOf(path) != known.Stamp
 		return use(f)
 	})
 }

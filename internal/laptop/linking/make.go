@@ -48,7 +48,7 @@ func (ls Links) create(ctx context.Context, path string, o Options) (report Repo
 	if err = cmp.Or(err, ls.Repo.Writable()); err != nil {
 		return report, err
 	}
-	report = Report{Path: path, IsCurrent: true, Header: linked.Header{Branch: w.Branch, Commit: w.Head.Hash, Part: o.Part}}
+	report = Report{Path: path, IsCurrent: true, Header: linked.Header{Branch: w.Branch, Part: o.Part}}
 	if report.Options, err = o.For(path); err != nil {
 		return report, err
 	}
@@ -64,7 +64,7 @@ func (ls Links) create(ctx context.Context, path string, o Options) (report Repo
 		notes = append(notes, setting.Messagef("the file shows the last commit, and gets the other changes once they are committed"))
 	}
 	describe := files.DescribeLinks(ls.Repo, ls.RunAt, func(m setting.Message) { notes = append(notes, m) })
-	if err := writeNew(path, func(draft string) error { return linked.Create(ctx, draft, &report.Header, data, describe) }); err != nil {
+	if err := writeNew(path, func(draft string) error { return linked.Create(ctx, draft, &report.Header, w.Head, data, describe) }); err != nil {
 		return report, err
 	}
 	report.Notes = o.Spell.Texts(notes)

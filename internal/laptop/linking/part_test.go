@@ -52,6 +52,31 @@ func TestAPartHasNoTraceOfTheRest(t *testing.T) {
 	})
 }
 
+func TestWhatAnotherProgramLeftOfARowGoesWithIt(t *testing.T) {
+	inBothParts(t, func(o *office) {
+		o.edit(`PRAGMA secure_delete = OFF; CREATE TABLE scratch AS SELECT replace(hex(zeroblob(20000)), '00', name) FROM sites; DROP TABLE scratch`)
+		o.share()
+		o.ben.Exec("UPDATE sites SET basin = 'Salt' WHERE id = 2")
+		o.share()
+		o.wantNoTrace("marsh")
+		o.edit("UPDATE sites SET id = 7 WHERE id = 1")
+		o.share()
+		o.want(o.ben, "site", "visits", "2, 3, 7")
+	})
+}
+
+func TestTwoPartsDoNotRememberARowThatLeftAlike(t *testing.T) {
+	inBothParts(t, func(o *office) {
+		other := o.path + ".sqlite"
+		must.Get(o.ana.DB.Link(o.Context(), other, tabletrail.LinkOptions{Only: []string{"sites WHERE basin = 'Gila'"}}))
+		o.ana.Commit("UPDATE sites SET basin = 'Salt' WHERE id = 2")
+		const spots = "SELECT hex(spots) FROM trail_replaced ORDER BY 1"
+		if ask(o.path, spots) == ask(other, spots) {
+			o.Fatal("the hashes depend on the key alone, so anybody can find that by trying")
+		}
+	})
+}
+
 func TestAPartComesBackTwice(t *testing.T) {
 	inBothParts(t, func(o *office) {
 		away := o.copyOf(o.path)

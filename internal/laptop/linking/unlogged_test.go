@@ -1,10 +1,13 @@
 package linking_test
 
 import (
+	"os"
 	"testing"
+	"time"
 
 	"github.com/ncruces/go-sqlite3"
 
+	"tabletrail"
 	"tabletrail/internal/base/must"
 )
 
@@ -13,6 +16,33 @@ func editUnseen(path, script string) {
 	defer conn.Close()
 	must.Get(conn.Config(sqlite3.DBCONFIG_ENABLE_TRIGGER, false))
 	must.Do(conn.Exec(script))
+}
+
+// editUnseenAfter dates the edit so long after the file's last write.
+func (o *office) editUnseenAfter(pause time.Duration, script string) {
+	written := must.Get(os.Stat(o.path)).ModTime()
+	editUnseen(o.path, script)
+	must.Do(os.Chtimes(o.path, time.Time{}, written.Add(pause)))
+}
+
+func TestEditsWithTriggersOffAreTakenIn(t *testing.T) {
+	inBoth(t, func(o *office) {
+		o.editUnseenAfter(time.Hour, "UPDATE visits SET depth = 7 WHERE site = 1")
+		o.share()
+		o.edit("UPDATE visits SET depth = 8 WHERE site = 2")
+		o.editUnseenAfter(time.Hour, "DELETE FROM visits WHERE site = 3; INSERT INTO visits (site, day, depth) VALUES (2, '2026-06-01', 9)")
+		o.share()
+		o.want(o.ben, "site, depth", "visits", "1 7.0, 2 8.0, 2 9.0")
+	})
+}
+
+func TestALargeTableIsComparedIfTheLogExplainsNoWrite(t *testing.T) {
+	t.Parallel()
+	o := newOffice(t, "survey.sqlite", tabletrail.LinkOptions{})
+	o.ana.Commit("CREATE TABLE large (id INTEGER PRIMARY KEY, n INTEGER); INSERT INTO large (id) SELECT value FROM generate_series(0, 100000)")
+	o.editUnseenAfter(time.Hour, "UPDATE large SET n = 7 WHERE id = 5")
+	o.ana.Commit("")
+	o.want(o.ana, "n", "large WHERE id = 5", "7")
 }
 
 func TestARewrittenTableIsCompared(t *testing.T) {
@@ -63,7 +93,7 @@ func TestARefreshOverwritesNoUnloggedEdit(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			inBoth(t, func(o *office) {
-				editUnseen(o.path, c.unseen)
+				o.editUnseenAfter(0, c.unseen)
 				o.ben.Exec(c.ben)
 				o.ben.Sync()
 				o.ana.Sync()
