@@ -45,21 +45,16 @@ An edit that is imported and put back within one commit is in no version of the 
 | That the table changed after the import | Any edit by hand would stop every later save. |
 | That its diff hides some edit | Chosen. The working set keeps the edits until the commit, which sends one bit. Another laptop then asks about any edit that the table lacks. |
 
-After `undo` or a change of schema the edits are not compared, and the bit is set.
-
 ## Two saves on two laptops
 
-Ana imports a save that made 111 into 666. Before they sync, Ben imports a later one that has 111 again. Her 666 stayed. I first called that the rule, since Ben's file is byte for byte an untouched export or a colleague's copy. But one laptop asks about those same two files, so the result depended on when people synced.
+Ana imports a save that made 111 into 666. Before they sync, Ben imports a later one that has 111 again. His file is byte for byte the untouched export. With further edits it is byte for byte a colleague's copy that edited other cells. So no rule can treat a later save and a second copy differently.
 
-Each import of an export now records its time, and the merge asks what one laptop would have: the base is unknown in all that the earlier import's commit wrote in that table.
-
-| option | |
+| option | result |
 | --- | --- |
-| Clash in both imports' edits | It needs no clock. But a later save that only adds would be held, and neither `--ours` nor `--theirs` would keep two copies' edits. |
-| Take the one that landed first for the earlier | The 666 stays unasked whenever Ben syncs first. |
-| Go by the laptops' clocks | Chosen. A wrong clock gives what one laptop gives for the files in the other order. |
+| Ask, as one laptop would | Built: [labels-later-save.patch](labels-later-save.patch). Each import recorded its time, and what the earlier one wrote clashed unless the later had it too. It caught every edit that was taken back. But one export that was mailed to two crews then always needed a curator, and an import without edits had to make a commit. |
+| Merge them as two branches of one base | Chosen. Two crews' edits of different cells are ordinary work, and must not clash. Ben's import changed nothing and said so, and Ana's 666 stays. |
 
-The price is that two people's copies of one export, imported on two laptops before they sync, need one answer. An import without edits must be recorded too. Leaving that uncommitted would stop the next plain `sync` or `pull`, so the import commits it, in a survey with a remote. My first version also marked a row that both sides had added, which made a tangle of one file imported twice.
+If Ben has synced first, his import asks. A linked file has a log that shows both steps, so there the edit clashes.
 
 ## Sources
 

@@ -39,7 +39,7 @@ A script reads 5, a refresh writes Ben's 7, and the script writes 6. The log is 
 
 So the file keeps a hash of each cell, row and key that a refresh replaced. An edit there has an unknown base, and the merge asks unless the sides agree. That covers a data frame which lacks a new row or still has a deleted one, and a child that is added under a key which has passed to another parent.
 
-The price is a needless question when somebody knowingly corrects a colleague's correction. It is asked once for a cell, and `--reloaded` clears the record. Edits of new rows and of other cells pass. The record at first lasted 30 days, to spare questions, but a data frame that was kept for longer then won unasked. Now it has no clock. It takes 8 bytes for each cell that was ever replaced and each key that came or went, and at most twice that before it is merged. A copy without edits drops it, since no program has read that, and a hash of a small key would tell a contractor which row had left.
+The price is a needless question when somebody knowingly corrects a colleague's correction. It is asked once for a cell, and `--reloaded` clears the record. Edits of new rows and of other cells pass. The record at first lasted 30 days, to spare questions, but a data frame that was kept for longer then won unasked. Now it has no clock. It takes 8 bytes for each cell that was ever replaced and each key that came or went, and at most twice that before it is merged. A copy without edits drops it, since no program has read that.
 
 ## Two saves of one file
 
@@ -54,7 +54,7 @@ Now an intake is committed even if it changes no cell. Only a log in which no ro
 | Clash if both are of one export | Separate copies on separate laptops are ordinary work. |
 | Clash if they share an entry, or one has unlogged edits that the other may have had | Chosen. The base is unknown in all that either commit wrote in that table. |
 
-So the later save's further edits are held too, as are those of two copies in which a program rewrote the same table. A file without a log still has the first fault, since a save that takes back its only edit equals an untouched copy.
+So the later save's further edits are held too, as are those of two copies in which a program rewrote the same table. A file without a log still has the first fault, since a save that takes back its only edit equals an untouched copy. So does [an export](labels.md#two-saves-on-two-laptops).
 
 ## References, with foreign keys off
 
@@ -74,7 +74,13 @@ pandas turns 9007199254740993 into 9007199254740992, and a person may type the s
 
 `strace` killed 28 syncs at chosen system calls, with 3,002 edits in the file and 6,000 rows to refresh, in both journal modes. Four died while the intake read the file, and 17 with a journal or a WAL left beside it. In some runs the file was then edited again. The next sync made every one right, in the file and on another laptop.
 
-Widening a part's condition in `trail_link` did make its import delete the rows that it had never had. The header now has a checksum of its base and its part. That stops a slip, but not a forger, since making a file leaves no commit that could vouch for it.
+Widening a part's condition in `trail_link` did make its import delete the rows that it had never had. The header now has a checksum of its base and its part. That stopped a slip, but not a forger, and I thought that nothing could vouch for a file. The base commit can: it has a random nonce, every laptop that can import the file has it, and the file has only its hash. So the checksum is keyed by that commit. The same key hides a salt for the hashes of replaced places.
+
+Other programs leave copies of rows in unused bytes. So a part that they have written to is vacuumed when a row leaves it. Doing that at each deletion would rewrite a dashboard's file all day.
+
+## Triggers that are switched off
+
+Such an edit has no entry, and stayed in the file unnoticed. Comparing every row at each commit takes 14 s for 10 million. So the laptop notes the file's size and time after each refresh. If they have changed, it compares each table of up to 100,000 rows, and a larger one if the log is empty. In a larger table, an unlogged edit beside logged ones is still found only by `import --all`, or when a refresh would overwrite it.
 
 ## Wrong guesses
 

@@ -22,10 +22,7 @@ func (im *importer) remember(ctx context.Context, d *draft) error {
 		err = im.recordImport(d, r)
 	}
 	if err == nil && d.edits() > 0 && im.base.record != nil {
-		err = im.keepEdits(ctx, d, r)
-	}
-	if err == nil && im.base.export != "" && im.base.record != nil {
-		err = im.recordSave(d, r)
+		err = cmp.Or(im.keepEdits(ctx, d, r), im.recordSave(d, r))
 	}
 	if err == nil && im.Mode != Insert && (r.Path != "" || r.Edits != "") {
 		im.work.ChangeMetadata(r.Remember)
@@ -65,28 +62,18 @@ func (im *importer) recordImport(d *draft, r *origin.Record) error {
 	return im.work.RecordImport(i)
 }
 
-// recordSave says that an export has come back. Even without edits it may take back those that another laptop has imported.
+// recordSave lets the next commit say whether any of an export's edits was taken back before it.
 func (im *importer) recordSave(d *draft, r *origin.Record) error {
-	w := im.work
-	if d.edits() == 0 && len(w.Metadata.Remotes) == 0 {
+	if im.base.export == "" {
 		return nil
 	}
-	w.Facts = w.Facts.With(history.Save{Table: d.layout.ID, Import: r.ID, Export: r.Export, At: im.who.Time.UnixMicro()}.Field())
+	w := im.work
+	w.Facts = w.Facts.With(history.Save{Table: d.layout.ID, Import: r.ID}.Field())
 	edits := repo.SavedEdits{Import: r.ID, Before: r.Before, After: r.After, Schema: d.layout.Schema}
 	if im.result.Conflicts == 0 {
 		edits.Whole = r.Held
 	}
 	return w.KeepSavedEdits(d.layout.ID, edits)
-}
-
-// commitBareSave commits the record of an export that has come back without new edits, unless anything else is uncommitted.
-// Nobody would think of committing after such an import.
-func commitBareSave(ctx context.Context, w *repo.Work, who repo.Authorship) error {
-	others := w.Facts.Without(func(f history.Field) bool { return f.Tag == history.TagSave || f.Tag == history.TagSavedEdits })
-	if len(w.Facts) == 0 || len(others) > 0 || w.Data.Hash() != w.Head.Snapshot || !w.Merge.IsZero() || who.Refused {
-		return nil
-	}
-	return w.Commit(ctx, who, "Import a file without new edits")
 }
 
 // keepEdits gives r the edits that the import has brought.

@@ -3,7 +3,6 @@ package files
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -234,7 +233,7 @@ func inWork(ctx context.Context, r *repo.Repo, o *ImportOptions, run func(*repo.
 		err = o.Preview(result, before, w.Data)
 	}
 	if err == nil && !o.DryRun {
-		if err = errors.Join(commitBareSave(ctx, w, who), r.Env.Indexes.Refresh(ctx, w.Data)); err == nil {
+		if err = r.Env.Indexes.Refresh(ctx, w.Data); err == nil {
 			err = w.Save(ctx)
 		}
 	}

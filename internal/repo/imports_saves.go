@@ -34,7 +34,37 @@ func (w *Work) KeepSavedEdits(id table.ID, e SavedEdits) error {
 	return err
 }
 
-// withSavesChecked returns a commit's fields, in which each save says whether it hides edits. After an Undo any may.
+// keepSavedEditsOf is for a commit that is undone. Its diff stands for the edits of each save that it hid none of.
+func (w *Work) keepSavedEditsOf(ctx context.Context, c, parent *history.Commit) error {
+	saves, err := c.Fields.Saves()
+	if len(saves) == 0 {
+		return err
+	}
+	data, err := w.Repo.Graph.Snapshot(ctx, c)
+	for i := 0; i < len(saves) && err == nil; i++ {
+		at := data.Catalog.PositionOf(saves[i].Table)
+		if at < 0 || saves[i].HidesEdits {
+			continue
+		}
+		t := data.At(at)
+		if before, unfit := w.rowsAt(ctx, parent, t.Layout); unfit == nil {
+			after := t.Rows.Root()
+			err = w.KeepSavedEdits(t.ID, SavedEdits{Import: saves[i].Import, Before: before.Root(), After: after, Schema: t.Schema, Whole: after})
+		}
+	}
+	return err
+}
+
+// rowsAt returns those that a table had at a commit, in a later layout.
+func (w *Work) rowsAt(ctx context.Context, c *history.Commit, l *table.Layout) (tree.Tree, error) {
+	data, err := w.Repo.Graph.Snapshot(ctx, c)
+	if err != nil || data.Catalog.PositionOf(l.ID) < 0 {
+		return rowops.EmptyTree(w.Repo.Env), err
+	}
+	return w.Repo.Env.Carry(ctx, data.At(data.Catalog.PositionOf(l.ID)), l)
+}
+
+// withSavesChecked returns a commit's fields, in which each save says whether it hides edits.
 func (w *Work) withSavesChecked(ctx context.Context, fields history.Fields) (history.Fields, error) {
 	saves, err := fields.Saves()
 	if len(saves) == 0 {
@@ -66,25 +96,18 @@ func (w *Work) shows(ctx context.Context, id table.ID, e SavedEdits) (bool, erro
 	}
 	now := w.Data.At(at)
 	then, err := table.Compile(e.Schema)
-	if err != nil || !table.SameSchema(then, now.Layout) {
-		return false, err
+	if err != nil || !e.Whole.IsZero() && now.Rows.Root() == e.Whole {
+		return err == nil, err
 	}
-	if !e.Whole.IsZero() && now.Rows.Root() == e.Whole {
-		return true, nil
+	env := w.Repo.Env
+	committed, committedErr := w.rowsAt(ctx, w.Head, now.Layout)
+	before, beforeErr := env.Carry(ctx, table.Table{Layout: then, Rows: env.Trees.Open(e.Before)}, now.Layout)
+	after, afterErr := env.Carry(ctx, table.Table{Layout: then, Rows: env.Trees.Open(e.After)}, now.Layout)
+	if errors.Join(committedErr, beforeErr, afterErr) != nil { // as when the table has got another key
+		return false, ctx.Err()
 	}
-	head, err := w.Repo.Graph.Snapshot(ctx, w.Head)
-	if err != nil || head.Catalog.PositionOf(id) < 0 {
-		return false, err
-	}
-	committed, err := w.Repo.Env.Carry(ctx, head.At(head.Catalog.PositionOf(id)), now.Layout)
-	if errors.Is(err, table.ErrRekey) {
-		return false, nil
-	} else if err != nil {
-		return false, err
-	}
-	trees := w.Repo.Env.Trees
 	had, has := committed.Edit().Finder(), now.Rows.Edit().Finder()
-	for edit, err := range tree.Diff(trees.Open(e.Before), trees.Open(e.After)) {
+	for edit, err := range tree.Diff(before, after) {
 		isShown, readErr := showsEdit(now.Layout, edit, had, has)
 		if err := errors.Join(err, readErr, ctx.Err()); !isShown || err != nil {
 			return false, err

@@ -44,7 +44,7 @@ func (w *Work) hasRivalImport(earlier *Work) (bool, error) {
 		return false, err
 	}
 	g := w.Repo.Graph
-	gained, err := g.Ancestry(earlier.Head).MissingOf(history.Tagged(history.TagImport, history.TagFileAct, history.TagSave), w.Head)
+	gained, err := g.Ancestry(earlier.Head).MissingOf(history.Tagged(history.TagImport, history.TagFileAct), w.Head)
 	if err != nil {
 		return false, err
 	}
@@ -82,7 +82,7 @@ func (w *Work) hasRivalIntake(earlier *Work) (bool, error) {
 func importedInto(fields history.Fields, catalog *table.Catalog) (tables []history.TableRef, err error) {
 	imports, err := fields.Imports()
 	for _, l := range catalog.Tables {
-		if slices.ContainsFunc(imports, func(i history.Import) bool { return i.Table == l.ID }) || fields.Marks(history.TagSave, l.ID) {
+		if slices.ContainsFunc(imports, func(i history.Import) bool { return i.Table == l.ID }) {
 			tables = append(tables, history.RefTo(l))
 		}
 	}

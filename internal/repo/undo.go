@@ -92,6 +92,11 @@ func (w *Work) uncommit(ctx context.Context, steps []undoStep) (err error) {
 	if err := w.doubtKeysOf(commits, w.Data.Catalog.Tables); err != nil {
 		return err
 	}
+	for i, step := range steps {
+		if err := w.keepSavedEditsOf(ctx, commits[i], step.parent); err != nil {
+			return err
+		}
+	}
 	w.Head = oldest.parent
 	w.Merge = oldest.ended.Merge
 	w.factsBeforeMerge, err = history.LoadFields(w.Repo.Store, oldest.ended.FactsBeforeMerge)

@@ -1,7 +1,6 @@
 package merge
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -38,8 +37,8 @@ func (m *Merger) markDisputes(ctx context.Context, src *source, marker *bases.Ma
 			return err
 		}
 	}
-	tookFile := func(c *history.Commit) bool { return slices.ContainsFunc(c.Fields, history.Field.RecordsEdits) }
-	if len(src.bases) == 0 || !dispute.Possible(src.brought) && !slices.ContainsFunc(src.brought, tookFile) {
+	hasIntake := func(c *history.Commit) bool { return len(c.Fields.Tagged(history.TagLinked)) > 0 }
+	if len(src.bases) == 0 || !dispute.Possible(src.brought) && !slices.ContainsFunc(src.brought, hasIntake) {
 		return nil
 	}
 	sides := dispute.Merge{
@@ -58,7 +57,7 @@ func (m *Merger) markDisputes(ctx context.Context, src *source, marker *bases.Ma
 	sides.Moves = func(from, to *history.Commit, delta table.Delta) ([][]table.KeyChange, error) {
 		return m.movesBetween(ctx, from, to, delta)
 	}
-	if err := cmp.Or(sides.MarkIntakes(ctx), sides.MarkSaves(ctx)); err != nil || !dispute.Possible(src.brought) {
+	if err := sides.MarkIntakes(ctx); err != nil || !dispute.Possible(src.brought) {
 		return err
 	}
 	own, err := m.since.Between(dispute.Deciders(), m.graph.Ancestry(src.bases...), m.known)
