@@ -7,7 +7,7 @@
 //     The SQL is SQLite's.
 //   - [DB.Commit] records every change.
 //   - [DB.Sync] saves the commits on the host, merged cell by cell with everyone's, and brings the copy up to date.
-//     Work that clashes is saved whole for a curator, who opens it with [DB.Review].
+//     Rows that clash wait for a curator, who opens them with [DB.Review].
 //
 // Two things are easy to miss. A clash is a result and not an error: look at [MergeResult.Conflicts] and
 // [SyncReport.Outcome]. Its conflict rows are the SQL table trail_conflicts, and nothing can be committed until they

@@ -1,6 +1,37 @@
 // Package pack turns chunks into the bytes that cross the link, and back.
 //
 // A pack names no chunk, since a chunk's name follows from its bytes. It needs no schema and no other pack to be read.
+//
+// docs/inside/format.md has a pack's outline and the notation. By column, its head and body are read in step, and hold the
+// following. N:, B: and C: are a count and that many numbers, bytes or cells, as package column writes them.
+//
+//	chunks   N:each chunk's sort | N:how many references it has | N:the references | B:new hashes | B:others | commits | list of families
+//	         | C:usual marks, unless all are NULL
+//	others   for each chunk of sort 0: kind | length and payload; or, for kind 9, 0 | the payload in pieces: each has its length before it,
+//	         and after it how many chunks back the one is whose hash follows, or 0 at the end
+//	commits  for sort 1: N: four times, for the payloads' first numbers | N:times | B:snapshots' hashes and nonces | B:for each, its kind, then length and rest
+//	family   N:each leaf's rows | number of key parts − 1 | N:step | for each part: C:fresh | C:steps | N:shared
+//	         | unless the pack has "C": C:marks | C:changed marks
+//	         | N:shape | N:new shape | N:kept | N:sizes of large values | C:opaque values | list of C:cells | list of C:changed
+//
+// The sequences mean this:
+//
+//   - sort: 2 is an inner node, which follows from its children. 3 + f is the next leaf of family f, usually one table.
+//   - snapshots' hashes and nonces: as many bytes for each commit, less the zeros that all of them end in.
+//   - usual marks: one for each leaf, or NULL to keep the one before. At first there is none.
+//   - reference: 0 is zero, 1 the next new hash, 2n the chunk n back, and 2n + 1 the nth new hash again.
+//   - step: 0 if all of a key's parts are fresh. Otherwise the parts before that one stay, it is from steps, and the rest
+//     are fresh.
+//   - marks: for each row in cells, its mark as a blob, or NULL for none. In a row that an edit inserts, NULL is the leaf's
+//     usual mark. Changed marks has one for each other new row of an edit, where NULL keeps the old row's. A column of
+//     nothing but NULLs is left empty.
+//   - shape: 0 is a large value, 1 an opaque one, 2 an edit with no old row, and 3 + n a row or old row of n cells.
+//   - new shape, in edits: 0 is no new row, and 1 + n one of n cells, from cells if there is no old row.
+//   - kept: the old cells that stay before the next from changed, or the row's end. −1 − that changes the middle of a text,
+//     and two more numbers give the old bytes that start and end it.
+//
+// A key's part is written as an integer, a real, a UUID, a blob of its bytes, or NULL for no bytes. In steps, an integer is
+// added to the part's last, and a blob follows shared bytes of the part before.
 package pack
 
 import (

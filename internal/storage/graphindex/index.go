@@ -12,7 +12,18 @@
 // The row is cut into stretches. Once a stretch is full it gets marks: numbers that the caller gives to each node, and
 // by which the few nodes that matter to a question are found without reading the rest.
 //
-// An index is four trees under one chunk, and never changes. docs/inside/format.md has the bytes.
+// An index is four trees under one chunk, and never changes. In the notation of docs/inside/format.md, they hold:
+//
+//	root    version of the marks | number of commits | how many have marks | the last node
+//	places  height (8) | the hash's first 20 bytes  →  2 × position, plus 1 if it is closed
+//	row     position (4)  →  node
+//	node    hash (32) | height | how far the highest commit so far is above it | 1 if closed | 1 if built on the closed one before
+//	        | the rows that it and the commits before it change
+//	marks   the stretch's first position (4) | the block's last posting (8)  →  each posting's rise from the one before
+//	names   an author of up to 1,024 bytes  →  nothing
+//
+// A posting is 65,536 × a mark, plus its commit's offset in the stretch. Stretches double from 4 positions to 1,024, and are
+// joined once they fill 65,536.
 package graphindex
 
 import (

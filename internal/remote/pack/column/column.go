@@ -1,10 +1,32 @@
 // Package column compresses sequences of bytes, of numbers and of cells, each in whichever of a few ways is the smallest.
 //
 // All that is written goes to one of two parts. The head has the counts, the choices and short runs of text, and is compressed
-// as a whole. The body has what is compressed already, or can't be. docs/inside/format.md has the bytes.
+// as a whole. The body has what is compressed already, or can't be.
 //
 // A reader must ask for the same sequences in the same order. It trusts nothing: after a fault it returns zeros, and End
 // reports it. All its memory comes out of one budget.
+//
+// These layouts are part of the stored format, in the notation of docs/inside/format.md. What is marked * is in the body.
+//
+//	bytes    0 | the bytes;  1 | *the bytes;  2 | one byte, repeated;  4 | *length and a zstd frame;  5 | *length and zstd's FSE table and codes, from version 5
+//	         3 | for each 128 KiB: *length and zstd's Huffman table and codes, in four streams from 4 KiB; or the bytes, if the length is theirs
+//	numbers  nothing if there are none | least (zigzag) | unit | unless that is 0: 3 × steps + packing | span, if steps is 1 | packed
+//	packed   0: width | *bits;  1: bytes;  2: bytes that name buckets | *bits
+//	cells    nothing if there are none | 0 | forms;  1 | entries − 1 | forms of the entries | numbers, which pick them
+//	         2 + k | forms: a cell for each entry of the dictionary k before the last, whose numbers pick these too
+//	forms    a bit for each form that is there | if several, numbers: each cell's form | for each form: if several, its count | its numbers
+//	         | the decimals' e, if any | the other cells, if any: 0 | B:cells;  1 | numbers: their sizes | bytes for each place, of the cells that reach it
+//
+// A number is least + unit × x. Steps 0 packs x; 1 its rise from the x before, modulo span + 1; and 2 that difference in
+// zigzag. Bits go lowest first. A bucket b under 16 is that number, and any other is 4 + b mod 4 followed by b/4 − 2 bits.
+//
+// These are the forms of a cell, with the numbers that each has:
+//
+//	0, 6  NULL; any other cell, whole
+//	1, 2  an integer; the m of a real m / 10^e
+//	3     a real in 8 bytes: 2 × exponent + sign, and mantissa
+//	4, 7  a new UUID: its 6, 2, 2 and 6 bytes, big-endian; a repeated one: its place among the new
+//	5     a date: (12 × year + month − 1) × 31 + day − 1
 package column
 
 import (
