@@ -31,8 +31,8 @@ func (l *Ledger) hold(hash string, c Commit) *node {
 			sp.behind = sp.behind.or(earlier.behind)
 		}
 	}
-	waits := m.rowsThatWait(true)
 	stories := m.brought()
+	waits := m.rowsThatWait(m.touchedInRowsOf(stories), true)
 	for _, s := range stories {
 		differs := c.Holds.Shows != nil && c.Holds.Shows[s.Place] != s.at(m.theirs).value()
 		if differs || c.Holds.Shows == nil && waits[s.row()] == Must {
@@ -79,14 +79,27 @@ func (m meeting) isDecided(s *story) bool {
 // hasRivalBase reports whether the base surely has no one value at a place.
 func (m meeting) hasRivalBase(s *story) bool { return s.at(m.base).hasRivals() }
 
-// rowsThatWait says which rows may or must wait, if theirs is a backlog and ours a shared branch.
-func (m meeting) rowsThatWait(guarded bool) map[Place]Clash {
+// touchedInRowsOf returns those of touched that share a row with some stories. In a storm the others are very many.
+func (m meeting) touchedInRowsOf(stories []*story) (found []*story) {
+	apart := m.both.minus(m.base)
+	for _, s := range stories {
+		for _, cell := range m.rows[s.row()] {
+			if !cell.seenIn(apart).isEmpty() {
+				found = append(found, cell)
+			}
+		}
+	}
+	return found
+}
+
+// rowsThatWait says which rows of some touched stories may or must wait, if theirs is a backlog and ours a shared branch.
+func (m meeting) rowsThatWait(touched []*story, guarded bool) map[Place]Clash {
 	rows := map[Place]Clash{}
 	var held map[*story]Clash
 	if guarded {
 		held = m.heldByRules(false)
 	}
-	for _, s := range m.touched() {
+	for _, s := range touched {
 		rows[s.row()] = max(rows[s.row()], m.clashAt(s), held[s])
 	}
 	// A copy of a folder may have another version of a row that waits already.
@@ -147,12 +160,13 @@ func (m meeting) mayWaitWhole(b Branch) bool {
 	if b.Guarded && m.rules.namesCurators() && slices.ContainsFunc(m.splits, m.writesOverHeld) {
 		return true
 	}
-	waits := m.rowsThatWait(b.Guarded)
+	touched := m.touched()
+	waits := m.rowsThatWait(touched, b.Guarded)
 	ruled := map[string]bool{} // a rule holds all of the changes to these tables, decided or not
 	for s := range m.heldByRules(false) {
 		ruled[s.Table] = b.Guarded
 	}
-	return slices.ContainsFunc(m.touched(), func(s *story) bool {
+	return slices.ContainsFunc(touched, func(s *story) bool {
 		if ruled[s.Table] && m.staysWhole(s) {
 			return true
 		}

@@ -78,7 +78,8 @@ func TestARowWaitsWithAClashOnlyInATableThatItsBacklogAltered(t *testing.T) {
 		s := newTale(t)
 		s.set("ann", "base", c.anns)
 		s.Add("bob", Commit{Parents: []string{"base"}, Deed: Deed{Writes: writes{note: {Value: "bob"}, far: {Value: "bob"}}, Alters: c.alters}})
-		if got := s.meet(s.history("ann"), s.history("bob")).rowsThatWait(true)[far.row()]; got != c.want {
+		m := s.meet(s.history("ann"), s.history("bob"))
+		if got := m.rowsThatWait(m.touched(), true)[far.row()]; got != c.want {
 			t.Errorf("%+v: got %v", c, got)
 		}
 	}
