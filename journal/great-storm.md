@@ -62,9 +62,7 @@ The judge found every answer right in all runs but the last. In a storm it check
 
 ## What it shows
 
-**With an office machine, four seeds of five meet both waits.** In the fifth, the office machine stopped landing at about 59 s, though it was still running and its machine was at most half busy.
-Two laptops that had only just started took over, and had to catch up on 4,000 syncs first. Every laptop that took over 3 s to be saved began between 58.8 and 59.7 s.
-I don't know the cause: I had let the laptops' machines go, with the traces, before I read this result. It may be the program or a stalled virtual disk, and it is the first thing to look for again.
+**With an office machine, four seeds of five meet both waits.** In the fifth, [the lab switched it off](#the-office-machine-that-stopped) before the last laptops were saved. That seed has not been run again.
 
 **Without one, `saved` sits on its target and not under it.** It is no better than 62ddca3f's at the p99. The gains over that release are in `merged`, in being up to date, and in requests, which fell to a twentieth.
 
@@ -74,9 +72,29 @@ I don't know the cause: I had let the laptops' machines go, with the traces, bef
 
 **The median laptop that stays makes 80 to 96 requests,** so that target is missed. But the host refused nothing in those seven storms. Requests failed without an injected fault 1,432 times in the burst with no office, 19,490 times for 62ddca3f and 649,544 for 7b87ae2c. I take those for its 503s.
 
+## The office machine that stopped
+
+On seed 5 it landed nothing after about 59.8 s. Two laptops that had only just started took over, and had to catch up on 4,000 syncs first. The traces were gone by then, but the report lists the laptops part by part, and that was enough.
+
+The office machine belonged to part 1, which killed it as soon as its own 125 laptops had ended. It did not ask about the other 23 parts.
+
+| seed | part 1's last staying laptop began | part 1's laptops had ended | the last `merged` of any part |
+| --- | --- | --- | --- |
+| 1 | 56.1 s | 73.8 s | 61.3 s |
+| 2 | 58.6 s | 76.9 s | 61.2 s |
+| 3 | 49.7 s | 65.7 s | 61.2 s |
+| 4 | 48.4 s | 64.5 s | 60.3 s |
+| 5 | 28.7 s | **59.67 s** | 78.7 s |
+
+A laptop that stays takes about 17 s by then, which usually kept part 1 open for long enough. On seed 5 all of its laptops of the last half minute were closed on `saved`. The last `saved` before the gap came at 59.97 s, and the next at 62.57 s.
+
+So that row is really a lander that was killed at the storm's end, and it is within the targets for one: 3.15 s of 4, and 19.0 s of 20.
+Part 1 now keeps its office machine on until the other parts have reported, or their deadline has passed.
+
 ## Wrong guesses
 
+- That the office machine was still running on seed 5, so that the program or its disk had stalled. Its report says 68.2 s, but that counts from its own start, about 8 s before the window opened.
 - That 16 machines were enough. A laptop that stays uses 7 to 9 s of CPU at the median, and up to 18. The busiest machine averaged 70%, and the p99 until up to date was 28 to 31 s, against 18 to 20 on 24 machines.
   There the median machine averaged about a quarter, and the busiest up to 58%, or 82% in a burst. Single seconds still came near 100%, so the tail of "up to date" is partly the machines'.
-- That the judge would cope. It took 14 minutes, since for each hold it looked at every cell that the shared branch had gained. With [a patch](great-storm-quick-judge.patch) that is not merged yet, it looks at the backlog's own rows, which are all that it ever used, and takes 2.5.
+- That the judge would cope. It took 14 minutes, since for each hold it looked at every cell that the shared branch had gained. It now looks at the backlog's own rows, which are all that it ever used, and takes 2.5.
   Both judged the first run, and agreed. Only the quicker judged the others.

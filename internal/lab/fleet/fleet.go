@@ -129,7 +129,7 @@ func (r *run) storm(ctx context.Context) (Result, error) {
 	if err := c.addEarlier(ctx, seed.clone()); err != nil {
 		return Result{}, err
 	}
-	report, err := c.race(ctx, time.Time{})
+	report, err := c.race(ctx, time.Time{}, func(context.Context) error { return nil })
 	if err != nil {
 		return Result{}, err
 	}

@@ -51,3 +51,12 @@ func (r *race) keepOffice(ctx context.Context) {
 		m.err = errors.Join(err, fmt.Errorf("the office machine's sync ended by itself, with code %d: %s", exit.Code, exit.Stderr))
 	}
 }
+
+// keepOfficeOpen waits for as long as another part's laptops may be at work.
+func (r *race) keepOfficeOpen(ctx context.Context, opened time.Time, awaitOthers func(context.Context) error) {
+	ctx, cancel := context.WithDeadline(ctx, opened.Add(r.Window+r.Deadline))
+	defer cancel()
+	if err := awaitOthers(ctx); err != nil {
+		r.logf("the office machine is switched off, though not all parts have reported: %v", err)
+	}
+}

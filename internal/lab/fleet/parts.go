@@ -97,12 +97,23 @@ func (b board) await(ctx context.Context, name string, value any) error {
 	}
 }
 
-// addEarlier adds the earlier syncs once the other parts have made their laptops, which must lack them.
-func (b board) addEarlier(ctx context.Context, c crew, seed string) error {
-	for i := 2; i <= c.part.Of; i++ {
-		if err := b.await(ctx, Part{i, c.part.Of}.name()+".prepared", new(string)); err != nil {
+// awaitOthers waits until every part but one has posted its note of a kind.
+func (b board) awaitOthers(ctx context.Context, own Part, kind string) error {
+	for i := 1; i <= own.Of; i++ {
+		if i == own.Number {
+			continue
+		}
+		if err := b.await(ctx, Part{i, own.Of}.name()+kind, new(json.RawMessage)); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// addEarlier adds the earlier syncs once the other parts have made their laptops, which must lack them.
+func (b board) addEarlier(ctx context.Context, c crew, seed string) error {
+	if err := b.awaitOthers(ctx, c.part, ".prepared"); err != nil {
+		return err
 	}
 	return c.addEarlier(ctx, seed)
 }
@@ -197,7 +208,8 @@ func Race(ctx context.Context, setup Setup, part Part, zero time.Time) (report R
 			if !exists(c.dir) {
 				return fmt.Errorf("%s is missing: the part was prepared in another work folder, or has raced already", c.dir)
 			}
-			if report, err = c.race(ctx, zero); err != nil {
+			awaitOthers := func(ctx context.Context) error { return b.awaitOthers(ctx, part, ".report") }
+			if report, err = c.race(ctx, zero, awaitOthers); err != nil {
 				return err
 			}
 			return errors.Join(b.post(ctx, part.name()+".report", report), os.RemoveAll(c.dir))

@@ -42,8 +42,9 @@ type race struct {
 	checkers    chan struct{} // bounds the laptops being checked, to leave the cores to the others
 }
 
-// race lets the laptops save their work, from zero or else from now, and deletes them.
-func (c crew) race(ctx context.Context, zero time.Time) (Report, error) {
+// race lets the laptops save their work, from zero or else from now, and deletes them. An office machine lands for the
+// laptops of all parts, so it stays on until awaitOthers returns, or the last deadline has passed.
+func (c crew) race(ctx context.Context, zero time.Time, awaitOthers func(context.Context) error) (Report, error) {
 	report := Report{Scenario: c.Scenario, Part: c.part, Build: c.build}
 	r := &race{crew: c, checkers: make(chan struct{}, 1+runtime.GOMAXPROCS(0)/8)}
 	defer c.wires.close() // so that no late write lands while the run is judged
@@ -79,6 +80,9 @@ func (c crew) race(ctx context.Context, zero time.Time) (Report, error) {
 	}
 	laptops.Wait()
 	report.Machine = stopWatching()
+	if r.office != nil {
+		r.keepOfficeOpen(ctx, opened, awaitOthers)
+	}
 	closeOffice()
 	extras.Wait()
 	for _, m := range r.members {
