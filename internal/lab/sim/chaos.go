@@ -70,6 +70,8 @@ type Variant struct {
 	Proved bool
 	// Encrypted has the hosts encrypted, and their key changed. It needs Proved.
 	Encrypted bool
+	// Rehearsing gives syncs an understudy, beside any of those.
+	Rehearsing bool
 	// Only, if set, names the parts that such a seed may have.
 	Only string
 }
@@ -85,6 +87,7 @@ func Chaos(t *testing.T, seed uint64, variant Variant, log io.Writer) Result {
 		Photos:      variant.Photos,
 		Proved:      variant.Proved,
 		Encrypted:   variant.Encrypted,
+		Rehearsing:  variant.Rehearsing,
 		Sites:       1 + r.IntN(4),
 		SwapGap:     pick(r, 0, 0, 0, time.Second),
 		MergeCost:   pick(r, 0, 15*time.Millisecond, 500*time.Millisecond),

@@ -29,6 +29,7 @@ var (
 	onlyDrops  = flag.Bool("drops", false, "play each seed just once, on links that drop")
 	onlyLarge  = flag.Bool("large", false, "play each seed just once, with large entries")
 	onlyKeys   = flag.Bool("encrypted", false, "play each seed just once, on encrypted hosts whose key changes")
+	rehearsing = flag.Bool("rehearsing", false, "play each seed just once, with understudies")
 	logAll     = flag.Bool("log", false, "print everything that happens")
 )
 
@@ -96,6 +97,17 @@ const largeEvery = 11
 // encryptedEvery is how many seeds there are to each that is also played on encrypted hosts.
 const encryptedEvery = 13
 
+// rehearsedEvery is how many seeds there are to each that is also played with understudies.
+const rehearsedEvery = 9
+
+// withUnderstudies returns the variant for that, beside each of some others in turn.
+func withUnderstudies(seed uint64) Variant {
+	others := []Variant{{}, {Curated: true}, {Proved: true}, {Photos: true}, {HoldBacklog: true}, {LargeEntries: true}, {Proved: true, Curated: true}}
+	variant := others[seed%uint64(len(others))]
+	variant.Rehearsing = true
+	return variant
+}
+
 // withEncryption returns the variant for that, beside each of some others in turn.
 func withEncryption(seed uint64) Variant {
 	others := []Variant{{}, {Curated: true}, {Photos: true}, {Dropping: true}, {JoinAfter: 1}, {LargeEntries: true}}
@@ -144,6 +156,9 @@ func playAll(t *testing.T, seed uint64) Result {
 	if *onlyKeys {
 		return play(t, seed, withEncryption(seed))
 	}
+	if *rehearsing {
+		return play(t, seed, withUnderstudies(seed))
+	}
 	result := playBoth(t, seed)
 	again := func(how string, variant Variant, counted ...string) {
 		if result.Err != nil {
@@ -178,6 +193,9 @@ func playAll(t *testing.T, seed uint64) Result {
 	}
 	if seed%encryptedEvery == 4 {
 		again("on encrypted hosts", withEncryption(seed), "keys")
+	}
+	if seed%rehearsedEvery == 5 {
+		again("with understudies", withUnderstudies(seed), "rehearsals")
 	}
 	if seed%curatedEvery == 0 {
 		again("with curators", Variant{Curated: true}, "answers", "re", "splits", "syncs that", "tips")

@@ -212,10 +212,11 @@ func (l *Laptop) syncOnce(to *host, saved func()) (s Synced, err error) {
 		}
 		carrying, shipping := p.beginCarrying(), p.beginShipping()
 		report, err := land.Sync(ctx, h, land.Options{
-			Who:     p.sign(),
-			Hurried: l.world.Photos && p.dice.with("hurried")%2 == 0,
-			Lands:   l.Lands,
-			Leading: func() { s.Led = true },
+			Who:        p.sign(),
+			Hurried:    l.world.Photos && p.dice.with("hurried")%2 == 0,
+			Lands:      l.Lands,
+			Understudy: p.understudy(),
+			Leading:    func() { s.Led = true },
 			Saved: func(r land.Report) {
 				p.expect(func(a *auditor) bool {
 					s.Report, s.Saved = r, time.Since(start)

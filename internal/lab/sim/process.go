@@ -289,6 +289,8 @@ func (p *process) compute(ctx context.Context, format string, args []any) {
 			cost = w.LargeCost/4 + p.dice.at(time.Now()).moment()
 		case strings.HasPrefix(format, "holding %d more rows"):
 			w.result.Counts["large entries: split again"]++
+		case strings.HasPrefix(format, "taking over a batch") && args[1] == nil:
+			w.result.Counts["rehearsals: batches taken over"]++
 		case strings.HasPrefix(format, "decided "):
 			requests := args[0].(int)
 			cost = w.MergeCost * time.Duration(requests)

@@ -51,6 +51,8 @@ type Config struct {
 	Proved bool
 	// Encrypted has the hosts encrypted. It needs Proved.
 	Encrypted bool
+	// Rehearsing gives each sync an understudy, which merges what other landers have left.
+	Rehearsing bool
 	// Large leaves the tables of commits to be checked by Audit, since checking each costs as much as its history.
 	Large bool
 	// MergeCost is the time charged to a lander for each request that it decides, and BuildCost the time charged
