@@ -82,6 +82,10 @@ Other programs leave copies of rows in unused bytes. So a part that they have wr
 
 Such an edit has no entry, and stayed in the file unnoticed. Comparing every row at each commit takes 14 s for 10 million. So the laptop notes the file's size and time after each refresh. If they have changed, it compares each table of up to 100,000 rows, and a larger one if the log is empty. In a larger table, an unlogged edit beside logged ones is still found only by `import --all`, or when a refresh would overwrite it.
 
+## A week with the real programs
+
+The seeded week first imitated QGIS by SQL that found each row by its cells. Real QGIS saves by `fid`, and that showed one more case. R deletes a row and adds it again with other values, so it is a new feature, while an edit of the old one is unsaved in QGIS. `commitChanges` then succeeds, and only the provider's error says that the edit went nowhere. Giving the new row the old `fid` would make that a conflict row, but a selection would then pass to another row. So the week demands that error, and types the edit again.
+
 ## Wrong guesses
 
 - I took a row that is deleted and added under one key for that row, as the prototype did for cut and paste. A colleague's note on the weir then landed on the ford. The two must now be equal.
