@@ -48,15 +48,16 @@ func (ls Links) refresh(ctx context.Context, path string, o linked.RefreshOption
 	report := Report{Path: path, Behind: linked.ErrOvertaken}
 	describe := files.DescribeLinks(ls.Repo, ls.RunAt, func(setting.Message) {})
 	for try := 0; try < mostTries && errors.Is(report.Behind, linked.ErrOvertaken); try++ {
-		report.Behind = ls.with(ctx, path, func(f *linked.File) error {
-			done, err := f.Refresh(ctx, ls.Repo, describe, o)
+		var done linked.Refreshed
+		report.Behind = ls.with(ctx, path, func(f *linked.File) (err error) {
+			done, err = f.Refresh(ctx, ls.Repo, describe, o)
 			report.Header, report.Findings = f.Header, done.Findings
 			report.Written = done.Rows
-			if !done.Wrote {
-				return err
-			}
-			return ls.remember(path, f.Header)
+			return err
 		})
+		if done.Wrote { // only now, since closing the file may change its stamp
+			report.Behind = ls.remember(path, report.Header)
+		}
 	}
 	report.IsCurrent = report.Behind == nil
 	return report

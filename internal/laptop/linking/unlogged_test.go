@@ -36,6 +36,18 @@ func TestEditsWithTriggersOffAreTakenIn(t *testing.T) {
 	})
 }
 
+func TestARefreshIsNotTakenForAnotherProgramsWrite(t *testing.T) {
+	inBoth(t, func(o *office) {
+		for _, mode := range []string{"DELETE", "WAL"} {
+			o.edit("PRAGMA journal_mode = " + mode)
+			o.ana.Commit("UPDATE visits SET depth = depth + 1")
+			header := ask(o.path, "SELECT header FROM trail_link")
+			must.Get(o.ana.DB.Link(o.Context(), o.path, tabletrail.LinkOptions{}))
+			o.wantInFile("SELECT header FROM trail_link", header)
+		}
+	})
+}
+
 func TestALargeTableIsComparedIfTheLogExplainsNoWrite(t *testing.T) {
 	t.Parallel()
 	o := newOffice(t, "survey.sqlite", tabletrail.LinkOptions{})
