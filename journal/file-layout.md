@@ -20,6 +20,8 @@ At first an import compared every row, and held each edited one in memory. These
 | one sample | 3.8 s | 3.0 s | 0.28 s |
 | a million samples | 7.1 s, 197 MB | 29 s, 1,171 MB | 14 to 15 s, 240 MB |
 
+With all of 400,000 rows edited, a dry run took 3.4 to 4.1 s of CPU, against 2.3 to 2.5 s at 7b87ae2c, in three runs each. The profile is flat: each row is read from the log, read again from the table, and merged. Reusing the buffers of each row's encoding gave 3.6 to 3.8 s, which is within the noise, so it was dropped. Leaving out the second reading would miss edits that have no entry.
+
 The first two gain from a sum of each page of rows, so that only changed pages are compared. The labelled file had one for each table. Trusting the log would be quicker still, but would miss an edit that was made with the triggers off. A file that has been refreshed, vacuumed or converted is still compared whole.
 
 The third gains from writing plain edits straight into the tree. My first version left a row's earlier edits there when a later one changed its key. A short log and a long one then gave it different IDs, although one grows into the other. Deleted and moved rows are still held in memory. Of the time that remains, a quarter replays the log, a sixth compares the table, and a third finds the differences between trees, which the counts and the merge each do again.
