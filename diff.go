@@ -131,10 +131,14 @@ func (d differ) of(found *inspect.Diff, err error) (*Diff, error) {
 	if err != nil {
 		return nil, err
 	}
+	return d.wrap(found), nil
+}
+
+func (d differ) wrap(found *inspect.Diff) *Diff {
 	tables := seq.Map(found.Tables, func(t inspect.TableDiff) *TableDiff {
 		return &TableDiff{Schema: schemaOf(t.Layout()), Kind: ChangeKind(t.Kind()), found: t, env: d.env}
 	})
-	return &Diff{Tables: tables, Views: seq.Map(found.Views, viewDiffOf), found: found, differ: d}, nil
+	return &Diff{Tables: tables, Views: seq.Map(found.Views, viewDiffOf), found: found, differ: d}
 }
 
 func viewDiffOf(v inspect.ViewDiff) ViewDiff { return ViewDiff{Name: v.Name, Kind: ChangeKind(v.Kind)} }
@@ -145,6 +149,10 @@ func (d *Diff) Only(table string) (*Diff, error) {
 	narrow.Tables = slices.Clone(narrow.Tables)
 	return d.differ.of(&narrow, narrow.Only(table))
 }
+
+// WithoutMoves returns a diff of the same tables that has only the rows which were added or deleted. A row that got
+// another key is neither.
+func (d *Diff) WithoutMoves() *Diff { return d.differ.wrap(d.found.WithoutMoves()) }
 
 // Summarize counts the changes of every table. It reads no row of a table that was added or deleted whole.
 func (d *Diff) Summarize(ctx context.Context) ([]Summary, error) {

@@ -3,6 +3,8 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 
 	"tabletrail"
 
@@ -60,8 +62,11 @@ func (a *app) conflicts(ctx context.Context, db *tabletrail.DB, filter tabletrai
 	case !state.Merging() && (formatName == listFormat || format == render.Table):
 		err = a.report(nil, "%v", tabletrail.ErrNoMerge)
 	case formatName == listFormat:
-		list := &conflictList{page: a.page(), width: a.width()}
-		_, err = session.Run(ctx, script, list.print)
+		list := &conflictList{page: a.page(), width: a.width(), wholeRows: map[[2]string]bool{}}
+		list.rowless = sync.OnceValues(func() (map[string]bool, error) { return rowlessCells(ctx, state) })
+		if _, err = session.Run(ctx, script, list.print); err == nil && len(list.wholeRows) > 0 {
+			a.tellOfRevivals(ctx, db, filter, list.wholeRows)
+		}
 		if list.cut {
 			a.tell("Long values were cut short: --format json has them whole.")
 		}
@@ -69,4 +74,29 @@ func (a *app) conflicts(ctx context.Context, db *tabletrail.DB, filter tabletrai
 		_, err = a.printScript(ctx, session, script, render.New(a.stdout, format, isTerminal(a.stdout)), verbatim)
 	}
 	return err
+}
+
+// rowlessCells names the conflicts over cells whose rows have gone since. SQL shows their ours as NULL.
+func rowlessCells(ctx context.Context, state *tabletrail.State) (map[string]bool, error) {
+	names := map[string]bool{}
+	for c, err := range state.Conflicts(ctx) {
+		if err != nil {
+			return nil, err
+		}
+		if c.Kind == "cell" && c.Absent[tabletrail.Ours] {
+			names[conflictName([]string{c.Table, c.RowKey, c.Column}, c.Kind, c.Source)] = true
+		}
+	}
+	return names, nil
+}
+
+// tellOfRevivals names the rows that each side would bring back besides the listed ones, such as a kept parent's children.
+func (a *app) tellOfRevivals(ctx context.Context, db *tabletrail.DB, filter tabletrail.ConflictFilter, listed map[[2]string]bool) {
+	isListed := func(row tabletrail.RowName) bool { return listed[[2]string{row.Table, string(row.Key)}] }
+	for _, side := range []string{"ours", "theirs"} {
+		trial, err := db.Resolve(ctx, tabletrail.ResolveOptions{Take: side, Filter: filter, DryRun: true})
+		if err == nil { // a side that is refused says why when it is taken
+			a.tellAll(rowLines("resolve --"+side+" would bring back", slices.DeleteFunc(trial.Revived, isListed), "--dry-run --json"))
+		}
+	}
 }

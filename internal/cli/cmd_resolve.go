@@ -72,20 +72,21 @@ func addFilterFlags(cmd *cobra.Command, filter *tabletrail.ConflictFilter) {
 
 // fateLines names the rows that settling conflicts deleted and brought back.
 func fateLines(deleted, revived, undone []tabletrail.RowName, constraints []string) []string {
-	lines := append(rowLines("deleted", deleted), rowLines("brought back", revived)...)
-	lines = append(lines, rowLines("undid your edit of", undone)...)
+	lines := append(rowLines("deleted", deleted, "--json"), rowLines("brought back", revived, "--json")...)
+	lines = append(lines, rowLines("undid your edit of", undone, "--json")...)
 	for _, constraint := range constraints {
 		lines = append(lines, oneLine("dropped from "+constraint))
 	}
 	return lines
 }
 
-func rowLines(verb string, rows []tabletrail.RowName) (lines []string) {
+// rowLines names the first few rows. flags are those with which a command names all.
+func rowLines(verb string, rows []tabletrail.RowName, flags string) (lines []string) {
 	for _, row := range rows[:min(len(rows), fatesShown)] {
 		lines = append(lines, oneLine(strings.TrimSuffix(fmt.Sprintf("%s: %s %.200s", verb, row.Table, row.Key), " null")))
 	}
 	if len(rows) > fatesShown {
-		lines = append(lines, fmt.Sprintf("%s: %d more rows, which --json names", verb, len(rows)-fatesShown))
+		lines = append(lines, fmt.Sprintf("%s: %d more rows, which %s names", verb, len(rows)-fatesShown, flags))
 	}
 	return lines
 }

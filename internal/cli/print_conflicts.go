@@ -37,6 +37,10 @@ type conflictList struct {
 	width int
 	// cut says that a value was too long to be shown whole.
 	cut bool
+	// rowless returns the names of the conflicts over cells whose rows have gone since.
+	rowless func() (map[string]bool, error)
+	// wholeRows has the table and key of each printed conflict that is about more than a cell of a row.
+	wholeRows map[[2]string]bool
 }
 
 func (l *conflictList) print(rows *tabletrail.Rows) error {
@@ -48,7 +52,9 @@ func (l *conflictList) print(rows *tabletrail.Rows) error {
 		if n > 0 {
 			l.raw("\n")
 		}
-		l.conflict(row)
+		if err := l.conflict(row); err != nil {
+			return err
+		}
 	}
 	if err := l.Flush(); err != nil {
 		return err
@@ -56,21 +62,44 @@ func (l *conflictList) print(rows *tabletrail.Rows) error {
 	return rows.Err()
 }
 
-func (l *conflictList) conflict(row map[string]tabletrail.Value) {
+func (l *conflictList) conflict(row map[string]tabletrail.Value) error {
+	kind := row["kind"].Text()
 	var place []string
 	for _, column := range []string{"table_name", "row_key", "column_name"} {
 		if !row[column].IsNull() {
 			place = append(place, row[column].Text())
 		}
 	}
-	l.wrapped("", fmt.Sprintf("%s: %s conflict with %s", strings.Join(place, " "), row["kind"].Text(), row["source"].Text()), "")
-	isCell := row["kind"].Text() == "cell"
+	name := conflictName(place, kind, row["source"].Text())
+	l.wrapped("", name, "")
+	isCell := kind == "cell"
+	if !isCell && !row["row_key"].IsNull() {
+		l.wholeRows[[2]string(place)] = true
+	}
+	rowIsGone := false
+	if isCell && row["ours"].IsNull() {
+		rowless, err := l.rowless()
+		if err != nil {
+			return err
+		}
+		rowIsGone = rowless[name]
+	}
+	l.sides(row, rowIsGone)
+	return nil
+}
+
+func conflictName(place []string, kind, source string) string {
+	return fmt.Sprintf("%s: %s conflict with %s", strings.Join(place, " "), kind, source)
+}
+
+func (l *conflictList) sides(row map[string]tabletrail.Value, rowIsGone bool) {
+	kind := row["kind"].Text()
 	for _, side := range [][2]string{{"base"}, {"ours", "our_author"}, {"theirs", "their_author"}} {
 		v := row[side[0]]
 		text := v.Text()
-		if row["kind"].Text() == "delete" && v.IsNull() {
+		if kind == "delete" && v.IsNull() || rowIsGone && side[0] == "ours" {
 			text = "no row"
-		} else if isCell || v.IsNull() || v.IsSealed() {
+		} else if kind == "cell" || v.IsNull() || v.IsSealed() {
 			text = string(appendLiteral(nil, v))
 		}
 		l.wrapped(fmt.Sprintf("  %-8s", side[0]), text, row[side[1]].Text())

@@ -42,7 +42,8 @@ interface RowChange { old: Cell[] | null; new: Cell[] | null; changed: number[] 
 interface TableChanges { table: string; columns: Column[]; rows: RowChange[]; more: boolean }
 
 interface DroppedColumn { table: string; column: string; values: number; more: boolean }
-interface Losing extends DiffSummary { dropped_columns: DroppedColumn[] }
+interface Fates { table: string; columns: Column[]; added: number; deleted: number; coming: Cell[][] | null; going: Cell[][] | null }
+interface Losing extends DiffSummary { dropped_columns: DroppedColumn[]; fates?: Fates[] }
 
 interface Effects extends Losing {
   tables: Summary[]; views: { view: string; change: ChangeKind }[];

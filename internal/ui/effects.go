@@ -20,6 +20,8 @@ type effects struct {
 	DroppedColumns []droppedColumn       `json:"dropped_columns"`
 	ClashesBefore  int                   `json:"clashes_before"`
 	ClashesAfter   int                   `json:"clashes_after"`
+	// Fates says which rows come and go. Tables counts by key, so a renumbered row is added and deleted there.
+	Fates []fates `json:"fates"`
 	// Preview has the first rows of each table. Only a trial has it.
 	Preview []tableChanges `json:"preview"`
 	// Seen names the version that the change starts from, the counts, and each row and cell that it deletes or
@@ -39,6 +41,9 @@ func (e *effects) approve(ctx context.Context, before, after *tabletrail.State, 
 		return err
 	}
 	if e.Tables, err = diff.Summarize(ctx); err != nil {
+		return err
+	}
+	if e.Fates, err = fatesIn(ctx, diff, e.Tables); err != nil {
 		return err
 	}
 	if e.ClashesBefore, err = before.CountConflicts(ctx); err != nil {

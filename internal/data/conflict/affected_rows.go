@@ -132,17 +132,21 @@ func (o *Open) watchKeys(delta *table.Delta, data table.Snapshot) (noteIfOnlyUpd
 // subsets holds the pairs of trees, by their roots, of which the second is known to have every key of the first.
 type subsets map[[2]chunk.Hash]bool
 
-// rowsLacking names the rows that are in one version and not in the other.
+// rowsLacking names the rows that are in one version and not in the other, under any key.
 func (known subsets) rowsLacking(ctx context.Context, have, other table.Snapshot) ([]RowName, error) {
 	names := []RowName{}
 	for i, source := range table.MatchTables(other.Catalog, have.Catalog) {
 		t := have.At(i)
 		f := newRowFinder(t.Layout, other, source)
 		from := rowops.EmptyTree(have.Env)
-		if f.there != nil && f.there.SameKeys() {
+		sameKeys := f.there != nil && f.there.SameKeys()
+		if sameKeys {
 			from = f.rows
 		}
 		missing, err := f.missing(t.Layout, known.added(ctx, from, t.Rows))
+		if len(missing) > 0 && sameKeys {
+			missing, err = rowFinder{}.missing(t.Layout, table.WithoutMoves(tree.Diff(from, t.Rows)))
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -196,7 +200,7 @@ func (f rowFinder) missing(l *table.Layout, added tree.Changes) (names []RowName
 		if err != nil {
 			return nil, err
 		}
-		if found.Data != nil {
+		if found.Data != nil || change.New == nil {
 			continue
 		}
 		key, _, err := rowops.KeyAsJSON(l, change.Key)

@@ -27,6 +27,7 @@ func (o *Open) Notes(ctx context.Context, final table.Snapshot) (chunk.Hash, err
 	if o.Reaching && len(o.Parents) > 1 {
 		f := &consequenceFinder{Open: o, notes: notes, final: final, decided: map[string]bool{}, kept: map[string][][]byte{}, tables: map[*table.Layout]*tableOutcome{}}
 		f.inDoubt = map[string]bool{}
+		f.committed = o.viewOf(final)
 		if err := f.find(ctx); err != nil {
 			return chunk.Hash{}, err
 		}
@@ -39,6 +40,8 @@ type consequenceFinder struct {
 	*Open
 	notes *tree.Editor
 	final table.Snapshot
+	// committed is the merge with those tables as its working set.
+	committed *Open
 	// decided holds the places of the rows that had a conflict, and decidedKeys their keys.
 	decided     map[string]bool
 	decidedKeys [][]byte
@@ -62,7 +65,7 @@ type tableOutcome struct {
 
 // find notes what became of each edit since the bases.
 func (f *consequenceFinder) find(ctx context.Context) error {
-	if err := f.reviseResults(); err != nil {
+	if err := f.reviseResults(ctx); err != nil {
 		return err
 	}
 	commits, err := f.workSinceBases()
@@ -87,7 +90,7 @@ func (f *consequenceFinder) find(ctx context.Context) error {
 }
 
 // reviseResults gives each resolution about one cell the value that the cell has in the end.
-func (f *consequenceFinder) reviseResults() error {
+func (f *consequenceFinder) reviseResults(ctx context.Context) error {
 	log := f.notes.Cursor()
 	for log.Next() {
 		r, ok := record.DecodeResolution(bytes.Clone(log.Key()), bytes.Clone(log.Value()))
@@ -100,28 +103,57 @@ func (f *consequenceFinder) reviseResults() error {
 		}
 		f.noteIfKept(r)
 		f.decidedKeys = append(f.decidedKeys, r.RowPlace()[len(record.RowPlace(rowops.TextOf(r.Get("table_name")), []byte{})):])
-		t, err := f.final.Table(rowops.TextOf(r.Get("table_name")))
-		if err != nil || r.Get("column_name").IsNull() {
-			continue
-		}
-		key := r.RowPlace()[len(record.RowPlace(t.Name, []byte{})):]
-		cells, _, err := t.Rows.Get(key)
-		if err != nil {
-			return err
-		}
-		row, err := rowops.Decode(t.Layout, key, cells)
-		if err != nil {
-			return err
-		}
-		if i := t.Position(rowops.TextOf(r.Get("column_name"))); i >= 0 && row != nil && !row[i].Equal(r.Values[record.ResultColumn]) {
-			r.Values[record.ResultColumn] = row[i]
+		result, err := f.finalCell(ctx, r)
+		if err == nil && !result.Equal(r.Values[record.ResultColumn]) {
+			r.Values[record.ResultColumn] = result
 			r.Amended = true
-			if err := f.notes.Put(log.Key(), r.Encode()); err != nil {
-				return err
-			}
+			err = f.notes.Put(log.Key(), r.Encode())
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return log.Err()
+}
+
+// finalCell returns what the cell of a resolution is committed with, which is NULL if its row has been deleted. Where
+// there is no such cell for another reason, it returns the result as it was logged.
+func (f *consequenceFinder) finalCell(ctx context.Context, r record.Resolution) (value.Value, error) {
+	logged := r.Values[record.ResultColumn]
+	t, err := f.final.Table(rowops.TextOf(r.Get("table_name")))
+	if err != nil || r.Get("column_name").IsNull() {
+		return logged, nil
+	}
+	key := r.RowPlace()[len(record.RowPlace(t.Name, []byte{})):]
+	cells, _, errCells := t.Rows.Get(key)
+	row, err := rowops.Decode(t.Layout, key, cells)
+	if err := errors.Join(errCells, err); err != nil {
+		return logged, err
+	}
+	if i := t.Position(rowops.TextOf(r.Get("column_name"))); i >= 0 && row != nil {
+		return row[i], nil
+	}
+	if row != nil || rowops.TextOf(r.Get("kind")) != record.Cell.String() {
+		return logged, nil
+	}
+	if gone, err := f.hasDeleted(ctx, t.Layout, key); !gone {
+		return logged, err
+	}
+	return value.Value{}, nil
+}
+
+// hasDeleted reports whether our row with a key is committed under no key at all.
+func (f *consequenceFinder) hasDeleted(ctx context.Context, l *table.Layout, key []byte) (bool, error) {
+	ours, err := f.reader(ctx, f.Ours)
+	if err != nil || l.NewRow().Reset(key, nil) != nil { // the table may have had another key since
+		return false, err
+	}
+	then, err := ours.row(l, key)
+	if then.Data == nil || err != nil {
+		return false, err
+	}
+	now, err := f.committed.rowNow(ctx, ours, l, then)
+	return now.Data == nil && err == nil, err
 }
 
 func (f *consequenceFinder) noteIfKept(r record.Resolution) {

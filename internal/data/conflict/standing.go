@@ -130,12 +130,17 @@ func (o *Open) conflictRowNow(ctx context.Context, l *table.Layout, row rowops.R
 // asChecked returns the merge with the tables of the last Refresh as its working set. It is only for reading.
 func (o *Open) asChecked() *Open {
 	if o.lastChecked == nil || o.lastChecked.checked.Hash() != o.checked.Hash() || o.lastChecked.Played != o.Played {
-		view := &Open{graph: o.graph, header: o.header, checked: o.checked, versions: o.versions}
-		view.use(o.checked.Edit())
-		view.forgetWhereabouts()
-		o.lastChecked = view
+		o.lastChecked = o.viewOf(o.checked)
 	}
 	return o.lastChecked
+}
+
+// viewOf returns the merge with some tables as its working set. It is only for reading.
+func (o *Open) viewOf(tables table.Snapshot) *Open {
+	view := &Open{graph: o.graph, header: o.header, checked: tables, versions: o.versions}
+	view.use(tables.Edit())
+	view.forgetWhereabouts()
+	return view
 }
 
 // isAsShown reports whether a cell of some type holds a value that was shown, perhaps while it had another type.

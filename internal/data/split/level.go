@@ -12,6 +12,7 @@ import (
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/tree"
 )
 
 // A count that a backlog added to may clash although it is level: it has the base's number again. Its row is then in no
@@ -189,4 +190,38 @@ func (l *listing) levelKeys(layout *table.Layout) (keys []string, err error) {
 		}
 	}
 	return keys, places.Err()
+}
+
+// addUnchanged adds some rows of a table to the listing's changes, unless they are there.
+func (l *listing) addUnchanged(layout *table.Layout, rows map[string][]byte) {
+	at := slices.IndexFunc(l.change.Tables, func(t table.TableDelta) bool { return t.To == layout })
+	if at < 0 {
+		at = len(l.change.Tables)
+		l.change.Tables = append(l.change.Tables, table.TableDelta{From: layout, To: layout, Rows: rowops.ListChanges()})
+	}
+	l.change.Tables[at].Rows = withUnchanged(l.change.Tables[at].Rows, rows)
+}
+
+// withUnchanged yields some changes, and in their midst those of some rows that they lack.
+func withUnchanged(changes tree.Changes, rows map[string][]byte) tree.Changes {
+	return func(yield func(tree.Change, error) bool) {
+		keys := slices.Sorted(maps.Keys(rows))
+		yieldWhile := func(wanted func(key string) bool) bool {
+			for ; len(keys) > 0 && wanted(keys[0]); keys = keys[1:] {
+				if !yield(tree.Change{Key: []byte(keys[0]), Old: rows[keys[0]], New: rows[keys[0]]}, nil) {
+					return false
+				}
+			}
+			return true
+		}
+		for c, err := range changes {
+			if !yieldWhile(func(key string) bool { return key < string(c.Key) }) || !yield(c, err) {
+				return
+			}
+			if len(keys) > 0 && keys[0] == string(c.Key) {
+				keys = keys[1:]
+			}
+		}
+		yieldWhile(func(string) bool { return true })
+	}
 }

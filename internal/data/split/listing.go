@@ -162,9 +162,6 @@ func (l *listing) open(ctx context.Context, shared *history.Commit, untried bool
 		return err
 	}
 	l.virtualBase = input.Base.Data != nil
-	if err := l.addRehomed(ctx, input); err != nil {
-		return err
-	}
 	if l.work, err = l.graph.WorkIn(input.Brought); err != nil {
 		return err
 	}
@@ -321,6 +318,17 @@ func (l *listing) movedOnShared(shared *table.Layout) (map[string][]byte, error)
 	}
 	moves, err := table.KeyChangesIn(change.Tables[at].Rows)
 	return destinations(moves), err
+}
+
+// destinations returns the keys to which rows have moved, by those that they had.
+func destinations(moves []table.KeyChange) map[string][]byte {
+	went := map[string][]byte{}
+	for _, move := range moves {
+		if !move.Replaced {
+			went[string(move.From)] = move.To
+		}
+	}
+	return went
 }
 
 func (l *listing) emitWithReason(row Row, emit func(Row) error) error {

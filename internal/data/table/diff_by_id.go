@@ -178,6 +178,35 @@ func KeyChangesIn(changes tree.Changes) (list []KeyChange, err error) {
 	return list, nil
 }
 
+// WithoutMoves yields the deletions and the insertions among some changes, leaving out the rows that only get another
+// key. A row whose key such a row takes is deleted, and one that takes its old key is inserted.
+func WithoutMoves(changes tree.Changes) tree.Changes {
+	return func(yield func(tree.Change, error) bool) {
+		left, came := map[string]bool{}, map[string]bool{}
+		for c, err := range DiffByID(changes) {
+			if err != nil {
+				yield(tree.Change{}, err)
+				return
+			}
+			if c.Moved() {
+				left[string(c.OldKey)] = true
+				came[string(c.NewKey)] = true
+			}
+		}
+		for c, err := range changes {
+			if left[string(c.Key)] {
+				c.Old = nil
+			}
+			if came[string(c.Key)] {
+				c.New = nil
+			}
+			if (err != nil || (c.Old == nil) != (c.New == nil)) && !yield(c, err) {
+				return
+			}
+		}
+	}
+}
+
 // Visible returns the changes that are more than another mark.
 func Visible(changes tree.Changes) tree.Changes {
 	return func(yield func(tree.Change, error) bool) {

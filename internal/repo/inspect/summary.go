@@ -40,6 +40,18 @@ func (c *Counts) Count(row *RowDiff) {
 	}
 }
 
+// WithoutMoves returns a diff of the same tables that has only the rows which came or went: see table.WithoutMoves.
+func (d *Diff) WithoutMoves() *Diff {
+	narrow := *d
+	narrow.Tables = slices.Clone(d.Tables)
+	for i, t := range d.Tables {
+		if t.whole == nil {
+			narrow.Tables[i].Rows = table.WithoutMoves(t.Rows)
+		}
+	}
+	return &narrow
+}
+
 // Summarize counts the changes of every table. It reads no row of a table that was added or deleted whole, or that was empty before.
 func (d *Diff) Summarize(ctx context.Context) ([]Summary, error) {
 	list := make([]Summary, len(d.Tables))

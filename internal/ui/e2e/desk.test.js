@@ -49,6 +49,14 @@ test("a foreign key's card says which rows go, and asks before they do", async (
   assert.deepEqual(query(dir, "SELECT count(*) FROM counts"), ["0"]);
 });
 
+test("a row that only gets another key is not said to be deleted", async (t) => {
+  const renumber = (/** @type {number} */ id) => `UPDATE sites SET id = ${id} WHERE id = 2`;
+  const { dir, side, see, press } = await desk(t, renumber(5), renumber(6));
+  await press("Keep this", side("In review"));
+  await see("Everything is settled");
+  assert.deepEqual(query(dir, "SELECT id FROM sites WHERE id > 4"), ["6"]);
+});
+
 test("a card says that keeping a row drops an index, and asks before it does", async (t) => {
   const { dir, side, see, press, confirm } = await desk(t, "CREATE UNIQUE INDEX names ON sites (name)", "INSERT INTO sites VALUES (4, 'W2', 'Weir')");
   const indexes = () => query(dir, "SELECT count(*) FROM sqlite_schema WHERE name = 'names'");

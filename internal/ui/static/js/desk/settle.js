@@ -10,9 +10,6 @@ import { formPicker } from "../table/picker.js";
 import { stopUndoAt } from "../table/undo.js";
 import { clashCard, sideNames, sides } from "./clash.js";
 
-/** The most rows of one table that a card names. */
-const namedRows = 3;
-
 /** @type {Promise<unknown>} Decisions take turns, so that none is saved between another's trial and its saving. */
 let deciding = Promise.resolve();
 
@@ -64,9 +61,8 @@ export async function decide(clashes, choice) {
  * Names the rows that a decision deletes or brings back, table by table.
  * @param {Effects} effects
  */
-function showFates({ tables, preview }) {
-  return tables.map(({ table, added, deleted }, n) => {
-    const { columns, rows } = preview?.[n] ?? { columns: [], rows: [] };
+function showFates({ fates = [] }) {
+  return fates.map(({ table, columns, added, deleted, coming, going }) => {
     const keyed = columns.some((c) => c.key);
     const named = columns.findIndex((c) => !c.key && c.name.toLowerCase() === "name");
     const titleAt = named >= 0 ? named : columns.findIndex((c) => !c.key && (isText(c.type) || c.type === "DATE"));
@@ -81,13 +77,13 @@ function showFates({ tables, preview }) {
      * @param {Cell[][]} some
      */
     function line(verb, total, some) {
-      const names = some.slice(0, namedRows).map(name);
+      const names = some.map(name);
       if (total > names.length) names.push("…");
       return total > 0 && h("li", {}, visible(`${verb} ${count(total, "row")} of ${table}: ${names.join("; ")}`));
     }
     return [
-      line("Deletes", deleted, rows.flatMap((row) => (row.old && !row.new ? [row.old] : []))),
-      line("Brings in", added, rows.flatMap((row) => (row.new && !row.old ? [row.new] : []))),
+      line("Deletes", deleted, going ?? []),
+      line("Brings in", added, coming ?? []),
     ];
   });
 }
