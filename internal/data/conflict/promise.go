@@ -42,11 +42,15 @@ func (o *Open) requireKept(ctx context.Context, p promise) error {
 	if kept || err != nil {
 		return err
 	}
+	return o.notAsShown(p.conflict)
+}
+
+func (o *Open) notAsShown(c *record.Conflict) error {
 	advice := "take ours, and then make the change with SQL"
 	if len(o.Sources) > 1 {
 		advice = "review that branch by itself, or " + advice
 	}
-	return fmt.Errorf("%s: %w: %s", p.conflict, ErrNotAsShown, advice)
+	return fmt.Errorf("%s: %w: %s", c, ErrNotAsShown, advice)
 }
 
 // requireAllKept is requireKept for one statement's answers in a merge in turns. It looks at the tables that the turns
@@ -82,7 +86,7 @@ func (o *Open) requireAllKept(ctx context.Context, before *Open, answered []fit)
 			return err
 		}
 	}
-	return nil
+	return played.requireNoUnshownLoss(ctx, earlier, answered)
 }
 
 // withCountOf returns the conflict of an answer. If that adds up, ours is the count that the working set has.

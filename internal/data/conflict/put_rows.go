@@ -171,13 +171,15 @@ func (o *Open) ourRow(ctx context.Context, m record.Member) (rowops.Row, error) 
 	return now, nil
 }
 
-// idsOn returns the IDs of those of some rows that a side has, by their first keys.
-func idsOn(members []record.Member, side Side) map[rowName][]table.RowID {
+// idsOn returns the IDs of those of some rows that the sides have, by their first keys.
+func idsOn(members []record.Member, sides ...Side) map[rowName][]table.RowID {
 	ids := map[rowName][]table.RowID{}
 	for _, m := range members {
-		if row := m.Sides[side]; row.Data != nil {
-			name := rowName{m.Table.ID, row.ID().First}
-			ids[name] = append(ids[name], row.ID())
+		for _, side := range sides {
+			if row := m.Sides[side]; row.Data != nil {
+				name := rowName{m.Table.ID, row.ID().First}
+				ids[name] = append(ids[name], row.ID())
+			}
 		}
 	}
 	return ids

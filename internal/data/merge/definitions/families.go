@@ -180,7 +180,7 @@ func (m *merger) refersSafely(ctx context.Context, child, parent *Table) (bool, 
 
 // changedChildren reports whether a side changed any row of a table. Those that are taken whole are all new.
 func (m *merger) changedChildren(ctx context.Context, child *Table, side Side) (bool, error) {
-	if child.Unmatched && child.Only == side {
+	if (child.Unmatched || child.isInQuestion()) && child.Only == side {
 		return true, nil
 	}
 	return m.changedRows(ctx, child, side)
