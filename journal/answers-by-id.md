@@ -51,3 +51,24 @@ The model found two ways past the check of decisions, and both came of a base th
 
 - A rejected write of one cell put that cell in doubt, which marks nothing where the row is missing. An answer that had brought the row back then landed unasked, also in 0.4.0. Such a doubt is now about the row's existence too.
 - Where two curators had settled a refill differently, the stand-in that the base gets for a row hid that the row was new. It had a conflict row apart from the tangle, and two answers left it there twice.
+
+## What is shown of an answer
+
+Three displays still went by key, or by the moment of the clash.
+
+- A row that only got another key was "deleted" and "brought back", in `resolve` and on the page's buttons. Taking the number of moves from that of deletions would be wrong where a row moves onto a deleted one's key. So `table.WithoutMoves` strikes out both ends of each move, and what is left came or went.
+- A cell whose row a later branch had deleted was logged with a result. That is now NULL, if our row's ID is found under no key. The log's `ours` stays the value that clashed, since two curators' decisions are compared by their sides.
+- `trail_held` listed the unchanged children of a replaced parent, and the count didn't. Counting them would make the lander read every such child. The parent is always listed, so I removed the search for its children.
+
+## Four stories of 100,000
+
+A sweep from seed 395000001 failed four stories.
+
+| seed | at fault | cause |
+| --- | --- | --- |
+| 395050684 | the merge | One side dropped the samples, and renumbered the sites by a rebuild without a column. The other only altered the samples, so no child had changed, and the sites landed. Keeping the samples then brought an old site back beside its copy. A table in question now counts as all changed, as one that is taken whole did, so the two clash whole |
+| 395070132 | an answer | An answer for a later branch put old rows in the place of a refill's copies. The earlier branch's tangle had never had one of those rows, and no longer showed its copy. `theirs` there removed it unseen. That is now refused. My first check skipped `resolve --theirs`, which lost the row just as well |
+| 395038179 | the model | The curator's own answer to a foreign key brought a site back, while its deletion waited. The model records no decision about a fact that only waits, and later called the site back. The tables are right |
+| 395011828 | the model | A laptop whose review waits shows its own answer, with the sample under the new site. The model has taken the old site and the new for one, and reads that as the old parent |
+
+The last two were judged by reading the stories and the model, which is unchanged, so those seeds still fail.
