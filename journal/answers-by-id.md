@@ -69,6 +69,6 @@ A sweep from seed 395000001 failed four stories.
 | 395050684 | the merge | One side dropped the samples, and renumbered the sites by a rebuild without a column. The other only altered the samples, so no child had changed, and the sites landed. Keeping the samples then brought an old site back beside its copy. A table in question now counts as all changed, as one that is taken whole did, so the two clash whole |
 | 395070132 | an answer | An answer for a later branch put old rows in the place of a refill's copies. The earlier branch's tangle had never had one of those rows, and no longer showed its copy. `theirs` there removed it unseen. That is now refused. My first check skipped `resolve --theirs`, which lost the row just as well |
 | 395038179 | the model | The curator's own answer to a foreign key brought a site back, while its deletion waited. The model records no decision about a fact that only waits, and later called the site back. The tables are right |
-| 395011828 | the model | A laptop whose review waits shows its own answer, with the sample under the new site. The model has taken the old site and the new for one, and reads that as the old parent |
+| 395011828 | the model | At a rejection it takes a replaced site and its replacement for two inserts of one row, and then reads the new parent as the old. With that join switched off, the story passes, as do both answers after it |
 
-The last two were judged by reading the stories and the model, which is unchanged, so those seeds still fail.
+The third was judged by reading alone. The model is unchanged, so the last two seeds still fail.

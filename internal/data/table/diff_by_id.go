@@ -182,16 +182,10 @@ func KeyChangesIn(changes tree.Changes) (list []KeyChange, err error) {
 // key. A row whose key such a row takes is deleted, and one that takes its old key is inserted.
 func WithoutMoves(changes tree.Changes) tree.Changes {
 	return func(yield func(tree.Change, error) bool) {
-		left, came := map[string]bool{}, map[string]bool{}
-		for c, err := range DiffByID(changes) {
-			if err != nil {
-				yield(tree.Change{}, err)
-				return
-			}
-			if c.Moved() {
-				left[string(c.OldKey)] = true
-				came[string(c.NewKey)] = true
-			}
+		left, came, err := endsOfMoves(changes)
+		if err != nil {
+			yield(tree.Change{}, err)
+			return
 		}
 		for c, err := range changes {
 			if left[string(c.Key)] {
@@ -205,6 +199,21 @@ func WithoutMoves(changes tree.Changes) tree.Changes {
 			}
 		}
 	}
+}
+
+// endsOfMoves returns the keys that moved rows have left, and those that they have come to.
+func endsOfMoves(changes tree.Changes) (left, came map[string]bool, err error) {
+	left, came = map[string]bool{}, map[string]bool{}
+	for c, err := range DiffByID(changes) {
+		if err != nil {
+			return nil, nil, err
+		}
+		if c.Moved() {
+			left[string(c.OldKey)] = true
+			came[string(c.NewKey)] = true
+		}
+	}
+	return left, came, nil
 }
 
 // Visible returns the changes that are more than another mark.
