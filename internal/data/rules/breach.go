@@ -173,12 +173,20 @@ func (r Rules) breachesIn(t table.TableDelta, n table.Counts) (breaches []Breach
 		return breaches
 	}
 	if n.Total() > 0 && r.Locks(l) {
-		add(Locked, fmt.Sprintf("changes %s, which is locked", l.Name))
+		add(Locked, r.describeLock(l))
 	}
 	if n.Changed+n.Deleted > r.MostRows {
 		add(MostRows, fmt.Sprintf("deletes or overwrites %s of %s, and %s is %d", rows(n.Changed+n.Deleted), l.Name, MostRows, r.MostRows))
 	}
 	return breaches
+}
+
+func (r Rules) describeLock(l *table.Layout) string {
+	reason := fmt.Sprintf("changes %s, which is locked", l.Name)
+	if rule := r.heirs[l.ID]; rule != "" {
+		reason += fmt.Sprintf(" while the rule %s names something that has been dropped", rule)
+	}
+	return reason
 }
 
 // Changes returns a Breach of Curators for each table and view in a delta, whatever the rules are.

@@ -39,7 +39,7 @@ func (r Rules) Fence(env *table.Env, catalog *table.Catalog) *fence.Fence {
 
 // Locks reports whether the rules lock all of a table.
 func (r Rules) Locks(l *table.Layout) bool {
-	return r.Guarded() && (has(r.Locked, l.Name) || slices.Contains(r.lockedIDs, l.ID))
+	return r.Guarded() && (has(r.Locked, l.Name) || slices.Contains(r.lockedIDs, l.ID) || r.heirs[l.ID] != "")
 }
 
 // breachesOnTrial is traced for a backlog, which is merged only if it comes near the fence.
@@ -152,4 +152,21 @@ func (r Rules) HaveFrozenSince(ctx context.Context, then, now fence.Effect) (boo
 	}
 	crossings, err := r.crossings(ctx, now)
 	return slices.ContainsFunc(crossings, func(c fence.Crossing) bool { return c.Columns == nil && !c.IsAmong(judged) }), err
+}
+
+// FrozenUnseen names the tables in which some work has frozen rows that others had changed first. The work led from base to
+// own, and merged has both.
+func (r Rules) FrozenUnseen(ctx context.Context, base, own, merged table.Snapshot) (names []string, err error) {
+	unseen, err := r.crossings(ctx, fence.Effect{Before: own, After: merged})
+	unseen = slices.DeleteFunc(unseen, func(c fence.Crossing) bool { return c.Columns != nil || len(c.Rows) == 0 })
+	if len(unseen) == 0 || err != nil {
+		return nil, err
+	}
+	frozenAlready, err := r.crossings(ctx, fence.Effect{Before: base, After: merged})
+	for _, c := range unseen {
+		if !c.IsAmong(frozenAlready) {
+			names = append(names, c.Table.Name)
+		}
+	}
+	return names, err
 }

@@ -75,7 +75,27 @@ func (locks *Locks) Follow(ctx context.Context, g *history.Graph, r Rules, heads
 	r.lockedIDs = slices.Concat(r.lockedIDs, locks.locked.ids)
 	r.lockedFor = locks.locked.catalogs
 	r.frozenFor = locks.frozen.catalogs
+	r.heirs = r.findHeirs(g.Env)
 	return r, err
+}
+
+// findHeirs returns the tables that may have taken the place of a locked column, or of a table with frozen rows.
+func (r Rules) findHeirs(env *table.Env) map[table.ID]string {
+	if !r.HasFence() || r.catalog == nil {
+		return nil
+	}
+	heirs := map[table.ID]string{}
+	for _, item := range r.Locked {
+		for _, l := range fence.ParseLock(item, r.lockedFor...).Heirs(env, r.catalog, r.lockedFor) {
+			heirs[l.ID] = Locked
+		}
+	}
+	for _, t := range r.Frozen {
+		for _, l := range t.Heirs(env, r.catalog, r.frozenFor) {
+			heirs[l.ID] = Frozen
+		}
+	}
+	return heirs
 }
 
 // find makes it the origin of a rule's text, unless it is.

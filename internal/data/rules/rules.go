@@ -64,6 +64,8 @@ type Rules struct {
 	catalog *table.Catalog
 	// lockedFor and frozenFor are those for which the two rules were written, as far as that is known.
 	lockedFor, frozenFor []*table.Catalog
+	// heirs are the tables that are locked since a merge has dropped what a rule names. Each has that rule's name.
+	heirs map[table.ID]string
 }
 
 // Defaults returns the rules of a survey that has set none.

@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -49,4 +50,43 @@ func WouldCross(ctx context.Context, l *laptop.Laptop, w *repo.Work, withCommits
 	}
 	uncommitted, err := inForce.BreachesBy(ctx, fence.Effect{Before: committed, After: w.Data})
 	return reasonsOf(append(ofCommits, uncommitted...)), err
+}
+
+// FrozenUnseen names the tables in which a curator's sync with the home has frozen rows that others had changed first.
+func FrozenUnseen(ctx context.Context, l *laptop.Laptop, before, after *repo.Work, home string) ([]string, error) {
+	inForce, err := rules.Of(before.Data)
+	if before.Branch != repo.MainBranch || len(inForce.Frozen) == 0 || !inForce.Guarded() || err != nil {
+		return nil, err
+	}
+	if who, err := l.Sign(before); !inForce.Trusts(who.Author) || err != nil {
+		return nil, err
+	}
+	parted, err := partedFrom(before, home)
+	if parted == nil || parted.Hash == before.Head.Hash {
+		return nil, err
+	}
+	g := after.Repo.Graph
+	if change, err := g.Delta(ctx, parted, before.Head); err != nil || !inForce.Fence(g.Env, before.Data.Catalog).IsNear(change) {
+		return nil, err
+	}
+	base, errBase := g.Snapshot(ctx, parted)
+	own, errOwn := g.Snapshot(ctx, before.Head)
+	merged, err := g.Snapshot(ctx, after.Head)
+	if err := cmp.Or(errBase, errOwn, err); err != nil {
+		return nil, err
+	}
+	return inForce.FrozenUnseen(ctx, base, own, merged)
+}
+
+// partedFrom returns the last commit that the head shares with a remote's main, or nil.
+func partedFrom(w *repo.Work, remote string) (*history.Commit, error) {
+	branches, err := w.Metadata.RemoteBranches(remote)
+	if branches[repo.MainBranch].IsZero() || err != nil {
+		return nil, err
+	}
+	shared, err := w.Repo.Graph.Load(branches[repo.MainBranch])
+	if err != nil {
+		return nil, err
+	}
+	return w.Repo.Graph.Ancestry(shared).FirstBase(w.Head)
 }

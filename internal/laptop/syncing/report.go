@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"tabletrail/internal/base/seq"
@@ -11,6 +12,7 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/laptop"
+	"tabletrail/internal/laptop/gate"
 	"tabletrail/internal/laptop/news"
 	"tabletrail/internal/members/audit"
 	"tabletrail/internal/remote/land"
@@ -53,6 +55,7 @@ func completeReport(ctx context.Context, l *laptop.Laptop, report *Report, befor
 		report.RestLanded, _ = restLanded(ctx, after, *report, remoteName)
 		if report.AtHome {
 			report.UnsharedTags, _ = inspect.UnsharedTags(after, remoteName)
+			report.Notes = append(report.Notes, unseenNotes(ctx, l, before, after, remoteName)...)
 		} else {
 			report.Notes = append(report.Notes, carriedDoubts(ctx, after)...)
 		}
@@ -64,6 +67,19 @@ func completeReport(ctx context.Context, l *laptop.Laptop, report *Report, befor
 	if err := tellHeld(ctx, l, report, before.Head); err != nil {
 		report.Notes = append(report.Notes, fmt.Sprint("can't tell which rows wait for review: ", err))
 	}
+}
+
+// unseenNotes tells a curator if what she has approved is not what she saw.
+func unseenNotes(ctx context.Context, l *laptop.Laptop, before, after *repo.Work, home string) []string {
+	tables, err := gate.FrozenUnseen(ctx, l, before, after, home)
+	if err != nil {
+		return []string{fmt.Sprint("can't tell whether others have changed the rows that your work freezes: ", err)}
+	}
+	if len(tables) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("your work freezes rows of %s that others had changed meanwhile: check those in the diff %s..%s",
+		strings.Join(tables, " and "), before.Head.Hash.Short(), after.Head.Hash.Short())}
 }
 
 // addLooseEnds says what a sync has left undone, and revokes what has arrived too late for a revocation.

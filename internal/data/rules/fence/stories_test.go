@@ -3,6 +3,7 @@ package fence_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"tabletrail"
@@ -157,6 +158,64 @@ func TestAConditionThatLosesItsColumnFreezesEveryRow(t *testing.T) {
 	s.setRule("frozen", "visits WHERE approved")
 	wantHeld(s.ben, "", 0)
 	wantHeld(s.ana, zeroAll, 4)
+}
+
+func TestARuleGuardsWhatAnUnawareLaptopPutInItsPlace(t *testing.T) {
+	const (
+		schema    = "CREATE TABLE t (id INTEGER PRIMARY KEY, done BOOLEAN); INSERT INTO t VALUES (1, true); CREATE TABLE notes (k TEXT PRIMARY KEY, v TEXT)"
+		copyTable = "CREATE TABLE u (id INTEGER PRIMARY KEY, done BOOLEAN); INSERT INTO u SELECT id + 0, done FROM t; DROP TABLE t"
+	)
+	for name, story := range map[string]struct{ rule, text, replace, undo, mended, insert string }{
+		"frozen table": {"frozen", "t WHERE done", copyTable, "UPDATE u SET done = false", "u WHERE done", "INSERT INTO u (id) VALUES (2)"},
+		"locked table": {"locked", "t.done", copyTable, "UPDATE u SET done = false", "u.done", "INSERT INTO u (id) VALUES (2)"},
+		"locked column": {"locked", "t.done", "ALTER TABLE t ADD ok BOOLEAN; UPDATE t SET ok = done; ALTER TABLE t DROP done",
+			"UPDATE t SET ok = false", "t.ok", "INSERT INTO t (id) VALUES (2)"},
+	} {
+		for _, ruleFirst := range []bool{true, false} {
+			t.Run(fmt.Sprint(name, ", rule first: ", ruleFirst), func(t *testing.T) {
+				s := surveyOf(t, schema, "", "")
+				s.ben.DB.Author = s.ines.DB.Author
+				s.ben.Commit(story.replace)
+				if !ruleFirst {
+					wantHeld(s.ben, "", 0)
+				}
+				s.setRule(story.rule, story.text)
+				wantHeld(s.ben, "", 0)
+				wantHeld(s.ana, "INSERT INTO notes VALUES ('other tables', 'stay free')", 0)
+				wantHeld(s.ana, story.undo, 1)
+				s.ana.WantAnswer("SELECT count(*) FROM trail_held WHERE reason LIKE '%the rule "+story.rule+" names something that has been dropped%'", "1")
+
+				send(s.ines, "")
+				s.setRule(story.rule, story.mended)
+				wantHeld(apitest.CloneAs(t, "Caz", s.host, ""), story.insert, 0)
+			})
+		}
+	}
+}
+
+func TestACuratorIsToldOfEditsThatHerApprovalCovers(t *testing.T) {
+	for name, story := range map[string]struct {
+		edit              string
+		byCurator, isTold bool
+	}{
+		"a changed count":         {"UPDATE counts SET n = 0 WHERE visit = 3", false, true},
+		"a new count":             {"INSERT INTO counts VALUES (3, 'swan', 1)", false, true},
+		"a deleted count":         {"DELETE FROM counts WHERE visit = 3", false, true},
+		"another visit's count":   {"UPDATE counts SET n = 0 WHERE visit = 2", false, false},
+		"a count that was frozen": {"UPDATE counts SET n = 0 WHERE visit = 1", true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSurvey(t)
+			if story.byCurator {
+				s.ana.DB.Author = s.ines.DB.Author
+			}
+			wantHeld(s.ana, story.edit, 0)
+			notes := fmt.Sprint(wantHeld(s.ines, approve3, 0).Notes)
+			if strings.Contains(notes, "freezes rows of counts that others had changed") != story.isTold || !story.isTold && notes != "[]" {
+				t.Errorf("her sync says %s", notes)
+			}
+		})
+	}
 }
 
 func TestALockedCellCannotBeChangedByEnteringItsRowAgain(t *testing.T) {

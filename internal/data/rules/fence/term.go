@@ -159,3 +159,30 @@ func (t Term) Readings(env *table.Env, catalog *table.Catalog, writtenFor []*tab
 	}
 	return all
 }
+
+// Heirs returns the tables of a catalog that may have what a term guarded, if a merge has dropped what it names. Following
+// a copy would be a guess. So they are a locked column's table or, if the table has gone, all that are newer than the term.
+func (t Term) Heirs(env *table.Env, catalog *table.Catalog, writtenFor []*table.Catalog) (heirs []*table.Layout) {
+	if t.Column == "" && (t.Condition == "" || catalog.Table(t.Table) != nil) {
+		return nil
+	}
+	readings := t.Readings(env, catalog, writtenFor)
+	written := slices.IndexFunc(writtenFor, func(c *table.Catalog) bool { return t.Fits(env, c) })
+	if written < 0 || readings[0].Fits(env, catalog) {
+		return nil
+	}
+	for _, reading := range readings {
+		if l := catalog.Table(reading.Table); l != nil {
+			heirs = append(heirs, l)
+		}
+	}
+	if len(heirs) > 0 {
+		return heirs
+	}
+	for at, source := range table.MatchTables(writtenFor[written], catalog) {
+		if source < 0 && !catalog.Tables[at].IsReserved() {
+			heirs = append(heirs, catalog.Tables[at])
+		}
+	}
+	return heirs
+}
