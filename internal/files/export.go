@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/sqltext"
@@ -101,6 +102,8 @@ type exporter struct {
 	// folder is set once the files of FILE cells have been written.
 	folder *fileFolder
 	notes  []setting.Message
+	// damaged has, as its keys, the private columns with a cell that nobody can read.
+	damaged sync.Map
 }
 
 func (e *exporter) note(format string, args ...any) {
@@ -323,6 +326,7 @@ func (e *exporter) write(ctx context.Context, write func(*exporter) error) error
 }
 
 func (e *exporter) result() *Exported {
+	e.noteDamaged()
 	done := &Exported{Format: e.format, Files: e.folder.count(), Notes: e.Spell.Texts(e.notes)}
 	for _, t := range e.tables {
 		done.Rows += t.Count

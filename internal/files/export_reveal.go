@@ -73,6 +73,7 @@ func withPlainTypes(t grid.Table) grid.Table {
 }
 
 // revealRow fails at a cell that this laptop can't read. An empty one in its place would come back as an edit.
+// But nobody can read a damaged cell, so that is left empty.
 func (e *exporter) revealRow(t grid.Table, row []value.Value) ([]value.Value, error) {
 	row = slices.Clone(row)
 	for i, declared := range t.Types {
@@ -80,6 +81,11 @@ func (e *exporter) revealRow(t grid.Table, row []value.Value) ([]value.Value, er
 			continue
 		}
 		v, isRead := e.repo.Env.Keys.Reveal(row[i])
+		if !isRead && e.repo.Env.Keys.HasKeyOf(row[i]) {
+			e.damaged.Store(t.Name+"."+t.Names[i], true)
+			row[i] = value.Value{}
+			continue
+		}
 		if isRead && declared.Plain().Kind == 0 {
 			v = value.TextBytes(v.AppendText(nil))
 		}
@@ -89,4 +95,16 @@ func (e *exporter) revealRow(t grid.Table, row []value.Value) ([]value.Value, er
 		}
 	}
 	return row, nil
+}
+
+// noteDamaged names the columns in which a damaged cell was left empty.
+func (e *exporter) noteDamaged() {
+	var columns []string
+	for column := range e.damaged.Range {
+		columns = append(columns, fmt.Sprint(column))
+	}
+	slices.Sort(columns)
+	for _, column := range columns {
+		e.note("%s has damaged cells, which are empty in the file; they are those that are not NULL, but for which reveal() is", column)
+	}
 }

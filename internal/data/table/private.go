@@ -19,6 +19,8 @@ type Keyring interface {
 	Seal(group string, v value.Value) (value.Value, error)
 	// Reveal returns the value of a sealed cell. It reports false for any other, and if this laptop can't read it.
 	Reveal(cell value.Value) (value.Value, bool)
+	// HasKeyOf reports whether this laptop has the key that a sealed cell names. If Reveal fails all the same, the cell is damaged.
+	HasKeyOf(cell value.Value) bool
 }
 
 // noKeys is the Keyring of an Env that was given none.
@@ -33,6 +35,8 @@ func (k noKeys) Seal(group string, _ value.Value) (value.Value, error) {
 }
 
 func (noKeys) Reveal(value.Value) (value.Value, bool) { return value.Value{}, false }
+
+func (noKeys) HasKeyOf(value.Value) bool { return false }
 
 // seal is Fit for a PRIVATE column.
 func (env *Env) seal(t value.Type, v value.Value) (fitted value.Value, err error) {

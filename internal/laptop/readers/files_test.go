@@ -8,12 +8,14 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/ncruces/go-sqlite3"
 
 	"tabletrail"
 	"tabletrail/internal/base/must"
+	"tabletrail/internal/data/value"
 	"tabletrail/internal/lab/apitest"
 )
 
@@ -48,6 +50,25 @@ func TestExportsComeBackUnchanged(t *testing.T) {
 		wantQuestion(t, err, tabletrail.AskPrivate)
 		_, err = o.ana.DB.Export(t.Context(), "nests", revealed+"."+format, tabletrail.ExportOptions{Reveal: true})
 		apitest.WantError(t, err, "can't read all of nests.phone")
+	}
+}
+
+func TestADamagedCellDoesNotStopARevealedExport(t *testing.T) {
+	o := newOffice(t)
+	cell, _ := value.SealedOf(value.Text(fmt.Sprint(apitest.One(o.ana.DB.SQL(), "SELECT lat FROM nests"))))
+	cell.Box[len(cell.Box)-1] ^= 1
+	o.ana.Lands(fmt.Sprintf("INSERT INTO nests VALUES (2, 'ash', 'SECRET-two', '%s')", cell.Value().Bytes()))
+	o.Carla.Lands("")
+	dir := t.TempDir()
+	for _, format := range []string{"csv", "xlsx", "parquet", "sqlite"} {
+		done := must.Get(o.Carla.DB.Export(t.Context(), "nests", filepath.Join(dir, "nests."+format), tabletrail.ExportOptions{Reveal: true, Plain: true}))
+		if !strings.Contains(fmt.Sprint(done.Notes), "nests.lat has damaged cells") {
+			t.Errorf("the export as %s says %s", format, done.Notes)
+		}
+	}
+	rows := strings.Fields(string(must.Get(os.ReadFile(filepath.Join(dir, "nests.csv")))))
+	if got := fmt.Sprint(rows[1:]); got != "[1,oak,SECRET-one,51.5 2,ash,SECRET-two,]" {
+		t.Errorf("the file has %s", got)
 	}
 }
 

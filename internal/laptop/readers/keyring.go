@@ -4,6 +4,7 @@ package readers
 
 import (
 	"context"
+	"crypto/hpke"
 	"errors"
 	"fmt"
 	"slices"
@@ -123,19 +124,30 @@ func (k *Keyring) Seal(group string, v value.Value) (value.Value, error) {
 
 // Reveal implements table.Keyring.
 func (k *Keyring) Reveal(v value.Value) (value.Value, bool) {
-	cell, isSealed := value.SealedOf(v)
-	if !isSealed {
-		return value.Value{}, false
-	}
-	now, err := k.current()
-	if err != nil {
-		return value.Value{}, false
-	}
-	key := now.withGeneration(cell.Key).secrets[cell.Key]
+	cell, key := k.keyOf(v)
 	if key == nil {
 		return value.Value{}, false
 	}
 	return sealed.Open(cell, key)
+}
+
+// HasKeyOf reports whether this laptop has the key that a sealed cell names.
+func (k *Keyring) HasKeyOf(v value.Value) bool {
+	_, key := k.keyOf(v)
+	return key != nil
+}
+
+// keyOf returns a sealed cell, and its key or nil.
+func (k *Keyring) keyOf(v value.Value) (value.Sealed, hpke.PrivateKey) {
+	cell, isSealed := value.SealedOf(v)
+	if !isSealed {
+		return cell, nil
+	}
+	now, err := k.current()
+	if err != nil {
+		return cell, nil
+	}
+	return cell, now.withGeneration(cell.Key).secrets[cell.Key]
 }
 
 func (k *Keyring) current() (*keys, error) {
