@@ -85,12 +85,15 @@ func (e *latency) add(d time.Duration) {
 // limit is the time within which nearly every answer has begun, or 0 if unknown.
 func (e latency) limit() time.Duration { return max(2*e.mean, e.mean+4*e.spread) }
 
-// quickest has the least times to an answer, not counting that to connect.
-type quickest struct{ answer, write time.Duration }
+// quickest has the least times to an answer, not counting that to connect, except in cold.
+type quickest struct{ answer, write, cold time.Duration }
 
 func (q *quickest) add(s *attemptState) {
 	took := max(time.Since(s.connected), time.Microsecond)
 	q.answer = min(cmp.Or(q.answer, mostLatency), took)
+	if s.cold {
+		q.cold = min(cmp.Or(q.cold, 3*mostLatency), time.Since(s.began))
+	}
 	if s.write && s.upload <= bytesPerTrip && !s.hedge && !s.crowded {
 		q.write = min(cmp.Or(q.write, mostLatency), took)
 	}
@@ -242,8 +245,8 @@ func (l *link) trip() time.Duration {
 
 // leastTrip is the quickest answer. The first ones may hide the set-up of their connection, since a proxy accepts at once.
 func (l *link) leastTrip() time.Duration {
-	if l.read.mean == 0 && l.cold.mean > 0 {
-		return min(l.quickest.answer, l.cold.mean/3)
+	if l.read.mean == 0 && l.quickest.cold > 0 {
+		return min(l.quickest.answer, l.quickest.cold/3)
 	}
 	return l.quickest.answer
 }

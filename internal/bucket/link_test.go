@@ -26,3 +26,18 @@ func TestASleepDoesNotMakeLaterStallsPassForSlowAnswers(t *testing.T) {
 		})
 	}
 }
+
+func TestTheTimeToConnectThroughAProxyIsNotTakenForARoundTrip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &link{uploads: map[*attemptState]bool{}}
+		tripAfter := func(request attemptState) time.Duration {
+			trace := l.begin(request, 0)
+			time.Sleep(3 * time.Second)
+			l.end(trace, true)
+			return l.leastTrip()
+		}
+		if cold, warm := tripAfter(attemptState{cold: true}), tripAfter(attemptState{}); cold != time.Second || warm != 3*time.Second {
+			t.Errorf("answers in 3 s gave %v on a new connection, and %v on an open one", cold, warm)
+		}
+	})
+}

@@ -76,6 +76,17 @@ func Latency(b Bucket) time.Duration { return quickestOf(b).answer }
 // WriteLatency is Latency for a small write that had the uplink to itself.
 func WriteLatency(b Bucket) time.Duration { return quickestOf(b).write }
 
+// LeastTrip is Latency, but errs low where that may err high: while every read has had to open a connection.
+func LeastTrip(b Bucket) time.Duration {
+	r := retrierOf(b)
+	if r == nil {
+		return 0
+	}
+	r.link.mu.Lock()
+	defer r.link.mu.Unlock()
+	return r.link.leastTrip()
+}
+
 func quickestOf(b Bucket) quickest {
 	r := retrierOf(b)
 	if r == nil {

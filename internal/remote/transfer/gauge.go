@@ -78,7 +78,7 @@ func (g *gauge) atStake() time.Duration {
 	}
 	// An upload that is cut keeps nothing, so it risks only a share of the time for which the link has held.
 	stake := min(max(g.sinceDrop()/8, leastStake), usualStake)
-	return max(stake, 3*g.conditions.Latency(), g.conditions.WriteLatency()*3/2)
+	return max(stake, 3*g.conditions.LeastTrip(), g.conditions.WriteLatency()*3/2)
 }
 
 func (g *gauge) sinceDrop() time.Duration {

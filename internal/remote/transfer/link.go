@@ -37,6 +37,8 @@ type Conditions struct {
 	Latency func() time.Duration
 	// WriteLatency returns the same for a small write, or 0 if it is not known.
 	WriteLatency func() time.Duration
+	// LeastTrip returns Latency less any time to connect that may be hidden in it.
+	LeastTrip func() time.Duration
 	// ThrottledAt returns when the host last asked for fewer requests.
 	ThrottledAt func() time.Time
 	// LargestSlice, if set, cuts every upload at least this finely, so that a simulation has slices without large files.

@@ -16,7 +16,7 @@ import (
 
 func linkTo(b bucket.Bucket, latency time.Duration) *Link {
 	delay := func() time.Duration { return latency }
-	return New(b, Conditions{Latency: delay, WriteLatency: delay, ThrottledAt: func() time.Time { return time.Time{} }})
+	return New(b, Conditions{Latency: delay, WriteLatency: delay, LeastTrip: delay, ThrottledAt: func() time.Time { return time.Time{} }})
 }
 
 func noise(size int) []byte {
@@ -129,6 +129,7 @@ func TestSlowAnswersAreNotTakenForANarrowLink(t *testing.T) {
 		link := New(host, Conditions{
 			Latency:      func() time.Duration { return 150 * time.Millisecond },
 			WriteLatency: func() time.Duration { return bucket.WriteLatency(host) },
+			LeastTrip:    func() time.Duration { return 150 * time.Millisecond },
 			ThrottledAt:  func() time.Time { return time.Time{} },
 		})
 		must.Do(link.Put(t.Context(), Absent("f"), noise(4<<20), func(int64) {}))
