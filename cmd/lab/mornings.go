@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tabletrail/internal/lab/age"
+	"tabletrail/internal/lab/fleet"
 	"tabletrail/internal/lab/survey"
 )
 
@@ -34,6 +35,7 @@ func morningsMakeCommand() *cobra.Command {
 	flags.IntVar(&s.SyncsInMorning, "behind", 0, "the syncs before each morning (default: 1,000 times the scale)")
 	flags.IntVar(&s.SyncsInHour, "hourly", 0, "the syncs in each hour (default: 25 times the scale)")
 	flags.BoolVar(&s.Sketch, "sketch", false, "save time: only the commits at which the laptop stops name their true tables")
+	flags.BoolVar(&s.Ended, "ended", false, "leave the host at its last morning, so that the laptop clones the whole season")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		ctx, stop := interruptible(cmd)
 		defer stop()
@@ -55,7 +57,8 @@ func morningsMakeCommand() *cobra.Command {
 type morningsRun struct {
 	programs        []string
 	cores, mornings int
-	keep            string
+	keep, link      string
+	servers         []*fleet.Served
 	// figures has a list for each program.
 	figures [][]age.SeasonFigure
 }
@@ -67,6 +70,7 @@ func morningsTimeCommand() *cobra.Command {
 	flags.StringArrayVar(&r.programs, "program", nil, "a tabletrail to time; several take turns at each stop (default: build the module around the current folder)")
 	flags.IntVar(&r.cores, "cores", 1, "the laptop's cores")
 	flags.IntVar(&r.mornings, "mornings", 0, "stop after this morning (default: the last)")
+	flags.StringVar(&r.link, "link", "", "sync with a bucket, which the first program serves, over this link of the fleet's (default: with a folder)")
 	flags.StringVar(&r.keep, "keep", "", "a new folder, on the season's disk, in which to leave each program's laptop and host")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		ctx, stop := interruptible(cmd)
@@ -102,6 +106,11 @@ func (r *morningsRun) play(ctx context.Context, season age.Folder, work string) 
 	if last := slices.IndexFunc(stops, func(s age.Stop) bool { return s.Morning == r.mornings }); r.mornings > 0 && last >= 0 {
 		stops = stops[:last+1]
 	}
+	defer func() {
+		for _, server := range r.servers {
+			server.Close(ctx)
+		}
+	}()
 	laptops, err := r.clone(ctx, season, work)
 	for i, stop := range stops {
 		for n := 0; n < len(laptops) && err == nil; n++ {
@@ -127,7 +136,8 @@ func (r *morningsRun) clone(ctx context.Context, season age.Folder, work string)
 		if program, err = filepath.Abs(program); err != nil {
 			return nil, err
 		}
-		laptop, err := age.Follow(ctx, season, filepath.Join(work, fmt.Sprint(i+1)), program, r.cores, func(f age.SeasonFigure) {
+		r.programs[i] = program
+		laptop, err := r.follow(ctx, season, filepath.Join(work, fmt.Sprint(i+1)), program, func(f age.SeasonFigure) {
 			r.figures[i] = append(r.figures[i], f)
 			if f.Name == age.MorningSync || f.Name == age.HourlySync || f.Name == age.Cloning {
 				printSeasonFigure(fmt.Sprint(i+1, " ", f.Name, " ", f.Morning), f)
@@ -139,6 +149,29 @@ func (r *morningsRun) clone(ctx context.Context, season age.Folder, work string)
 		laptops = append(laptops, laptop)
 	}
 	return laptops, nil
+}
+
+// follow clones one laptop in dir, from a host of its own.
+func (r *morningsRun) follow(ctx context.Context, season age.Folder, dir, program string, note func(age.SeasonFigure)) (*age.Follower, error) {
+	if r.link == "" {
+		return age.Follow(ctx, season, dir, program, r.cores, note)
+	}
+	settings, known := fleet.Links()[r.link]
+	if !known {
+		return nil, fmt.Errorf("there is no link named %q", r.link)
+	}
+	server, err := fleet.Serve(ctx, r.programs[0], season.Host(), filepath.Dir(dir), settings)
+	if err != nil {
+		return nil, err
+	}
+	r.servers = append(r.servers, server)
+	return age.FollowServer(ctx, server, dir, program, r.cores, func(f age.SeasonFigure) {
+		note(f)
+		if f.Name == age.MorningSync || f.Name == age.HourlySync {
+			traffic := server.Traffic()
+			fmt.Printf("  received %d bytes in %d requests\n", traffic.BytesDown, traffic.Requests)
+		}
+	})
 }
 
 func printSeasonHeading(title string) {

@@ -23,6 +23,9 @@ func checkMornings(t *testing.T, program string) {
 	if err := run("time", season, "--program", program); err != nil {
 		t.Fatal(err)
 	}
+	if err := run("time", season, "--program", program, "--link", "loopback", "--mornings", "1"); err != nil {
+		t.Fatal(err)
+	}
 	stops := must.Get(age.Folder(season).Stops())
 	stops[0].All.Individuals++
 	must.Do(os.WriteFile(filepath.Join(season, "stops.json"), must.Get(json.Marshal(stops)), 0o666))

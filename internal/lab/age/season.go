@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tabletrail/internal/lab/survey"
+	"tabletrail/internal/remote/format"
 )
 
 // A Season is the syncs that one laptop catches up with, morning after morning and for a while hour after hour.
@@ -23,6 +24,8 @@ type Season struct {
 	SyncsInMorning, SyncsInHour int
 	// Sketch builds tables only at the stops. The other commits name made-up ones, so they can be passed but not visited.
 	Sketch bool
+	// Ended leaves the host at the last stop, which is then the only one.
+	Ended bool
 }
 
 // A Stop is a point of a season at which the laptop syncs.
@@ -68,8 +71,8 @@ func (s Season) syncsBefore(morning int) int {
 	return s.SyncsInMorning
 }
 
-// MakeSeason writes a season's host in a new folder. Its manifest is left as on the first day. progress is told how
-// many stops have been made.
+// MakeSeason writes a season's host in a new folder. Unless it has Ended, its manifest is left as on the first day.
+// progress is told how many stops have been made.
 func MakeSeason(ctx context.Context, f Folder, s Season, progress func(stops int)) error {
 	if s.Mornings < 1 || s.Hours < 0 || s.SyncsInMorning < 1 || s.SyncsInHour < 1 {
 		return errors.New("a season needs a morning, and each morning and hour needs a sync")
@@ -84,6 +87,12 @@ func MakeSeason(ctx context.Context, f Folder, s Season, progress func(stops int
 	stops, err := writeSeason(ctx, f, s, began, progress)
 	if err != nil {
 		return err
+	}
+	if s.Ended {
+		stops = stops[len(stops)-1:]
+		if err := os.WriteFile(filepath.Join(f.Host(), format.ManifestName), stops[0].Manifest, 0o666); err != nil {
+			return err
+		}
 	}
 	data, err := json.Marshal(stops)
 	if err != nil {

@@ -40,30 +40,65 @@ type SeasonFigure struct {
 // A Follower is a laptop that goes through a season, with a copy of the host to itself.
 type Follower struct {
 	laptop  *proc.Laptop
-	host    string
+	show    func(ctx context.Context, manifest []byte) error
 	note    func(SeasonFigure)
 	morning int
 }
 
 // Follow clones a season's first day in dir, which it makes. note gets each figure.
 func Follow(ctx context.Context, f Folder, dir, program string, cores int, note func(SeasonFigure)) (*Follower, error) {
-	w := &Follower{laptop: &proc.Laptop{Name: "laptop", Program: program, Dir: filepath.Join(dir, "laptop")}, host: filepath.Join(dir, "host"), note: note}
+	w := newFollower(dir, program, note)
+	host := filepath.Join(dir, "host")
+	w.show = func(_ context.Context, manifest []byte) error {
+		path := filepath.Join(host, format.ManifestName)
+		if err := os.Remove(path); err != nil { // at first it is a link to the season's own
+			return err
+		}
+		return os.WriteFile(path, manifest, 0o666)
+	}
 	// A copy of the home is not the home. So the laptop first meets the real one, at the address where the copy will be.
-	if err := errors.Join(os.Mkdir(dir, 0o777), os.Symlink(f.Host(), w.host)); err != nil {
+	if err := errors.Join(os.Mkdir(dir, 0o777), os.Symlink(f.Host(), host)); err != nil {
 		return nil, err
 	}
-	w.laptop.Cores = max(cores, 4)
-	if _, err := w.time(ctx, Cloning, proc.Command{Args: []string{"clone", w.host, w.laptop.Dir}, Outside: true}); err != nil {
+	if err := w.clone(ctx, host, cores); err != nil {
 		return nil, err
 	}
-	w.laptop.Cores = cores
-	if err := os.Remove(w.host); err != nil {
+	if err := os.Remove(host); err != nil {
 		return nil, err
 	}
 	return w, eachFile(f.Host(), func(name string, _ fs.FileInfo) error {
-		target := filepath.Join(w.host, name)
+		target := filepath.Join(host, name)
 		return errors.Join(os.MkdirAll(filepath.Dir(target), 0o777), os.Link(filepath.Join(f.Host(), name), target))
 	})
+}
+
+// A Server has a copy of a season's host in a bucket.
+type Server interface {
+	// Connect tells a laptop how to reach the bucket, and returns the survey's address.
+	Connect(*proc.Laptop) string
+	// Show replaces the manifest.
+	Show(ctx context.Context, manifest []byte) error
+}
+
+// FollowServer is Follow with a bucket as the host.
+func FollowServer(ctx context.Context, s Server, dir, program string, cores int, note func(SeasonFigure)) (*Follower, error) {
+	w := newFollower(dir, program, note)
+	w.show = s.Show
+	if err := os.Mkdir(dir, 0o777); err != nil {
+		return nil, err
+	}
+	return w, w.clone(ctx, s.Connect(w.laptop), cores)
+}
+
+func newFollower(dir, program string, note func(SeasonFigure)) *Follower {
+	return &Follower{laptop: &proc.Laptop{Name: "laptop", Program: program, Dir: filepath.Join(dir, "laptop")}, note: note}
+}
+
+func (w *Follower) clone(ctx context.Context, address string, cores int) error {
+	w.laptop.Cores = max(cores, 4)
+	_, err := w.time(ctx, Cloning, proc.Command{Args: []string{"clone", address, w.laptop.Dir}, Outside: true})
+	w.laptop.Cores = cores
+	return err
 }
 
 func eachFile(dir string, visit func(name string, info fs.FileInfo) error) error {
@@ -119,11 +154,7 @@ func (t Tally) answer() string { return fmt.Sprintf("%d,%d,%d", t.Rows, t.Indivi
 
 // Reach syncs up to a stop, and checks the outcome. After a morning it also times queries and an edit.
 func (w *Follower) Reach(ctx context.Context, stop Stop) error {
-	manifest := filepath.Join(w.host, format.ManifestName)
-	if err := os.Remove(manifest); err != nil { // at first it is a link to the season's own
-		return err
-	}
-	if err := os.WriteFile(manifest, stop.Manifest, 0o666); err != nil {
+	if err := w.show(ctx, stop.Manifest); err != nil {
 		return err
 	}
 	sync, query := HourlySync, ""
