@@ -11,6 +11,7 @@ import (
 
 	"tabletrail"
 	"tabletrail/internal/lab/apitest"
+	"tabletrail/internal/lab/long"
 )
 
 // sheet writes a file whose lines are divided by bars here.
@@ -100,6 +101,7 @@ func TestWhatAFileHeldBeforeACorrectionNeverReachesTheHost(t *testing.T) {
 	for name, load := range imports {
 		for ending, mend := range endings {
 			t.Run(name+", "+ending, func(t *testing.T) {
+				long.Sample(t)
 				t.Parallel()
 				ana, _ := apitest.NewPair(t)
 				load(ana)
@@ -140,6 +142,7 @@ func TestOneFileOnTwoLaptopsIsNotAddedTwice(t *testing.T) {
 		} {
 			for _, side := range []tabletrail.Side{tabletrail.Ours, tabletrail.Theirs} {
 				t.Run(fmt.Sprint(kind, ", ", name, ", ", side), func(t *testing.T) {
+					long.Sample(t)
 					t.Parallel()
 					team := apitest.NewTeam(t, 2, schema)
 					ana, ben := apitest.Person{T: t, DB: team[0]}, apitest.Person{T: t, DB: team[1]}
@@ -197,6 +200,7 @@ func exportSeen(p apitest.Person) string {
 }
 
 func TestAFileThatAnotherLaptopHasImported(t *testing.T) {
+	long.Only(t)
 	for kind, schema := range sightingTables {
 		for second, want := range map[string]string{
 			monday:                  "2",

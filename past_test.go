@@ -8,11 +8,14 @@ import (
 	"path/filepath"
 	"testing"
 
+	"tabletrail/internal/lab/long"
+
 	"tabletrail"
 )
 
 // Each commit's answers are noted while it is the head, and asked for again once cleanup has dropped its tables.
 func TestQueriesOfAnOldVersionAnswerAsTheyDidThen(t *testing.T) {
+	long.Only(t)
 	queries := []string{
 		"SELECT * FROM counts WHERE site = 3",
 		"SELECT * FROM counts WHERE site = 3 ORDER BY species DESC",

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/remote/dial"
 
 	"github.com/ncruces/go-sqlite3"
@@ -40,6 +41,7 @@ func testEnv() []string {
 //	exits CODE ARGS...   run tabletrail, which must end with this exit code
 //	field NAME [VAR]     standard output must be one JSON object with this field; its value goes to $VAR
 //	sqlite FILE SQL      edit an SQLite file, as another program would
+//	[long]               the condition that the long tests are to run
 func TestScripts(t *testing.T) {
 	testscript.Run(t, testscript.Params{
 		Dir:           "testdata",
@@ -52,6 +54,12 @@ func TestScripts(t *testing.T) {
 			return nil
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){"append": appendLine, "exits": exits, "field": field, "sqlite": editSQLite},
+		Condition: func(name string) (bool, error) {
+			if name != "long" {
+				return false, errors.New("no such condition")
+			}
+			return long.Wanted(), nil
+		},
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"tabletrail/internal/base/must"
 	"tabletrail/internal/files/origin"
+	"tabletrail/internal/lab/long"
 )
 
 // A dayRow is a row of a sheet that one person edits all day.
@@ -154,6 +155,7 @@ func TestADayOfEditsToOneFile(t *testing.T) {
 	} {
 		for seed := range *modelSeeds / 2 {
 			t.Run(fmt.Sprint(name, seed), func(t *testing.T) {
+				long.Sample(t)
 				t.Parallel()
 				y := &day{random: rand.New(rand.NewPCG(seed, 7)), options: kind.options, serial: name == "serial"}
 				y.db = newDB(t, "CREATE TABLE t ("+kind.columns+", n COUNTER, note TEXT)")

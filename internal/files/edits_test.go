@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"tabletrail/internal/base/must"
+	"tabletrail/internal/lab/long"
 )
 
 const plants = `CREATE TABLE t (site TEXT, species TEXT, n INTEGER, PRIMARY KEY (site, species));
@@ -149,7 +150,7 @@ func TestMembersThatAreLeftOutAreNoEdit(t *testing.T) {
 
 // However rows are paired, a table that nobody else has changed becomes the file, and stays so.
 func TestPairingChangesNoCell(t *testing.T) {
-	for seed := range uint64(40) {
+	for seed := range uint64(long.Size(8, 40)) {
 		random := rand.New(rand.NewPCG(seed, 3))
 		key := []string{"", ", PRIMARY KEY (a, b)"}[seed%2]
 		d := newDB(t, "CREATE TABLE t (a INTEGER, b INTEGER, n COUNTER"+key+")")
@@ -195,6 +196,7 @@ func TestACorrectedRowKeepsWhatTheFileDoesNotGive(t *testing.T) {
 
 // The last row is edited in the file and deleted in the table. The file may also lack its first row.
 func TestEveryRowOfALargeSheetStaysOneRow(t *testing.T) {
+	long.Only(t)
 	const rows = 200_100
 	text := func(from, n int) string {
 		lines := []byte("place,site,n\n")

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"tabletrail/internal/base/must"
+	"tabletrail/internal/lab/long"
 )
 
 func TestAKeyThatLooksLikeAnotherIsRefused(t *testing.T) {
@@ -126,7 +127,7 @@ func TestAnExportWithoutAKeyUnderUpdate(t *testing.T) {
 // The table's keys are not all read, so this compares with reading them all.
 func TestNoKeyThatLooksAlikeIsMissed(t *testing.T) {
 	pieces := []string{"abcde", "0123abcd-0000-4000-8000-0123456789ab", "a", "b", "B", "~", " ", " ", "\t", "é", "e\u0301", "e", "ø", "\u00a0", "\u200b", "ｂ"}
-	for seed := range uint64(100) {
+	for seed := range uint64(long.Size(20, 100)) {
 		random := rand.New(rand.NewPCG(seed, 3))
 		key := []string{"name", "year, name", "name, year", "site, name"}[seed%4]
 		d := newDB(t, "CREATE TABLE t (year INTEGER, site TEXT, name TEXT, PRIMARY KEY ("+key+"))")

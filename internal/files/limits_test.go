@@ -10,6 +10,7 @@ import (
 	"github.com/xuri/excelize/v2"
 
 	"tabletrail/internal/base/must"
+	"tabletrail/internal/lab/long"
 )
 
 func TestGeneratedColumnsAreBounded(t *testing.T) {
@@ -38,6 +39,7 @@ func TestALabelThatIsAViewIsNotRun(t *testing.T) {
 }
 
 func TestParquetPagesAreBounded(t *testing.T) {
+	long.Only(t)
 	type row struct {
 		Text string `parquet:"text,plain,zstd"`
 	}

@@ -12,6 +12,7 @@ import (
 
 	"tabletrail/internal/base/must"
 	"tabletrail/internal/files/origin"
+	"tabletrail/internal/lab/long"
 )
 
 // A modelSheet is one person's copy of an export.
@@ -162,6 +163,7 @@ var modelSeeds = flag.Uint64("model-seeds", 30, "how many stories TestEveryTally
 func TestEveryTallyCountsOnce(t *testing.T) {
 	for seed := range *modelSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			long.Sample(t)
 			t.Parallel()
 			m := &tallyModel{db: newDB(t, tallies), random: rand.New(rand.NewPCG(seed, 7)), unit: 1}
 			m.commit()
@@ -222,7 +224,7 @@ func TestImportsAndExportsAtOnce(t *testing.T) {
 // Whatever happens between imports of one sheet, each of its tallies is counted exactly once. Every tally is 1 here, so
 // the sheet often equals a colleague's work by chance. An import asks just if it changes a cell that it has brought before.
 func TestEqualTalliesOfOneSheetCountOnce(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range uint64(long.Size(4, 20)) {
 		random := rand.New(rand.NewPCG(seed, 7))
 		m := &tallyModel{db: exported(t, tallies)}
 		s := &modelSheet{labels: m.labels("t.csv"), cells: m.want()}

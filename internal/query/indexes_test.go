@@ -7,10 +7,12 @@ import (
 	"testing"
 
 	"tabletrail/internal/base/must"
+	"tabletrail/internal/lab/long"
 )
 
 // The ranges are long enough to be read by rank, on all cores.
 func TestAnIndexWithADeltaAnswersAsTheTableDoes(t *testing.T) {
+	long.Only(t)
 	r := newRepo(t)
 	s := newSession(t, r)
 	expect(t, s, `CREATE TABLE t (id INTEGER PRIMARY KEY, a INTEGER, b INTEGER); CREATE INDEX by_a ON t (a);

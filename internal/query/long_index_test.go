@@ -7,12 +7,14 @@ import (
 	"testing"
 
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/lab/long"
 )
 
 // Values around and far past the longest key of a tree, many of them alike for all but their last bytes.
 func TestIndexesOfLongValuesAgreeWithSQLite(t *testing.T) {
 	for seed := range *seeds / 10 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			long.Sample(t)
 			t.Parallel()
 			random := rand.New(rand.NewPCG(uint64(seed), 3))
 			p := newPair(t)

@@ -3,9 +3,12 @@ package query_test
 import (
 	"strings"
 	"testing"
+
+	"tabletrail/internal/lab/long"
 )
 
 func TestALargeChangeEndsAsASmallOneWould(t *testing.T) {
+	long.Only(t)
 	s := newSession(t, newRepo(t))
 	expect(t, s, `CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER CHECK (n >= 0), name TEXT UNIQUE);
 		CREATE TABLE child (id INTEGER PRIMARY KEY REFERENCES t ON DELETE CASCADE ON UPDATE CASCADE);

@@ -7,6 +7,7 @@ import (
 
 	"tabletrail/internal/base/must"
 	"tabletrail/internal/data/sqltext"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/query"
 )
 
@@ -114,6 +115,7 @@ func TestCountReadsNoRows(t *testing.T) {
 }
 
 func TestSummariesAddUpAsSQLiteDoes(t *testing.T) {
+	long.Only(t)
 	p := pairWith(t, `CREATE TABLE t (id INTEGER PRIMARY KEY, g INTEGER, f REAL, big INTEGER);
 		INSERT INTO t SELECT value, value % 3, (value % 1000) * 0.01 + (value = 5000) * 1e12, (value > 70000) << 60 FROM generate_series(1, 140000)`)
 	for list, sure := range map[string]bool{

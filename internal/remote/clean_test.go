@@ -235,6 +235,7 @@ func TestAnythingMayBePausedForAWholeCleanup(t *testing.T) {
 		"verify": func(l *sim.Rig) error { return errors.Join(l.Audit(false).Damage...) },
 	} {
 		t.Run(name, func(t *testing.T) {
+			long.Sample(t)
 			inOffice(t, func(t *testing.T, o *office) {
 				behind := o.Copy()
 				o.work(10)

@@ -9,6 +9,7 @@ import (
 	"tabletrail/internal/base/disk"
 	"tabletrail/internal/base/disk/crashfs"
 	"tabletrail/internal/base/must"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/lab/sim"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/repo"
@@ -16,6 +17,7 @@ import (
 )
 
 func TestSyncOnAFullDiskSavesAndGivesItsSpaceBack(t *testing.T) {
+	long.Only(t)
 	inOffice(t, func(t *testing.T, o *office) {
 		const rows, size = 20_000, 100
 		o.saved = append(o.saved, sim.Noise(2, 1_000_000, rows, size))

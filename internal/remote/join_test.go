@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tabletrail/internal/bucket"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/lab/sim"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
@@ -83,6 +84,7 @@ func refusing(host bucket.Bucket, kind, prefix string) *sim.Tap {
 }
 
 func TestSyncsJoinWithAKeyThatCannotDelete(t *testing.T) {
+	long.Only(t)
 	inOffice(t, func(t *testing.T, o *office) {
 		away := []*sim.Rig{o.Copy()}
 		o.Rig = o.Via(refusing(o.Host, "delete", ""))
@@ -177,6 +179,7 @@ func TestLaptopThatHasTheCommitsReadsNoJoinedFile(t *testing.T) {
 }
 
 func TestSpoiltJoinedFileCostsOnlyTime(t *testing.T) {
+	long.Only(t)
 	inOffice(t, func(t *testing.T, o *office) {
 		away := o.Copy()
 		o.workUntilJoined(3)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/lab/sim"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/remote/land"
@@ -58,6 +59,7 @@ func TestOwnerOfBulkWorkGetsTheLead(t *testing.T) {
 		// A crowd leaves a lander behind. Without one, the owner races a stream of laptops that each land their own.
 		for _, crowd := range []int{10, 0} {
 			t.Run(fmt.Sprint(name, " after a crowd of ", crowd), func(t *testing.T) {
+				long.Sample(t)
 				playTeam(t, sim.Config{Large: true}, 51+crowd, func(w team) {
 					owner := w.laptops[0]
 					w.Check(work(owner))
@@ -78,6 +80,7 @@ func TestOwnerOfBulkWorkGetsTheLead(t *testing.T) {
 }
 
 func TestLanderHandsOverAfterItsShift(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	playTeam(t, sim.Config{Large: true}, 110, func(w team) {
 		w.trickle(w.laptops[:15], 100*time.Millisecond, 4*time.Second)
@@ -124,6 +127,7 @@ func TestTicketOfAKilledSyncLandsWholeOrExpires(t *testing.T) {
 }
 
 func TestTicketsAreNeverDeletedAndNoFolderGetsLong(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	playTeam(t, sim.Config{Large: true}, 110, func(w team) {
 		deletes := w.Count("delete requests")

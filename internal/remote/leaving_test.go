@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tabletrail/internal/bucket"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/lab/sim"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/repo"
@@ -93,6 +94,7 @@ func TestWorkWhoseAnswerWasLostCannotBeTakenBack(t *testing.T) {
 }
 
 func TestWorkThatLeftBeforeACrashCannotBeTakenBack(t *testing.T) {
+	long.Only(t)
 	eachWayOut(t, func(t *testing.T, start func(*testing.T, *witness) *sim.Rig, send func(*sim.Rig) error) {
 		undone := 0
 		for point, crashed := 1, true; crashed; point++ {

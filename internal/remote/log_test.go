@@ -10,6 +10,7 @@ import (
 
 	"tabletrail/internal/base/disk/crashfs"
 	"tabletrail/internal/bucket"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
 )
@@ -34,6 +35,7 @@ func (d *distant) Get(ctx context.Context, name string, o bucket.GetOptions) (bu
 }
 
 func TestLongLogKeepsTheManifestSmall(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	const records, branches = 100_000, 10_000
 	ctx := t.Context()

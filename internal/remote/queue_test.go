@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tabletrail/internal/bucket"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/lab/sim"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
@@ -67,6 +68,7 @@ func wantQueued(l *sim.Rig, want int) {
 }
 
 func TestQueuedWorkOutlivesItsLaptopAndCleanup(t *testing.T) {
+	long.Only(t)
 	inOffice(t, func(t *testing.T, o *office) {
 		laptops := o.stale(3)
 		severalPacks := sim.Noise(3, 1_000_000, 9000, 1000)
@@ -176,6 +178,7 @@ func TestMergersOwnTroubleCondemnsNoEntry(t *testing.T) {
 	}
 	for name, trouble := range troubles {
 		t.Run(name, func(t *testing.T) {
+			long.Sample(t)
 			inOffice(t, func(t *testing.T, o *office) {
 				o.Save(o.change(900))
 				laptops := o.stale(1)
@@ -251,6 +254,7 @@ func TestEveryLaptopMayBeClosedOnceSaved(t *testing.T) {
 }
 
 func TestStaleLaptopIsSavedBeforeItDownloads(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for name, link := range map[string]sim.Link{"field": sim.Field, "3G": sim.ThreeG, "EDGE": sim.Edge} {
 		out := sim.Storm{Laptops: 1, Window: time.Second, Behind: 60, Link: link, Staying: 1}.Play(t)
@@ -262,6 +266,7 @@ func TestStaleLaptopIsSavedBeforeItDownloads(t *testing.T) {
 }
 
 func TestLargeEntryHoldsUpNoSmallOne(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	playTeam(t, sim.Config{Large: true}, 31, func(w team) {
 		large := w.laptops[0]
@@ -286,6 +291,7 @@ func TestLargeEntryHoldsUpNoSmallOne(t *testing.T) {
 }
 
 func TestLanderIsUpToDateLongBeforeTheStormEnds(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	out := sim.Storm{Laptops: 100, Window: 30 * time.Second, Staying: 1}.Play(t)
 	if out.Err != nil || out.Landers == 0 || len(out.UpToDate) != 100 || sim.Percentile(out.UpToDate, 100) > 8*time.Second {

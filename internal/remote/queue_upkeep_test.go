@@ -10,6 +10,7 @@ import (
 
 	"tabletrail/internal/base/must"
 	"tabletrail/internal/bucket"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/lab/sim"
 	"tabletrail/internal/remote/upkeep"
 )
@@ -21,6 +22,7 @@ func (o *office) severalPacks() sim.Rows {
 }
 
 func TestVerifyChecksTheQueue(t *testing.T) {
+	long.Only(t)
 	inOffice(t, func(t *testing.T, o *office) {
 		laptops := o.stale(2)
 		before, merged := o.files(), o.Audit(false).Commits
@@ -65,6 +67,7 @@ func TestVerifyTakesNoEntryThatIsMergedMeanwhileForDamage(t *testing.T) {
 }
 
 func TestCleanupKeepsThePacksOfAListThatItCannotRead(t *testing.T) {
+	long.Only(t)
 	inOffice(t, func(t *testing.T, o *office) {
 		saveAndClose(o.stale(1)[0], o.severalPacks())
 		lists := o.files()
@@ -130,6 +133,7 @@ func TestWholeEntryIsRescuedWithTheStrandedWorkThatItBuildsOn(t *testing.T) {
 }
 
 func TestBatchWhosePackWasCleanedAwayIsMadeAgain(t *testing.T) {
+	long.Only(t)
 	inOffice(t, func(t *testing.T, o *office) {
 		const tooManyForARecord = 320
 		for _, l := range o.stale(tooManyForARecord) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/lab/sim"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/land"
@@ -59,7 +60,7 @@ func TestThreeLaptopsOnOneCell(t *testing.T) {
 // A batch may send a ticket to review, and then land another that has settled its clash. The first is then no longer
 // in review, and the auditor fails a laptop that is sent to a branch which never was.
 func TestTicketThatItsOwnBatchSettles(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range uint64(long.Size(4, 20)) {
 		playTeam(t, sim.Config{Seed: seed / 2, HoldBacklog: seed%2 == 0, MergeCost: time.Second}, 3, func(w team) {
 			a := w.laptops[0]
 			b := w.laptops[1]

@@ -13,6 +13,7 @@ import (
 	"tabletrail/internal/base/must"
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/lab/sim"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/remote/upkeep"
@@ -104,6 +105,7 @@ func TestCloneDoesWithoutADamagedSnapshot(t *testing.T) {
 }
 
 func TestASnapshotOfManyPacksIsOneFileInTheManifest(t *testing.T) {
+	long.Only(t)
 	inOffice(t, func(t *testing.T, o *office) {
 		large := sim.Noise(1, 1<<30, 9000, 1200)
 		o.saved = append(o.saved, large)

@@ -23,10 +23,12 @@ func playStorm(t *testing.T, s sim.Storm, mostWait time.Duration) sim.Stormed {
 }
 
 func TestSlowListingsSetNobodyRacing(t *testing.T) {
+	long.Only(t)
 	playStorm(t, sim.Storm{Laptops: 60, Window: 12 * time.Second, Staying: 1, Limits: sim.Limits{List: 1500 * time.Millisecond}}, 6*time.Second)
 }
 
 func TestSavingComesFirstWhenReadsAreCapped(t *testing.T) {
+	long.Only(t)
 	out := playStorm(t, sim.Storm{Laptops: 60, Window: 3 * time.Second, Staying: 1, Limits: sim.Limits{Reads: 270}}, 5*time.Second)
 	if out.Counts["throttled"] == 0 || len(out.UpToDate) != 60 {
 		t.Errorf("%d requests were throttled, and %d laptops are up to date", out.Counts["throttled"], len(out.UpToDate))
@@ -69,6 +71,7 @@ func TestSingleRowsComeWithTheLog(t *testing.T) {
 // Its swaps follow each other without a pause. If it didn't hear that it has caught up, it would hand the lead to a
 // laptop that has.
 func TestABusyLanderGoesOnToMerge(t *testing.T) {
+	long.Only(t)
 	out := playStorm(t, sim.Storm{Laptops: 160, Window: 4 * time.Second, Staying: 0.05, Linger: time.Second, CommitBytes: 2600}, 3*time.Second)
 	if out.Landers != 1 {
 		t.Errorf("%d laptops landed in turn", out.Landers)

@@ -11,6 +11,7 @@ import (
 	"tabletrail/internal/data/history/historytest"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -76,7 +77,7 @@ func reshapingLine(t *testing.T, r *rand.Rand, g *history.Graph) []*history.Comm
 }
 
 func TestTablesAreBuiltBackwardsAcrossChangesOfSchema(t *testing.T) {
-	for seed := range uint64(30) {
+	for seed := range uint64(long.Size(6, 30)) {
 		r := rand.New(rand.NewPCG(seed, 5))
 		written := &chunk.Memory{}
 		g := history.New(table.NewEnv(written, t.TempDir, nil))

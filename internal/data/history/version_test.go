@@ -10,6 +10,7 @@ import (
 	"tabletrail/internal/data/history/historytest"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
 )
@@ -55,7 +56,7 @@ func checkVersion(t *testing.T, seed uint64, written, fresh *history.Graph, c *h
 }
 
 func TestPartsOfAVersionAreRightAcrossChangesOfSchema(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(long.Size(2, 12)) {
 		r := rand.New(rand.NewPCG(seed, 6))
 		g := history.New(table.NewEnv(&chunk.Memory{}, t.TempDir, nil))
 		line := reshapingLine(t, r, g)
@@ -67,7 +68,7 @@ func TestPartsOfAVersionAreRightAcrossChangesOfSchema(t *testing.T) {
 }
 
 func TestPartsOfAVersionAreRightAcrossMerges(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(long.Size(2, 12)) {
 		g := history.New(table.NewEnv(&chunk.Memory{}, t.TempDir, nil))
 		all := historytest.Random(t, rand.New(rand.NewPCG(seed, 6)), g)
 		head := all[len(all)-1].Commit

@@ -13,6 +13,7 @@ import (
 	"tabletrail/internal/data/merge"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
@@ -167,6 +168,7 @@ func TestClashesAreAlikeInTheCheapDirection(t *testing.T) {
 }
 
 func TestLargeChangesAreCheckedAndClashToo(t *testing.T) {
+	long.Only(t)
 	b := newBench(t, 150_000)
 	const count = 70_000 // more than a step remembers
 	result, _ := b.merge(b.commit(count-2, 3, cellsOf(1, 0)), b.commit(0, count, cellsOf(2, 0)))

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tabletrail/internal/data/merge"
+	"tabletrail/internal/lab/long"
 )
 
 // renumberingStatement is reviewStatement, and now and then gives a row another key.
@@ -84,6 +85,7 @@ func tightMove(random *rand.Rand) string {
 
 // Answers that break a constraint are mixed with renumberings and other edits of the same rows. Ours ends the review all the same.
 func TestOursEndsAReviewAfterAnswersAndEditsInOneRow(t *testing.T) {
+	long.Only(t)
 	eachSeed(t, func(l *lab, random *rand.Rand) {
 		l.exec(tightBase).commit()
 		for _, branch := range []string{"shared", "ana", "ben"} {

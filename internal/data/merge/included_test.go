@@ -6,11 +6,14 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+
+	"tabletrail/internal/lab/long"
 )
 
 // Each branch changes one count by a bit of its own, so the count tells whose changes are in it. In whatever order the
 // rows are answered, ours + theirs - base must add a change if and only if the count lacks it.
 func TestRandomFormulasCountEachChangeOnce(t *testing.T) {
+	long.Only(t)
 	eachSeed(t, func(l *lab, random *rand.Rand) {
 		l.exec("CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 64)").commit()
 		l.on("shared").exec("UPDATE t SET n = n + 1").commit()

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tabletrail/internal/data/merge"
+	"tabletrail/internal/lab/long"
 )
 
 const passingBase = `
@@ -39,6 +40,7 @@ func (l *lab) tryAndLog(sql string) {
 }
 
 func TestOursEndsAMergeWhateverWasDoneInIt(t *testing.T) {
+	long.Only(t)
 	eachSeed(t, func(l *lab, random *rand.Rand) {
 		l.exec(passingBase).commit()
 		for _, side := range []string{"ana", "ben"} {

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"tabletrail/internal/data/merge"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/repo"
 )
 
@@ -46,6 +47,7 @@ func newMillionRows(b *testing.B, ours, theirs string) *lab {
 
 // Conflict rows are read and settled in batches, and large additions are looked up, only beyond some thousands of rows.
 func TestManyRowsMergeAsFewDo(t *testing.T) {
+	long.Only(t)
 	l := newLab(t).exec(`CREATE TABLE t (id INTEGER PRIMARY KEY, a INTEGER, b INTEGER, n COUNTER);
 		WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < 40000) INSERT INTO t SELECT i, 0, 0, 3 FROM s`).commit()
 	l.fork("ours", "main").exec("UPDATE t SET a = id, n = n + 1; DELETE FROM t WHERE id = 39000; UPDATE t SET n = 0 WHERE id = 38000").commit()

@@ -12,6 +12,7 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/repo"
 )
 
@@ -50,6 +51,7 @@ func TestRandomMovesKeepEachRowOnce(t *testing.T) { eachSeed(t, playMoves) }
 func TestChosenMovesKeepEachRowOnce(t *testing.T) {
 	for _, seed := range []uint64{1302, 1344, 1354, 1382, 1479} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			long.Sample(t)
 			t.Parallel()
 			playMoves(newLab(t), rand.New(rand.NewPCG(seed, 0)))
 		})

@@ -9,6 +9,7 @@ import (
 
 	"tabletrail/internal/data/conflict"
 	"tabletrail/internal/data/merge"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/query"
 )
 
@@ -58,6 +59,7 @@ func answerSingly(l *lab, random *rand.Rand, branch string) (asked []string) {
 
 // Most single answers are only previewed. The curator must see the same questions as in reviews of one, and end alike.
 func TestRandomSingleAnswersAskWhatOneAtATimeDoes(t *testing.T) {
+	long.Only(t)
 	eachSeed(t, func(l *lab, random *rand.Rand) {
 		l.exec(plotsBase).commit()
 		var branches []string
@@ -116,6 +118,7 @@ func tangledBranches(l *lab, random *rand.Rand) (branches []string) {
 
 // A row may ask again once another branch has been answered. Whatever it was told before must then have no more say.
 func TestRandomReviewsFollowTheLastAnswerToEachRow(t *testing.T) {
+	long.Only(t)
 	eachSeed(t, answerInAnyOrder)
 	t.Run("the last answer stops fitting too", func(t *testing.T) { answerInAnyOrder(newLab(t), rand.New(rand.NewPCG(1668, 0))) })
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/lab/long"
 )
 
 const (
@@ -59,6 +60,7 @@ func TestKeepingBothAgainstMakingOneIsATangle(t *testing.T) {
 		for _, order := range [][2]string{{"ines", "tom"}, {"tom", "ines"}} {
 			for winner, take := range []string{"ours", "theirs"} {
 				t.Run(fmt.Sprint(key, order, take), func(t *testing.T) {
+					long.Sample(t)
 					fleet := fleetWithOneKeyTwice(t)
 					fleet["ines"].ok(fleet["ines"].keepBoth("sites", key))
 					fleet["tom"].exec("UPDATE trail_conflicts SET take = 'theirs'")
@@ -83,6 +85,7 @@ func TestWorkOnRowsThatWerePartedOrJoinedSinceIsATangle(t *testing.T) {
 	} {
 		for take, want := range map[string]string{"ours": story.ours, "theirs": story.theirs} {
 			t.Run(fmt.Sprintln(story.first, story.work, take), func(t *testing.T) {
+				long.Sample(t)
 				fleet := fleetWithOneKeyTwice(t)
 				fleet["ines"].ok(fleet["ines"].keepBoth("sites", 3))
 				fleet["tom"].exec("UPDATE trail_conflicts SET take = 'theirs'")

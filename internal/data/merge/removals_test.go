@@ -3,6 +3,8 @@ package merge_test
 import (
 	"slices"
 	"testing"
+
+	"tabletrail/internal/lab/long"
 )
 
 // A removal is one way in which a laptop takes away the 5 that the branch count added to t. It leaves the laptop's
@@ -52,6 +54,7 @@ func TestACountThatBothSidesTakeAwayGoesOnceOrClashes(t *testing.T) {
 	}
 	for _, ours := range removals {
 		t.Run(ours.name, func(t *testing.T) {
+			long.Sample(t)
 			t.Parallel()
 			l := newLab(t).exec(tallies).commit()
 			l.on("count").exec("UPDATE t SET n = n + 5 WHERE id = 1").commit()

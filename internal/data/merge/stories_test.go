@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"tabletrail/internal/data/merge"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/repo"
 )
 
@@ -28,8 +29,15 @@ import (
 //
 // The merge runs in both directions. {A|B} is A in the first and B in the second, and {ours} is short for {ours|theirs}. With
 // "conflicts of A B", those branches are merged into ours at once, in that one direction.
-func TestStories(t *testing.T) {
-	files, _ := filepath.Glob("testdata/*.story")
+func TestStories(t *testing.T) { playStories(t, "testdata/*.story") }
+
+func TestStoriesOfFullRows(t *testing.T) {
+	long.Only(t)
+	playStories(t, "testdata/long/*.story")
+}
+
+func playStories(t *testing.T, pattern string) {
+	files, _ := filepath.Glob(pattern)
 	if len(files) == 0 {
 		t.Fatal("no stories")
 	}

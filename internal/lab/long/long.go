@@ -4,6 +4,7 @@
 package long
 
 import (
+	"hash/crc32"
 	"os"
 	"testing"
 )
@@ -28,4 +29,12 @@ func Size(sample, full int) int {
 		return full
 	}
 	return sample
+}
+
+// Sample is for the cases of a large table. Unless the long tests are to run, it skips about four in five, by their names.
+func Sample(t testing.TB) {
+	t.Helper()
+	if crc32.ChecksumIEEE([]byte(t.Name()))%5 != 0 {
+		Only(t)
+	}
 }

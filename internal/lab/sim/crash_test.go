@@ -214,6 +214,7 @@ func TestDiskErrorAtEveryWritePoint(t *testing.T) {
 }
 
 func TestFullDisk(t *testing.T) {
+	long.Only(t)
 	eachScene(t, func(t *testing.T, fresh func() scene) {
 		for tries, room := 1, int64(0); ; tries, room = tries+1, room*2+100 {
 			s := fresh()

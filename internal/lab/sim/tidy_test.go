@@ -30,6 +30,7 @@ func scattered(seed uint64) Rows {
 }
 
 func TestFolderStaysNearAFreshClone(t *testing.T) {
+	long.Only(t)
 	Bubble(t, func(t *testing.T) {
 		writer := Found(t, bucket.NewMemory(), Noise(1, 0, tableRows, 900))
 		reader := writer.Clone()

@@ -13,6 +13,7 @@ import (
 	"tabletrail/internal/base/must"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/lab/apitest"
+	"tabletrail/internal/lab/long"
 )
 
 // wantRefused expects an undo to fail for a reason, and to change nothing.
@@ -73,6 +74,7 @@ func TestWhatIsTakenBackAndCorrectedNeverReachesTheHost(t *testing.T) {
 			func(p apitest.Person) { p.Exec("UPDATE t SET note = 'fine' WHERE k = 'a'") }, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
+			long.Sample(t)
 			for _, undoes := range []bool{false, true} {
 				ana, ben := apitest.NewPair(t)
 				ben.Exec("UPDATE t SET n = n + 1 WHERE k = 'b'")
@@ -137,6 +139,7 @@ func TestAReopenedMergeBringsNothingDiscardedToTheHost(t *testing.T) {
 		"a value typed in a column that then goes": {pullThenType, "ALTER TABLE t DROP COLUMN note"},
 	} {
 		t.Run(name, func(t *testing.T) {
+			long.Sample(t)
 			for _, undoes := range []bool{false, true} {
 				ana, ben := apitest.NewPair(t)
 				story.mistake(ana, ben)
@@ -421,6 +424,7 @@ func TestCommitsOfFormat1CannotBeTakenBack(t *testing.T) {
 }
 
 func TestUndoAgainstSync(t *testing.T) {
+	long.Only(t)
 	for round := range 20 {
 		ana, _ := apitest.NewPair(t)
 		secret := fmt.Sprint(apitest.Phone, round)

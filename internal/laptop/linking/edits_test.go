@@ -9,6 +9,7 @@ import (
 
 	"tabletrail"
 	"tabletrail/internal/base/must"
+	"tabletrail/internal/lab/long"
 )
 
 func TestEditsGoBothWays(t *testing.T) {
@@ -49,6 +50,7 @@ func TestEditsThatChangeNothingMakeNoCommit(t *testing.T) {
 func TestACorrectedKeyTakesChildrenAlong(t *testing.T) {
 	for _, enforced := range []string{"ON", "OFF"} {
 		t.Run(enforced, func(t *testing.T) {
+			long.Sample(t)
 			inBoth(t, func(o *office) {
 				o.ben.Exec("INSERT INTO visits (site, day) VALUES (1, '2026-05-01')")
 				o.ben.Sync()
@@ -63,6 +65,7 @@ func TestACorrectedKeyTakesChildrenAlong(t *testing.T) {
 func TestReplaceRemovesRivals(t *testing.T) {
 	for _, recursive := range []string{"ON", "OFF"} {
 		t.Run(recursive, func(t *testing.T) {
+			long.Sample(t)
 			inBoth(t, func(o *office) {
 				o.ana.Commit("DELETE FROM visits; INSERT INTO sites (id, name) VALUES (4, 'pool'), (5, 'dam')")
 				o.edit("PRAGMA recursive_triggers = " + recursive + `; REPLACE INTO sites (id, name) VALUES (7, 'weir');

@@ -6,6 +6,7 @@ import (
 
 	"tabletrail"
 	"tabletrail/internal/base/must"
+	"tabletrail/internal/lab/long"
 )
 
 const swap = "; UPDATE sites SET id = id + 10 WHERE id < 3; UPDATE sites SET id = 13 - id WHERE id > 10;"
@@ -35,6 +36,7 @@ func TestAReferenceToAKeyThatThenPassesClashes(t *testing.T) {
 		for when, isTaken := range map[string]bool{"": false, ", taken before": true} {
 			for _, take := range []string{"ours", "theirs"} {
 				t.Run(name+when+", "+take, func(t *testing.T) {
+					long.Sample(t)
 					o := newFamily(t)
 					save(o.path, script)
 					if isTaken {
@@ -65,6 +67,7 @@ func TestAReferenceWithOneMeaningDoesNotClash(t *testing.T) {
 			"marsh": "PRAGMA foreign_keys = OFF" + swap + script,
 		} {
 			t.Run(name+" of the "+parent, func(t *testing.T) {
+				long.Sample(t)
 				o := newFamily(t)
 				o.edit("UPDATE photos SET n = 0 WHERE id = 1;" + script)
 				o.share()

@@ -10,6 +10,7 @@ import (
 	"tabletrail"
 	"tabletrail/internal/base/must"
 	"tabletrail/internal/lab/apitest"
+	"tabletrail/internal/lab/long"
 )
 
 func TestTheJournalModeStays(t *testing.T) {
@@ -94,6 +95,7 @@ func TestALockedFileCatchesUpLater(t *testing.T) {
 }
 
 func TestAMissingOrBrokenFileFailsNoSync(t *testing.T) {
+	long.Only(t)
 	inBoth(t, func(o *office) {
 		o.edit("UPDATE sites SET basin = 'Verde' WHERE id = 1")
 		whole := must.Get(os.ReadFile(o.path))
@@ -163,6 +165,7 @@ func TestTheFileFollowsEveryCommand(t *testing.T) {
 }
 
 func TestTheFileFollowsTheSchema(t *testing.T) {
+	long.Only(t)
 	inBoth(t, func(o *office) {
 		o.edit("CREATE INDEX mine ON visits (seen)")
 		for _, change := range []string{

@@ -7,6 +7,7 @@ import (
 	"tabletrail"
 	"tabletrail/internal/base/must"
 	"tabletrail/internal/lab/apitest"
+	"tabletrail/internal/lab/long"
 )
 
 // Each first save makes an edit that its second takes back.
@@ -42,6 +43,7 @@ func TestTwoSavesOnTwoLaptopsClashWhereTheyDiffer(t *testing.T) {
 	for name, c := range takenBack {
 		for _, later := range []string{"ours", "theirs"} {
 			t.Run(name+" by "+later, func(t *testing.T) {
+				long.Sample(t)
 				t.Parallel()
 				o := newOffice(t, "survey.sqlite", tabletrail.LinkOptions{})
 				away := o.copyOf(o.path)
@@ -65,6 +67,7 @@ func TestTwoSavesOnTwoLaptopsClashWhereTheyDiffer(t *testing.T) {
 func TestAnEarlierSaveBringsNothingThatWasTakenBack(t *testing.T) {
 	for name, c := range takenBack {
 		t.Run(name, func(t *testing.T) {
+			long.Sample(t)
 			t.Parallel()
 			o := newOffice(t, "survey.gpkg", tabletrail.LinkOptions{})
 			save(o.path, c.first)
@@ -84,6 +87,7 @@ func TestASecondImporterDoesNotUndoACorrection(t *testing.T) {
 		"rewritten": "UPDATE sites SET basin = 'Verde' WHERE id = 1; DELETE FROM trail_edits; PRAGMA foreign_keys = OFF;" + rewrite("sites", "SELECT * FROM sites"),
 	} {
 		t.Run(name, func(t *testing.T) {
+			long.Sample(t)
 			inBoth(t, func(o *office) {
 				away := o.copyOf(o.path)
 				edit(away, script)

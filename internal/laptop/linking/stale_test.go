@@ -9,6 +9,7 @@ import (
 
 	"tabletrail"
 	"tabletrail/internal/base/must"
+	"tabletrail/internal/lab/long"
 )
 
 // Each script has read the sites into a frame before Ben's work arrives, and writes afterwards.
@@ -29,6 +30,7 @@ func TestNoSideWinsInSilence(t *testing.T) {
 		"a child under it":    {swaps, "INSERT INTO visits (site, day) VALUES (1, '2026-06-01')", `delete visits [1,"2026-06-01"]`},
 	} {
 		t.Run(name, func(t *testing.T) {
+			long.Sample(t)
 			inBoth(t, func(o *office) {
 				o.edit("CREATE TABLE old AS SELECT * FROM sites")
 				o.ben.Exec(c.ben)
@@ -52,6 +54,7 @@ func TestADeletionDoesNotSweepAwayARowThatJustCame(t *testing.T) {
 		"a condition":      "DELETE FROM visits WHERE day NOT IN ('2026-03-01', '2026-03-02')",
 	} {
 		t.Run(name, func(t *testing.T) {
+			long.Sample(t)
 			inBoth(t, func(o *office) {
 				o.ben.Exec("INSERT INTO visits (site, day) VALUES (1, '2026-06-01')")
 				o.share()

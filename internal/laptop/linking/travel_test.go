@@ -12,9 +12,11 @@ import (
 	"tabletrail"
 	"tabletrail/internal/base/must"
 	"tabletrail/internal/lab/apitest"
+	"tabletrail/internal/lab/long"
 )
 
 func TestCopiesBringOnlyTheirOwnEdits(t *testing.T) {
+	long.Only(t)
 	inBoth(t, func(o *office) {
 		first := o.copyOf(o.path)
 		edit(first, `INSERT INTO sites (id, name) VALUES (4, 'pool'), (5, 'slip'); INSERT INTO notes (note) VALUES ('new');

@@ -15,6 +15,7 @@ import (
 	"tabletrail"
 	"tabletrail/internal/base/must"
 	"tabletrail/internal/lab/apitest"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/members"
 )
 
@@ -94,6 +95,7 @@ func TestABorrowedNameWaits(t *testing.T) {
 		"<carla@example.org> <mal@example.org>":   "which is not theirs",
 	} {
 		t.Run(borrowed, func(t *testing.T) {
+			long.Sample(t)
 			g := apitest.NewGuild(t, nil)
 			g.Member(apitest.AnaName)
 			mallory := g.Member(apitest.MalloryName)
@@ -244,6 +246,7 @@ func TestOfManyWhoRaceWithOneInvitationOneLands(t *testing.T) {
 }
 
 func TestHonestWorkNeverDrawsAWarning(t *testing.T) {
+	long.Only(t)
 	g := apitest.NewGuild(t, nil)
 	var crew []apitest.Laptop
 	for i := range 8 {

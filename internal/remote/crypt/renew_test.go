@@ -11,6 +11,7 @@ import (
 	"tabletrail"
 	"tabletrail/internal/base/must"
 	"tabletrail/internal/lab/apitest"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/members"
 	"tabletrail/internal/members/signature"
 )
@@ -289,6 +290,7 @@ func TestRecovery(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			long.Sample(t)
 			g := apitest.NewEncryptedGuild(t, nil)
 			ana, mal := g.Member(apitest.AnaName), g.Member(apitest.MalloryName)
 			g.Carla.Lands("")

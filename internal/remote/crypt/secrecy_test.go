@@ -17,6 +17,7 @@ import (
 	"tabletrail"
 	"tabletrail/internal/base/must"
 	"tabletrail/internal/lab/apitest"
+	"tabletrail/internal/lab/long"
 )
 
 // secrets are a table's name, a column's, a cell, a message, a branch, a tag, a photo's bytes, its name and a person.
@@ -177,6 +178,7 @@ func TestAPlainSurveyMovesToAnEncryptedHome(t *testing.T) {
 }
 
 func TestAnEncryptedHomeMoves(t *testing.T) {
+	long.Only(t)
 	for _, force := range []bool{false, true} {
 		g := apitest.NewEncryptedGuild(t, nil)
 		shareSecrets(g)

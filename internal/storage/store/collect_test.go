@@ -11,6 +11,7 @@ import (
 	"tabletrail/internal/base/disk"
 	"tabletrail/internal/base/disk/crashfs"
 	"tabletrail/internal/base/must"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -34,7 +35,7 @@ func TestRandomWritersAndCollectors(t *testing.T) {
 		*Store
 		known []chunk.Hash // roots that it has put or seen
 	}
-	for seed := range uint64(40) {
+	for seed := range uint64(long.Size(8, 40)) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		fsys := prepare(t, nil)
 		users := make([]user, 3)

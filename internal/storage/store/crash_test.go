@@ -212,6 +212,7 @@ func wantRecovery(t *testing.T, fsys *crashfs.FS, steps []step, cause error, men
 func TestErrorAtEveryWritePoint(t *testing.T) {
 	for _, sc := range scenarios {
 		t.Run(sc.name, func(t *testing.T) {
+			long.Sample(t)
 			t.Parallel()
 			start := prepare(t, sc.setup)
 			for n, reached := 1, true; reached; n++ {
@@ -229,6 +230,7 @@ func TestErrorAtEveryWritePoint(t *testing.T) {
 func TestFullDisk(t *testing.T) {
 	for _, sc := range scenarios {
 		t.Run(sc.name, func(t *testing.T) {
+			long.Sample(t)
 			t.Parallel()
 			start := prepare(t, sc.setup)
 			for room, failed := int64(0), true; failed; room += 37 + room/10 {

@@ -12,6 +12,7 @@ import (
 	"tabletrail/internal/base/disk"
 	"tabletrail/internal/base/disk/crashfs"
 	"tabletrail/internal/base/must"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -57,6 +58,7 @@ func damageable(t *testing.T) (*crashfs.FS, *Store) {
 }
 
 func TestNoFlippedBitGoesUnreportedOrUnrepaired(t *testing.T) {
+	long.Only(t)
 	start, good := damageable(t)
 	v := good.current().view
 	files := append(fileNames(v.journal.packs), journalName(v.number))

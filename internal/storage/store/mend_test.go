@@ -118,6 +118,7 @@ func TestEveryBitOfAJournalIsMendedWithoutItsMirror(t *testing.T) {
 }
 
 func TestAJournalCutAnywhereIsNoticedAndMended(t *testing.T) {
+	long.Only(t)
 	p := newPatient(t)
 	for size := range len(p.read(p.journal)) - receiptSize {
 		fsys := p.start.PowerCut(0)

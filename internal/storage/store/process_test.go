@@ -16,6 +16,7 @@ import (
 
 	"tabletrail/internal/base/disk"
 	"tabletrail/internal/base/must"
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -87,6 +88,7 @@ func TestMain(m *testing.M) {
 }
 
 func TestProcessesKilledUnderLoad(t *testing.T) {
+	long.Only(t)
 	const writers, lives = 4, 10
 	dir := t.TempDir()
 	must.Do(Create(disk.OS, dir))

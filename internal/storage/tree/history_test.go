@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"testing"
 
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -84,6 +85,7 @@ func checkCanonical(t *testing.T, tree Tree, m model) {
 
 // Whatever is left by a deletion, the root has more than one child, and nothing left is the zero hash.
 func TestDeletingLeavesNoRootWithOneChild(t *testing.T) {
+	long.Only(t)
 	m := tallTable()
 	full := apply(t, emptyTree(), m)
 	keys := m.keys()

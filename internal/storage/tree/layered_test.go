@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"tabletrail/internal/lab/long"
 )
 
 // randomBatch adds, changes, deletes and puts back rows. Some of its edits change nothing.
@@ -86,6 +88,7 @@ func wantRanks(t *testing.T, r *rand.Rand, l Layered, m model) {
 func TestALayeredMapAgreesWithAModel(t *testing.T) {
 	for n, s := range shapes {
 		t.Run(s.name, func(t *testing.T) {
+			long.Sample(t)
 			r := rand.New(rand.NewPCG(uint64(n), 1))
 			first := model{}
 			for range s.rows {

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"tabletrail/internal/lab/long"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -162,6 +163,7 @@ func TestSplitIsEven(t *testing.T) {
 }
 
 func TestBadChangesAreRefusedWhereverTheyAre(t *testing.T) {
+	long.Only(t)
 	m := goldenTable(300, 7, 3000)
 	tree := apply(t, emptyTree(), m)
 	keys := m.keys()
@@ -193,6 +195,7 @@ func TestBadChangesAreRefusedWhereverTheyAre(t *testing.T) {
 }
 
 func TestLongestKeyAndValue(t *testing.T) {
+	long.Only(t)
 	e := emptyTree().Edit()
 	key := make([]byte, MaxKeySize+1)
 	value := make([]byte, MaxValueSize+1)

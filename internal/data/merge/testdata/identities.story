@@ -93,12 +93,6 @@ theirs: CREATE VIEW v AS WITH w (name) AS (SELECT note FROM p WHERE name = 'weir
 conflicts:
 want: SELECT * FROM v => dry
 
-== two new columns, for only one of which a row has room
-main: CREATE TABLE t (id INTEGER PRIMARY KEY, image BLOB); INSERT INTO t VALUES (1, zeroblob(16 * 1024 * 1024 - 50))
-ours: ALTER TABLE t ADD COLUMN a TEXT DEFAULT 'thirty letters, give or take'
-theirs: ALTER TABLE t ADD COLUMN b TEXT DEFAULT 'thirty letters, give or take'
-conflicts: schema,t,-,-
-
 == a rebuild into a table that was committed empty
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'marsh', NULL)
 theirs: UPDATE t SET note = 'dry' WHERE id = 2

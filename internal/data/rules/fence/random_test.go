@@ -10,6 +10,7 @@ import (
 	"tabletrail"
 	"tabletrail/internal/base/must"
 	"tabletrail/internal/lab/apitest"
+	"tabletrail/internal/lab/long"
 )
 
 // Each # stands for a small number.
@@ -35,6 +36,7 @@ var edits = []string{
 func TestNoRandomWorkChangesApprovedRows(t *testing.T) {
 	for seed := range uint64(*seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			long.Sample(t)
 			t.Parallel()
 			s := newSurvey(t)
 			chance := rand.New(rand.NewPCG(seed, 0))

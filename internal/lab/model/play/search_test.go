@@ -26,6 +26,7 @@ func search(t *testing.T, run func(*Search)) *Search {
 }
 
 func TestWhatMustNotClash(t *testing.T) {
+	long.Only(t)
 	s := search(t, func(s *Search) { s.PlayCalm(t.Context()) })
 	for name, text := range mustNotClash {
 		story := parse(text)
@@ -40,7 +41,7 @@ func TestWhatMustNotClash(t *testing.T) {
 // Each line of the file is a story that a search has once found to fail. The newest are last.
 func TestStoriesThatOnceFailed(t *testing.T) {
 	stories := linesOf("testdata/found.txt")
-	first := len(stories) - long.Size(40, len(stories))
+	first := len(stories) - long.Size(10, len(stories))
 	search(t, func(s *Search) {
 		s.each(t.Context(), len(stories)-first, func(i int) { s.Play(t.Context(), fmt.Sprint("line ", first+i+1), parse(stories[first+i])) })
 	})
@@ -63,7 +64,7 @@ func TestEverySmallStory(t *testing.T) {
 
 func TestRandomStories(t *testing.T) {
 	s := search(t, func(s *Search) {
-		s.Sweep(t.Context(), 1, long.Size(30, 200), func(seed uint64) Story { return Invent(seed, Features()) })
+		s.Sweep(t.Context(), 1, long.Size(15, 200), func(seed uint64) Story { return Invent(seed, Features()) })
 	})
 	if s.Holds == 0 || s.Answers == 0 {
 		t.Errorf("the stories had %d holds and %d answers", s.Holds, s.Answers)

@@ -1,6 +1,10 @@
 package play
 
-import "testing"
+import (
+	"testing"
+
+	"tabletrail/internal/lab/long"
+)
 
 func TestAStoryReadsBack(t *testing.T) {
 	for seed := range uint64(500) {
@@ -23,6 +27,7 @@ func TestSlipsAreRefused(t *testing.T) {
 
 // Two values for one cell must clash, so a story that forbids it is sure to fail.
 func TestAFailureShrinks(t *testing.T) {
+	long.Only(t)
 	story := parse("survey cascade; cy add site2; ann edit site1, add site2; ann sync; cy sync; bob sample site1, edit site1; bob pull: none; cy sync; end: ours")
 	failure := Play(t.Context(), t.TempDir(), story, false).Failure
 	if failure == nil || failure.Kind != needless {
