@@ -31,6 +31,9 @@ func newCell(v value.Value) cell {
 		c.text = value.SpellOut(string(v.Bytes()), "")
 	}
 	for _, r := range c.text {
+		if c.width >= widestColumn { // it gets no padding, however much wider it is
+			break
+		}
 		c.width += runeWidth(r)
 	}
 	return c

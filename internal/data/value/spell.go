@@ -17,6 +17,10 @@ func SpellOut(text, keep string) string {
 	var out strings.Builder
 	plain := 0 // where the text that needs no escape began
 	for at := 0; at < len(text); {
+		if ' ' <= text[at] && text[at] <= '~' { // most text, which needs no decoding
+			at++
+			continue
+		}
 		r, size := utf8.DecodeRuneInString(text[at:])
 		if isControl(r) && !strings.ContainsRune(keep, r) || r == utf8.RuneError && size == 1 {
 			out.WriteString(text[plain:at] + strings.Trim(strconv.QuoteToASCII(text[at:at+size]), `"`))
