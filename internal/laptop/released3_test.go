@@ -27,8 +27,8 @@ func TestFormats3And4(t *testing.T) {
 	}
 }
 
-// openOfFormat3 opens one of the archive's laptops as its owner, with their key.
-func openOfFormat3(t *testing.T, dir, name string) (l apitest.Laptop) {
+// openAsOwner opens one of the archive's laptops as its owner, with their key.
+func openAsOwner(t *testing.T, dir, name string) (l apitest.Laptop) {
 	settings := t.TempDir()
 	apitest.On(t, settings, func() {
 		must.Do(userdir.Write("signing-key", json.RawMessage(must.Get(os.ReadFile(filepath.Join(dir, "users", name, "tabletrail", "signing-key.json"))))))
@@ -38,14 +38,19 @@ func openOfFormat3(t *testing.T, dir, name string) (l apitest.Laptop) {
 	return l
 }
 
-func wantAllToOpenWhole(t *testing.T, dir string) {
-	for _, name := range []string{"ana2", "ben", "caz", "ida"} {
-		l := openOfFormat3(t, dir, name)
+// wantSoundLaptops checks them, and compares their tables with what the release said of them.
+func wantSoundLaptops(t *testing.T, dir string, names ...string) {
+	for _, name := range names {
+		l := openAsOwner(t, dir, name)
 		if v := must.Get(l.DB.Verify(t.Context())); len(v.Damage) > 0 {
 			t.Fatal(name, v.Damage)
 		}
 		wantHashes(t, l.DB, map[string]string{"": strings.TrimSpace(string(must.Get(os.ReadFile(filepath.Join(dir, "hashes", name)))))})
 	}
+}
+
+func wantAllToOpenWhole(t *testing.T, dir string) {
+	wantSoundLaptops(t, dir, "ana2", "ben", "caz", "ida")
 	reader := (&apitest.Guild{T: t, Host: filepath.Join(dir, "host")}).Stranger("Reader")
 	if v := must.Get(reader.DB.VerifyRemote(t.Context(), "", false)); len(v.Damage) > 0 {
 		t.Error(v.Damage)
@@ -60,9 +65,9 @@ func wantAllToOpenWhole(t *testing.T, dir string) {
 }
 
 func wantWorkToFinishRightly(t *testing.T, dir string) {
-	ana := openOfFormat3(t, dir, "ana2")
-	ben := openOfFormat3(t, dir, "ben")
-	caz := openOfFormat3(t, dir, "caz")
+	ana := openAsOwner(t, dir, "ana2")
+	ben := openAsOwner(t, dir, "ben")
+	caz := openAsOwner(t, dir, "caz")
 	must.Do(ana.DB.SetHome(t.Context(), "origin", tabletrail.HomeOptions{})) // unpacking has made a copy of it
 	ana.Lands("UPDATE trail_conflicts SET take = 'theirs'")
 	caz.Lands("")
@@ -74,9 +79,14 @@ func wantWorkToFinishRightly(t *testing.T, dir string) {
 		"SELECT group_concat(name) FROM species": "coot,heron",
 	})
 	ana.Lands("")
+	wantPhotos(t, ana.DB, "dev.jpg fen.jpg mill.jpg weir.jpg")
+}
+
+// wantPhotos reads each one that the tables name.
+func wantPhotos(t *testing.T, db *tabletrail.DB, want string) {
 	var photos []string
-	must.Do(ana.DB.ListFiles(t.Context(), tabletrail.FileSelection{}, func(f tabletrail.FileStanding) error {
-		r, err := ana.DB.OpenFile(t.Context(), f.File)
+	must.Do(db.ListFiles(t.Context(), tabletrail.FileSelection{}, func(f tabletrail.FileStanding) error {
+		r, err := db.OpenFile(t.Context(), f.File)
 		if errors.Is(err, tabletrail.ErrFileLost) && f.Name == "lost.jpg" {
 			return nil
 		}
@@ -85,7 +95,7 @@ func wantWorkToFinishRightly(t *testing.T, dir string) {
 		return r.Close()
 	}))
 	slices.Sort(photos)
-	if got := strings.Join(photos, " "); got != "dev.jpg fen.jpg mill.jpg weir.jpg" {
+	if got := strings.Join(photos, " "); got != want {
 		t.Errorf("the photos hold %s", got)
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"tabletrail/internal/repo"
 )
 
-// UnpackReleased unpacks what a release wrote (see testdata/released/make1 and make2), and returns its folder.
+// UnpackReleased unpacks what a release wrote (see the scripts in testdata/released), and returns its folder.
 func UnpackReleased(t *testing.T, archive string) string {
 	dir := t.TempDir()
 	files := must.Get(zip.OpenReader(filepath.Join(checkout(), "testdata", "released", archive)))
