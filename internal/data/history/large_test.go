@@ -10,7 +10,6 @@ import (
 	"tabletrail/internal/data/history/historytest"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
-	"tabletrail/internal/lab/long"
 	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
 )
@@ -62,7 +61,7 @@ func TestACommitIsLentOnlyWhatItsAncestorsHave(t *testing.T) {
 		{Name: "k", Type: value.Type{Kind: value.KindInteger}}, {Name: "a", Type: blob}, {Name: "b", Type: blob}, {Name: "c", Type: blob},
 	}}))
 	lendings := 0
-	for seed := range uint64(long.Size(4, 20)) {
+	for seed := range uint64(20) {
 		r := rand.New(rand.NewPCG(seed, 2))
 		chunks := &chunk.Memory{}
 		g := history.New(table.NewEnv(chunks, t.TempDir, nil))
