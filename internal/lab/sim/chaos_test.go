@@ -20,7 +20,7 @@ import (
 // Command simulate sets these flags, and reads what is logged.
 var (
 	firstSeed  = flag.Uint64("first", 0, "the first seed")
-	seeds      = flag.Uint64("seeds", uint64(long.Size(10, 100)), "how many seeds to play")
+	seeds      = flag.Uint64("seeds", uint64(long.Size(4, 100)), "how many seeds to play")
 	failures   = flag.Int("failures", 3, "stop after this many seeds have failed")
 	traces     = flag.Bool("traces", false, "print the hash of each seed's trace")
 	only       = flag.String("only", "", "play each seed just once, as one about curating, with at most these parts")

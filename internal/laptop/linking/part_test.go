@@ -9,6 +9,7 @@ import (
 	"tabletrail"
 	"tabletrail/internal/base/must"
 	"tabletrail/internal/lab/apitest"
+	"tabletrail/internal/lab/long"
 )
 
 // inBothParts runs a test on each kind of file, which holds the Gila.
@@ -32,6 +33,7 @@ func (o *office) wantNoTrace(texts ...string) {
 }
 
 func TestAPartHasNoTraceOfTheRest(t *testing.T) {
+	long.Only(t)
 	inBothParts(t, func(o *office) {
 		o.wantNoTrace("ford", "Salt", "2026-03-03", "wet")
 		o.ben.Exec(`CREATE VIEW tagged AS SELECT uuid(), name FROM sites; CREATE VIEW above AS SELECT * FROM tagged;

@@ -9,6 +9,7 @@ import (
 
 	"tabletrail"
 	"tabletrail/internal/base/must"
+	"tabletrail/internal/lab/long"
 )
 
 func editUnseen(path, script string) {
@@ -80,6 +81,7 @@ func TestARewrittenTableMayBeRefused(t *testing.T) {
 		"belongs to two rows": "SELECT * FROM visits UNION ALL SELECT * FROM visits WHERE site = 1",
 	} {
 		t.Run(why, func(t *testing.T) {
+			long.Sample(t)
 			inBoth(t, func(o *office) {
 				o.edit(rewrite("visits", query) + "UPDATE sites SET basin = 'Verde'")
 				rows := ask(o.path, "SELECT * FROM visits")
@@ -104,6 +106,7 @@ func TestARefreshOverwritesNoUnloggedEdit(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			long.Sample(t)
 			inBoth(t, func(o *office) {
 				o.editUnseenAfter(0, c.unseen)
 				o.ben.Exec(c.ben)

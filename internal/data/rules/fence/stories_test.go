@@ -9,6 +9,7 @@ import (
 	"tabletrail"
 	"tabletrail/internal/base/must"
 	"tabletrail/internal/lab/apitest"
+	"tabletrail/internal/lab/long"
 )
 
 const (
@@ -64,6 +65,7 @@ func TestOnlyWhatIsGuardedWaits(t *testing.T) {
 		"she lifts the rules herself": {"", "DELETE FROM trail_rules WHERE name = 'frozen'; " + zeroAll, 3},
 	} {
 		t.Run(name, func(t *testing.T) {
+			long.Sample(t)
 			t.Parallel()
 			s := newSurvey(t)
 			wantHeld(s.ines, story.meanwhile, 0)
@@ -265,6 +267,7 @@ func TestNoRoadLeadsRoundTheRules(t *testing.T) {
 		"a stick that the curator carries": func(s *survey) { s.carry(s.ines) },
 	} {
 		t.Run(name, func(t *testing.T) {
+			long.Sample(t)
 			s := newSurvey(t)
 			send(s.ines, "UPDATE rings SET colour = 'pink'")
 			before := s.guarded()
