@@ -81,4 +81,4 @@ Parking the work on a hidden ref would need no download in the first two. But no
 | A shipment's list | 145 kB | A shipment takes no more files than fit those seconds, which is about 1,600 on a poor link |
 | A joined file | 900 kB | Nothing needs one. A laptop with a long round trip never joined. One whose link only seemed wide now gives up after 9 s, and leaves the hole to others |
 
-Until something large has crossed, the link's speed is a guess from its round trip. On a link that is narrow but near, a command's first list or roll can therefore still be too long.
+[A link that falls silent](silent-links.md) has how a first list or roll is sized, and later figures for the wait.
