@@ -95,3 +95,10 @@ Those pages now have 35,700 words, and the aim was 33,000. The estimate had over
 
 Another model then read each page beside its old text. Little that mattered had gone. More often a shortened sentence had lost what its "it" stood for, or a new feature had made an old sentence false.
 `sync --watch` "never commits", though it now commits a linked file's edits, and an analyst "needs no invitation", though an encrypted host takes one. No example runs such sentences, so only reading finds them.
+
+## Reading it as a newcomer
+
+The new features brought those pages back to 40,200 words. They also used words such as "held", "home", "tangle" and "spare" before anything had explained them. A glossary doesn't help a reader who takes them for ordinary English, so the pages now explain them in place, mostly by an example. The commands' JSON fields have a page of their own.
+
+The guess was that cutting the code's cases would pay for that, and save 3,900 words besides. A first pass over the users' pages saved only 1,100, since an example is longer than the sentence that it replaces.
+In the end about 2,400 words were cut. Another 1,500 only moved: the layouts of a pack's columns, of an open merge and of the index of history now stand above their code, as most other layouts did. The 30 questions have still not been put again.
