@@ -72,3 +72,11 @@ A sweep from seed 395000001 failed four stories.
 | 395011828 | the model | At a rejection it takes a replaced site and its replacement for two inserts of one row, and then reads the new parent as the old. With that join switched off, the story passes, as do both answers after it |
 
 The third was judged by reading alone. The model is unchanged, so the last two seeds still fail.
+
+A second sweep found these.
+
+| seed | at fault | cause |
+| --- | --- | --- |
+| 397002312 | an answer | A site came back without its sample. The cascade had listed the sample, but a rebuild had since put a copy in its place. Any query's row now counts as taken, if a cascade has reached its table. So one that was deleted by hand can come back too |
+| 397046846 | the listing | A later branch had rebuilt a tangle's rows, so its `ours` showed none. It now shows a query's row that has the key of one. A copy under a key that the tangle never had is still not shown |
+| 397076973 | the model | `ours` for an orphan brings its parent back with a NULL, and so drops their `NOT NULL`. That is the rule, and the answer says so. The model lets only a `not_null` conflict's answer do that |

@@ -57,7 +57,8 @@ func (r *rescue) mayHaveTaken(l *table.Layout, child rowops.Row) bool {
 		return true
 	}
 	taken := r.cascades.takenFrom(r.editor.Catalog(), l, r.deleter)
-	return taken.unlisted || taken.digests[history.KeyDigest([]byte(child.ID().First))]
+	mayBeCopy := len(taken.digests) > 0 && child.ID().ByQuery() // of a listed row
+	return taken.unlisted || mayBeCopy || taken.digests[history.KeyDigest([]byte(child.ID().First))]
 }
 
 // startAt reports whether one of them is from a table of a catalog.

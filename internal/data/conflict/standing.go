@@ -40,11 +40,15 @@ func (o *Open) hasLayout(l *table.Layout) bool {
 func (o *Open) standingTangle(ctx context.Context, c *record.Conflict) (stands rowops.Row, overtaken bool, err error) {
 	members := slices.Clone(c.Members)
 	ours := idsOn(members, Ours)
+	all := idsOn(members, Base, Ours, Theirs)
 	for n, m := range members {
 		if sharesID(m, Ours, ours) {
 			continue
 		}
 		row, differs, err := o.standingRow(ctx, m)
+		if differs && row.Data == nil && err == nil {
+			row, err = o.copyInPlace(m, all)
+		}
 		if err != nil {
 			return stands, false, err
 		}
@@ -61,6 +65,15 @@ func (o *Open) standingTangle(ctx context.Context, c *record.Conflict) (stands r
 		return stands, false, err
 	}
 	return now.Sides[Ours], true, nil
+}
+
+// copyInPlace returns the row that a query has put under the key of one of ours, unless its ID is among some.
+func (o *Open) copyInPlace(m record.Member, known map[rowName][]table.RowID) (rowops.Row, error) {
+	row, err := o.rowAt(m.Table, m.Sides[Ours].Key)
+	if row.Data == nil || !row.ID().ByQuery() || slices.ContainsFunc(known[rowName{m.Table.ID, row.ID().First}], row.Is) {
+		return rowops.Row{}, err
+	}
+	return row, nil
 }
 
 func (o *Open) standingRow(ctx context.Context, m record.Member) (stands rowops.Row, overtaken bool, err error) {
