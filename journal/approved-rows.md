@@ -57,3 +57,15 @@ The shortcuts pair rows in key order before any map is made, and reuse the last 
 - In a sync with a curator's commits, a member was taken to answer only for the tables that she wrote. But a clean merge has an approved visit follow her new key for its site. She now answers for the tables below hers too.
 - A lost `main` was taken to need no second verdict while the rules were the same. It now waits if it changes frozen rows that were free where it parted.
 - A lock on a dropped column was taken to be harmless. But renaming a column, copying it and dropping it is how people change its type, and the copy was unguarded. Following the copy would be a guess, so that commit is refused until the rule is changed.
+
+## A merge that drops what a rule names
+
+A curator's laptop that had not heard of a rule could replace its table by a copy, and the rule then guarded nothing. Now the table of a lost column is locked whole. If the table is lost, so is every table that is newer than the rule. That lasts until the rule is set again, and the reason of each hold says so.
+
+Holding the sync that drops it was weighed, but the rule may be the one that comes second. Locking all tables would stop work that has nothing to do with it. A copy into a table that the rule's author already had stays free.
+
+## An approval of rows that have changed
+
+An edit may land between a curator's look at a visit and her approval. Her sync now names the tables and the diff, by asking the fence what the merge did to her own tables.
+
+Making the approval wait would be stronger, and was not built. A lander would have to build her tables and compare all that landed since, and trace each row up to its approval. The visit would also stay open to everybody while it waited. So the approval still lands, and she is not told if another laptop carries it home, or if her sync leaves her behind.

@@ -51,3 +51,19 @@ Three runs each of `lab fleet storm --names-proved`, without and with `--encrypt
 The larger storm gained 2.1% in bytes and 2.8% in CPU, which is over the aim and less than the spread between its runs. Its later `saved` was not traced. The smaller one shows a fixed 50 ms of CPU. Of those, 20 are a curator's two checks of 1,200 members, and this fleet names no curator, so every laptop makes them. A storm at full scale takes 7.9 s of CPU a laptop, and was not run.
 
 The first sync after a revocation reads the key file before it saves. That is one request and 153 KB, however many keys it has missed. No design avoids the request, unless every poll of the manifest carries the key file.
+
+## Its share of the CPU
+
+Whole runs differ by more than 2%, so comparing them could not settle that aim. Instead each laptop's `sync` wrote a Go CPU profile, from a build of eb53484d with `pprof.StartCPUProfile` in its `main`. The runs were `lab fleet storm --scale 0.02 --laptops 60 --window 20s --names-proved --encrypted`, on 32 busy cores. The share is that of `go tool pprof -focus 'remote/crypt|keywrap|HostKey'` over all 60 profiles.
+
+| run | all CPU | encryption and keys | share |
+| --- | --- | --- | --- |
+| `--seed 1` | 252.6 s | 2.09 s | 0.83% |
+| `--seed 2` | 243.1 s | 2.01 s | 0.83% |
+| `--seed 3` | 240.9 s | 2.05 s | 0.85% |
+| the three landers of those | 15.8 s | 0.14 s | 0.89% |
+| `--seed 4 --behind 50 --new-key` | 37.9 s | 3.01 s | 7.95% |
+
+So the storm meets the aim. But the cost is nearly fixed, at 35 ms a sync, or 50 ms with a new key, and so it is well over 2% of a short sync. The cipher takes 0.1% of the storm. About 25 ms are a curator's two checks of whether a new key is due, which every laptop of this fleet makes. They were left, since nobody would notice the gain.
+
+The count includes the requests under the wrapper, which a plain host needs too. It leaves out the garbage collector's work in the background, which is under 6% of the storm's CPU in all.

@@ -42,3 +42,7 @@ Those are single runs on a busy machine. Sealing takes two X25519 operations and
 - The same review found that `SET phone = trim(reveal(phone))` emptied the column on a laptop that couldn't read it, that a `restore` made a column public again, and that cells could land while their key was held and turned down. The first two are refused, and keys are looked for in the history too.
 - `IS` between two sealed cells seemed harmless, as a test for a copy. But it called two equal phone numbers different, so it now takes only NULL. The sides of a conflict row have no type, and can still be compared.
 - A spare seemed to be an ordinary invitation, which gets no more host keys once it is used. So after one recovery it still held the group's keys, and could no longer reach the cells. Asking for a new spare would have left a gap until somebody made one. It now gets each host key until it is revoked, as it is with the laptop that it admitted. A later laptop that joins with it reads, is not admitted, and doesn't keep it.
+
+## A damaged cell
+
+One cell that failed to open used to stop `export --reveal`, since an empty one comes back as an edit. But if the laptop has the key that the cell names, nobody can read it, and that edit loses nothing. It is now left empty, with a note. A cell that names an unknown key still stops the export, as another reader may have that key.
