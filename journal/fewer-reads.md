@@ -45,7 +45,7 @@ Laptops come at 50 a second, each 1,000 behind, and nine in ten close. Each cell
 
 With an office machine the p99 for saved is higher on all three seeds, and we don't know why. The medians are equal, and four seeds of 600 laptops showed no such shift. Other changes also lie between the two builds.
 
-Among 3,000, 50 of the 90 requests are for joined files, so wider files are the next step there.
+Among 3,000, 50 of the 90 requests are for joined files, so wider files are the next step there. They were not built, and [real laptops](great-storm.md) make 84 to 96, so the target is **not met**. Larger requests also [have a price](#why-it-is-up-to-date-later).
 
 **Without an office machine the target is far off.** Nothing is merged for 12 s, so laptops have caught up by then, and follow the merges pack by pack. A job's file comes about 3 s too late for them, and waiting for it would delay them as long.
 Their links are idle while they wait. The cure would be a file of the packs that are still queued, or a lander that starts to merge sooner. That file was not built.
@@ -70,7 +70,24 @@ The command was `lab fleet storm --scale 0.02 --laptops 100 --window 20s --behin
 | peak memory, median | 122, 125, 126 MB | 131, 131, 131 MB |
 | written, median | 62.5, 62.5, 62.5 MB | 73.8, 71.1, 73.9 MB |
 
-The host gets a sixth fewer requests. But on every seed a laptop is up to date about 0.2 s **later**, and writes 14 to 18% more. We have not traced either.
+The host gets a sixth fewer requests. But on every seed a laptop is up to date about 0.2 s **later**, and writes 14 to 18% more. We have not traced the writes.
+
+### Why it is up to date later
+
+The simulation has the same loss, so we bisected there, with `-laptops 100 -window 20s -behind 500`. These are the medians of seeds 1 to 3.
+
+| build | its last change | up to date |
+| --- | --- | --- |
+| bfd3855b | | 4.43, 4.34, 4.38 s |
+| 36d7af6e | pledges | 4.38, 4.37, 4.40 s |
+| 85141b99 | reading only as far as the verdict, which was our guess | 4.37, 4.44, 4.50 s |
+| 1d5c1595 | **a wide file in one request** | 4.74, 4.69, 4.72 s |
+| 6738f0e1 | | 4.65, 4.64, 4.78 s |
+
+One wide file takes nearly all of the bytes that may be on their way, so the link probably idles between two of them.
+
+[Reading them in pieces again](fewer-reads-wide-in-pieces.patch) was quicker on each of seeds 1 to 6. The median went from 4.78 to 4.61 s on average, and the requests from 59 to 64. The p99 fell on four seeds, and rose on two.
+It is not taken, since requests miss their target too, and it has not been timed with real laptops or in a great storm. More room for whole files might give both, and was not tried.
 
 ## Watchers
 

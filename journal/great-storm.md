@@ -64,9 +64,9 @@ The judge found every answer right in all runs but the last. In a storm it check
 
 **With an office machine, four seeds of five meet both waits.** In the fifth, [the lab switched it off](#the-office-machine-that-stopped) before the last laptops were saved. That seed has not been run again.
 
-**Without one, `saved` sits on its target and not under it.** It is no better than 62ddca3f's at the p99. The gains over that release are in `merged`, in being up to date, and in requests, which fell to a twentieth.
+**Without one, `saved` sits on its target and not under it.** It is no better than 62ddca3f's at the p99. The gains over that release are in `merged`, in being up to date, and in requests, which fell to a twentieth. [Eight trials](slowest-saves.md) in a smaller storm did not move that p99.
 
-**A lost lander holds up merging for about 15 s,** and a second loss comes before a laptop has worked off the first.
+**A lost lander holds up merging for about 15 s,** and a second loss comes before a laptop has worked off the first. Its successor must catch up before it can merge, which takes 12 to 13 s at the median. A second office machine would be caught up already, but was not tried.
 
 **The lander has little slack.** The office machine used 67 to 76 s of CPU in the five seeds, or 22 to 25 ms a backlog, with all its listing, swapping and building. A laptop that landed used 56 to 59 s. The aim for merging is 8 ms.
 
