@@ -1,0 +1,106 @@
+package laptop_test
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"tabletrail"
+	"tabletrail/internal/base/must"
+	"tabletrail/internal/lab/apitest"
+)
+
+// These are the tests of testdata/released/5.zip, which make5 had 0.5.0 write.
+
+const (
+	samplesQuery = "SELECT group_concat(id || ' ' || name || ' ' || mass, ', ' ORDER BY id) FROM samples JOIN sites ON site = code"
+	phonesQuery  = "SELECT group_concat(reveal(phone), ' ') FROM sites"
+	formsQuery   = "SELECT group_concat(bird || ' ' || n, ', ') FROM forms"
+)
+
+func TestAllOfFormat5OpensWhole(t *testing.T) {
+	dir := apitest.UnpackReleased(t, "5.zip")
+	wantSoundLaptops(t, dir, "ana", "ben", "caz", "dev", "ida")
+
+	// The spare alone opens the host and the private cells, under their first keys and their second.
+	spare := must.Get(tabletrail.ReadInvitation(filepath.Join(dir, "files", "spare.invitation")))
+	reader := must.Get(apitest.NewLaptop(t, func(into string) (*tabletrail.DB, error) {
+		return tabletrail.Join(t.Context(), spare, into, tabletrail.JoinOptions{From: filepath.Join(dir, "host")})
+	}))
+	if v := must.Get(reader.DB.VerifyRemote(t.Context(), "", false)); len(v.Damage) > 0 {
+		t.Error(v.Damage)
+	}
+	reader.WantNoWarningsAtAll()
+	apitest.WantAnswers(t, reader.DB, map[string]string{
+		sitesQuery:   "Weir 65, Fen 0, Mill 0, Ford 0, Pond 0, Lake 0",
+		samplesQuery: "s1 Weir 1.5, s2 Ford 2.5, s9 Mill 3.25",
+		heldQuery:    "samples ben <ben@example.org>, sites dev <dev@example.org>",
+		phonesQuery:  "0111 0222",
+		formsQuery:   "coot 1, heron 2",
+	})
+	if queued := must.Get(reader.DB.Queued("")); queued != 1 {
+		t.Errorf("%d syncs are in the queue, want Dev's", queued)
+	}
+}
+
+func TestWorkOfFormat5IsFinishedRightly(t *testing.T) {
+	dir := apitest.UnpackReleased(t, "5.zip")
+	ana := openAsOwner(t, dir, "ana")
+	ben := openAsOwner(t, dir, "ben")
+	caz := openAsOwner(t, dir, "caz")
+	must.Do(ana.DB.SetHome(t.Context(), "origin", tabletrail.HomeOptions{})) // unpacking has made a copy of it
+	ana.Lands("UPDATE trail_conflicts SET take = 'theirs'")
+	caz.Lands("")
+
+	// The export and the source's last download were made on other laptops.
+	must.Get(caz.DB.Import(t.Context(), "samples", filepath.Join(dir, "files", "samples.csv"), tabletrail.ImportOptions{Mode: tabletrail.Update}))
+	must.Get(caz.DB.Import(t.Context(), "", filepath.Join(dir, "files", "forms.csv"), tabletrail.ImportOptions{Source: "forms"}))
+	for _, l := range []apitest.Laptop{caz, openAsOwner(t, dir, "ida"), ben, ana} {
+		l.Lands("")
+	}
+	ana.WantNoWarningsAtAll()
+	const sites = "Weir 167, Fen 3, Mill 10, Ford 0, Pond 7, Tarn 0"
+	apitest.WantAnswers(t, ana.DB, map[string]string{
+		sitesQuery:                        sites,
+		samplesQuery:                      "s1 Weir 1.25, s2 Ford 2.75, s5 Ford 5.5, s9 Mill 3.25",
+		phonesQuery:                       "0111 0222 0333",
+		formsQuery:                        "coot 10, heron 2, snipe 4",
+		"SELECT count(*) FROM trail_held": "0",
+		"SELECT count(*) FROM readings":   "3000",
+		"SELECT count(*) FROM readings WHERE ph = -1": "30",
+	})
+	wantPhotos(t, ana.DB, "dev.jpg fen.jpg mill.jpg weir.jpg")
+	if got := askFile(filepath.Join(dir, "ben", "survey.sqlite"), "SELECT group_concat(name || ' ' || checks, ', ' ORDER BY code) FROM sites"); got != sites {
+		t.Errorf("the linked file has %s", got)
+	}
+
+	// Dev's queued work counts once. He reads no phone, and the frozen row and the locked column still hold his changes.
+	dev := openAsOwner(t, dir, "dev")
+	dev.Lands("")
+	apitest.WantAnswers(t, dev.DB, map[string]string{sitesQuery: sites, "SELECT count(reveal(phone)) FROM sites": "0"})
+	dev.Exec("UPDATE samples SET mass = 0 WHERE id = 's1'; UPDATE samples SET approved = 1 WHERE id = 's9'")
+	dev.WantHeld(2)
+}
+
+func TestAStickOfFormat5GivesItsWork(t *testing.T) {
+	dir := apitest.UnpackReleased(t, "5.zip")
+	dev := openAsOwner(t, dir, "dev")
+	must.Do(dev.DB.AddRemoteWithKey(t.Context(), "stick", filepath.Join(dir, "stick"), "", tabletrail.Key{}))
+	report := must.Get(dev.DB.Sync(t.Context(), tabletrail.SyncOptions{Remote: "stick"}))
+	if report.Outcome != tabletrail.Landed || report.Behind != nil {
+		t.Errorf("%+v", report)
+	}
+	apitest.WantAnswers(t, dev.DB, map[string]string{samplesQuery: "s1 Weir 1.5, s2 Ford 2.5, s5 Ford 5.5, s9 Mill 3.5"})
+}
+
+// askFile returns one text from an SQLite file, as another program would read it.
+func askFile(path, query string) string {
+	conn := must.Get(sqlite3.Open(path))
+	defer conn.Close()
+	stmt, _, err := conn.Prepare(query)
+	must.Do(err)
+	defer stmt.Close()
+	stmt.Step()
+	return stmt.ColumnText(0)
+}
