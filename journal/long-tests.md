@@ -19,5 +19,19 @@
 | A build tag | Not tried. Tests would have to move to files of their own, and `go vet` would skip them. |
 | A variable, `TABLETRAIL_LONG` | Taken. `.ci/lib.sh` sets it for every step, and `.ci/tests` fails on any skip, so nothing can be left out unseen. |
 
-The stories of the merge and the scripts of the command line stay in the plain run, since they are what most changes break. A third of the stories' time goes to decompressing large cells.
+The stories of the merge and the scripts of the command line stay in the plain run, since they are what most changes break.
 CI does the same work as before, so it is no quicker for this.
+
+## It grew again
+
+With the tests of format 5, a plain run took 642 s of CPU. That is the sum over the packages, with `GOMAXPROCS=2`, at a load of about 90. The changes below brought it to 373 s at a like load. A few more tests were sampled after that run.
+
+| what | before | change |
+| --- | --- | --- |
+| Four of the merge's 504 stories, whose rows have 16 MB | two thirds of the stories' 70 s | They are in `testdata/long`. |
+| Large tables of cases | up to 12 s each | `long.Sample` runs about a fifth, chosen by name. |
+| Other tests of over a second | up to 8 s each | Most have fewer seeds, or `long.Only`. |
+
+One test counts what its seeds have covered, and failed with fewer, so it keeps them all.
+
+Under the race detector those four stories take up to 550 s each. They held up the rest of `data/merge`, which took 1,160 s and ended last in CI. So `.ci/race` starts them first, in a process of their own.
