@@ -20,5 +20,5 @@ The tests could move only once their fixtures were a package, `lab/apitest`. The
 
 ## Dead code after the redesigns
 
-We expected much, and found about 100 lines. `deadcode -test ./...` listed nothing. A search by types found two wrappers that only tests and the lab called, and a few fields and parameters that nothing read or varied. Most of what `duplicates` lists outside tests is imports, and the fields that the API repeats. Five small helpers stood in several places, and are now written once.
+We expected much, and the search saved only 38 lines. `deadcode -test ./...` listed nothing. A search by types found two wrappers that only tests and the lab called, and a few fields and parameters that nothing read or varied. Most of what `duplicates` lists outside tests is imports, and the fields that the API repeats. Five small helpers stood in several places, and are now written once.
 So `data` and `files` are large because of what they do, and only removing features would shrink them.
