@@ -31,6 +31,8 @@ type Answer struct {
 	earlier, later []Answer
 	// Removes has the rows that it showed for one side only, if it took the other.
 	Removes []string
+	// Breaches has for a constraint the rows that it would refuse, as the side that was taken has them.
+	Breaches map[Fact][]string
 	// Both says that it asked for each side's row, under any key, and so for no loss.
 	Both bool
 	// TurnsDown says that it left some work out, without choosing anything in its place.
@@ -53,7 +55,10 @@ func (m *Model) Decide(at Viewpoint, ours, got Version, answers []Answer) (decis
 		all.Accepted = append(all.Accepted, a.Accepted...)
 	}
 	rules := map[Fact]bool{}
-	overturned := func(f Fact) bool { return had[f] != has[f] && m.isAmong(all.Disputed, f) }
+	parents := m.parentsBroughtBack(all.Disputed, ours, got)
+	overturned := func(f Fact) bool {
+		return had[f] != has[f] && (m.isAmong(all.Disputed, f) || m.isOneOf(parents, f.Row))
+	}
 	says, faults := m.overrule(at, got, overturned, func(f Fault) (asked bool) {
 		for i, a := range answers {
 			a.earlier = answers[:i]
@@ -79,9 +84,19 @@ func (m *Model) Decide(at Viewpoint, ours, got Version, answers []Answer) (decis
 		}
 	}
 	m.settleRecounts(at.Seen, func(f Fact) bool { return m.isAboutCountOf(answers, f.Row) })
-	decision = m.decision(Decision, at, says, rules)
+	decision = m.decision(Decision, m.showing(at, parents), says, rules)
 	m.events[len(m.events)-1].answers = answers
 	return decision, faults
+}
+
+// parentsBroughtBack returns the rows that ours lacked, and that are there as the parents of disputed children.
+func (m *Model) parentsBroughtBack(disputed []Fact, ours, got Version) (parents []string) {
+	for _, f := range disputed {
+		if f.Column == Parent && m.Has(got, f) && !m.hasRow(ours, f.Value) {
+			parents = append(parents, f.Value)
+		}
+	}
+	return parents
 }
 
 // takesAStand reports whether an answer has decided a fact, which was true or false before it and is so now.
@@ -146,7 +161,7 @@ func (m *Model) asks(seen Events, a Answer, f Fault, got Version) bool {
 		return false
 	case a.Column != "":
 		return f.Fact.Column == a.Column && m.cellAsks(a, f, truth)
-	case !m.reaches(a, f.Fact, got):
+	case !m.reaches(a, f.Fact, got) && !m.bringsABreach(a, f, got):
 		return false
 	case a.Accepts && f.by&m.ofKind(Edit) != 0:
 		return false
@@ -162,6 +177,14 @@ func (m *Model) reaches(a Answer, f Fact, got Version) bool {
 	}
 	comesOrGoes := m.wasAbsent(a, f.Row) || !m.hasRow(got, f.Row)
 	return (comesOrGoes || passes(f.Column)) && m.Tangle(a.Rows)[f.Row]
+}
+
+// bringsABreach reports whether a fault is the loss of a NOT NULL, and an answer has brought a row back that has a NULL there.
+func (m *Model) bringsABreach(a Answer, f Fault, got Version) bool {
+	return f.Harm == Lost && slices.ContainsFunc(a.Breaches[f.Fact], func(row string) bool {
+		cameBack := !m.hasRow(a.Before, row) && m.hasRow(got, row) && m.Tangle(a.Rows)[m.row(row)]
+		return cameBack && !m.hasCell(got, row, f.Fact.defined())
+	})
 }
 
 // wasAbsent reports whether an answer may have found a row missing. It can't have if an earlier answer had brought that

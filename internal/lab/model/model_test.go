@@ -272,3 +272,46 @@ func TestARewritingExcusesAPickOnlyWhileItStands(t *testing.T) {
 		}
 	}
 }
+
+// Cy deletes a site and makes a column NOT NULL. An answer keeps Ann's sample there, and the constraint is gone.
+func TestOnlyANullThatComesBackExcusesALostConstraint(t *testing.T) {
+	rule := model.Fact{Row: "sites", Column: model.Definition + "v rule", Value: "NOT NULL"}
+	loose, strict := model.Row{model.Name: rule.Row}, model.Row{model.Name: rule.Row, rule.Column: rule.Value}
+	blank := model.Row{model.Name: "S1", model.Key: "1", model.Count: "1"}
+	for name, c := range map[string]struct {
+		back, child model.Row
+		excused     bool
+	}{
+		"the parent has a NULL":     {blank, sample("C1", "S1"), true},
+		"it comes back full":        {weir, sample("C1", "S1"), false},
+		"the sample is not its own": {blank, sample("C1", "S2"), false},
+	} {
+		m := tale{model.New()}
+		base, anns, cys := version(loose, weir, marsh), version(loose, blank, marsh, c.child), version(strict, marsh)
+		root := m.edit(seeing(0), version(), base)
+		all := root | m.edit(seeing(root), base, anns) | m.edit(seeing(root), base, cys)
+		answer := model.Answer{Rows: []string{"C1"}, Took: []model.Version{anns}, Before: cys, Breaches: map[model.Fact][]string{rule: {"S1"}}}
+		_, faults := m.Decide(seeing(all), anns, version(loose, c.back, marsh, c.child), []model.Answer{answer})
+		if c.excused == slices.ContainsFunc(faults, func(f model.Fault) bool { return f.Fact == rule }) {
+			t.Errorf("%s: the faults are %v", name, faults)
+		}
+	}
+}
+
+// The office's deletion of a site waits, since Ann has added a sample there. The office then keeps her sample.
+func TestAParentThatComesBackWithItsChildMustStay(t *testing.T) {
+	anns := version(weir, marsh, sample("C1", "S1"))
+	f := newFork(anns, version(marsh))
+	deletion := f.both &^ (f.both >> 1)
+	hold := f.Hold(deletion, model.Branch{Seen: f.both, Tables: anns}, model.Branch{Seen: f.root | deletion, Tables: version(marsh)})
+	hold.Heard = true
+	disputed := []model.Fact{{Row: "C1", Column: model.Parent, Value: "S1"}}
+	answer := model.Answer{Rows: []string{"C1"}, Took: []model.Version{anns}, Before: version(marsh), Disputed: disputed}
+	decision, _ := f.Decide(model.Viewpoint{Seen: f.both, Waiting: []model.Waiting{hold}}, version(marsh), anns, []model.Answer{answer})
+	if faults := f.Faults(seeing(f.both|decision), anns); len(faults) > 0 {
+		t.Errorf("with the site, the faults are %v", faults)
+	}
+	if got := harms(f.Faults(seeing(f.both|decision), version(marsh, sample("C1", "S1")))); !slices.Contains(got, model.Lost) {
+		t.Errorf("without the site, the harms are %v", got)
+	}
+}

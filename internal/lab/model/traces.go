@@ -86,7 +86,7 @@ func (m *Model) bereaved(at Viewpoint, got Version, answers []Answer, says map[F
 			latest := records[m.plain(child)].latest
 			_, isDecided := says[m.plain(child)]
 			isKept := m.hasRow(got, cascaded.Table) && says[m.plain(exists(child.Value))] && m.wasTakenWith(answers, child)
-			isLost := isKept && !isDecided && latest == (words{no: e.bit}) && !m.hasParent(got, child.Row)
+			isLost := isKept && !isDecided && latest == (words{no: e.bit}) && !m.hasCell(got, child.Row, Parent)
 			if isLost && !m.isAskedAbout(answers, child) && !m.mayComeFromBase(at.Seen, answers, child) {
 				faults = append(faults, Fault{Harm: Halved, Fact: child, by: e.bit})
 			}
@@ -95,9 +95,9 @@ func (m *Model) bereaved(at Viewpoint, got Version, answers []Answer, says map[F
 	return faults
 }
 
-func (m *Model) hasParent(v Version, row string) bool {
+func (m *Model) hasCell(v Version, row, column string) bool {
 	for f := range v.facts {
-		if f.Column == Parent && m.Same(f.Row, row) {
+		if f.Column == column && m.Same(f.Row, row) {
 			return true
 		}
 	}

@@ -72,6 +72,15 @@ func (m *Model) putBack(waiting []Waiting) map[string]Events {
 	return events
 }
 
+// showing returns a viewpoint from which no work on some rows is hidden.
+func (m *Model) showing(at Viewpoint, rows []string) Viewpoint {
+	at.Waiting = slices.Clone(at.Waiting)
+	for i, w := range at.Waiting {
+		at.Waiting[i].rows = slices.DeleteFunc(slices.Clone(w.rows), func(row string) bool { return m.isOneOf(rows, row) })
+	}
+	return at
+}
+
 // PutBack returns the events that a copy has seen, and yet may not show in a row.
 func (m *Model) PutBack(at Viewpoint, row string) Events { return m.putBack(at.Waiting)[m.row(row)] }
 

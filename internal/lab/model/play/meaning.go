@@ -21,15 +21,21 @@ func (d desk) meaning(c tabletrail.Conflict, take string) model.Answer {
 	if c.Kind != "cell" && !isOneSided {
 		answer.Only = stem(c.Column)
 	}
-	theirs := d.theirs(c)
+	theirTables := d.theirs(c)
+	var theirs []model.Version
+	for _, t := range theirTables {
+		theirs = append(theirs, t.Version)
+	}
 	switch take {
 	case "ours":
 		answer.Took = []model.Version{d.ours.Version, d.now.Version}
+		answer.Breaches = breaches(d.ours)
 		answer.Removes = removed(c, tabletrail.Ours)
 		answer.Chosen = valuesShown(c.Sides[tabletrail.Ours].Text())
 	case "theirs":
 		d.joinInDroppedTable(c)
 		answer.Took = theirs
+		answer.Breaches = breaches(theirTables...)
 		answer.Removes = removed(c, tabletrail.Theirs)
 		answer.Chosen = valuesShown(c.Sides[tabletrail.Theirs].Text())
 	case "base":
@@ -45,6 +51,22 @@ func (d desk) meaning(c tabletrail.Conflict, take string) model.Answer {
 		d.forgetTallies(^model.Events(0))
 	}
 	return answer
+}
+
+// breaches returns for each table's NOT NULL the rows of some sides that it would refuse.
+func breaches(sides ...tables) map[model.Fact][]string {
+	rows := map[model.Fact][]string{}
+	for _, s := range sides {
+		for first, t := range s.byStem {
+			rule := model.Fact{Row: first, Column: ruleOfV, Value: notNull}
+			for _, row := range t.rows {
+				if row["v"] == "" {
+					rows[rule] = append(rows[rule], row[model.Name])
+				}
+			}
+		}
+	}
+	return rows
 }
 
 // shownCell matches a cell of a row that is shown as JSON.
@@ -109,16 +131,16 @@ func removed(c tabletrail.Conflict, taken tabletrail.Side) []string {
 }
 
 // theirs returns the tables that a conflict row may mean by that side. A merge may also bring in the branch's own held rows.
-func (d desk) theirs(c tabletrail.Conflict) (versions []model.Version) {
+func (d desk) theirs(c tabletrail.Conflict) (versions []tables) {
 	if strings.Contains(c.Source, "wait for review") {
 		for _, h := range d.holds {
-			versions = append(versions, d.tablesAt(h.head).Version)
+			versions = append(versions, d.tablesAt(h.head))
 		}
 		return versions
 	}
 	for _, s := range d.sides {
 		if strings.Contains(c.Source, s.source) {
-			versions = append(versions, s.tables.Version)
+			versions = append(versions, s.tables)
 		}
 	}
 	if len(versions) == 0 {

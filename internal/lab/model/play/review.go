@@ -149,14 +149,17 @@ func (l *laptop) joinRejected(shared, rejected side) {
 }
 
 // joinNewRows joins the rows of a table that a branch which waits, and some events of the shared one, have inserted under one key.
+// A row of their common past is no such insert, though one of them has replaced it.
 func (l *laptop) joinNewRows(first string, shared, waiting side, landed model.Events) {
 	lacks := func(events model.Events, row model.Row) bool {
 		return !l.model.Said(events, model.Fact{Row: row[model.Name], Column: model.Name, Value: row[model.Name]}, true)
 	}
+	common := landed & l.seen(waiting.head)
+	isNewTo := func(other model.Events, row model.Row) bool { return lacks(other, row) && lacks(common, row) }
 	t := waiting.tables.table(first)
 	for _, theirs := range t.rows {
 		for _, ours := range shared.tables.table(first).rows {
-			if first != tallies && len(t.key) > 0 && t.keyOf(ours) == t.keyOf(theirs) && lacks(l.seen(waiting.head), ours) && lacks(landed, theirs) {
+			if first != tallies && len(t.key) > 0 && t.keyOf(ours) == t.keyOf(theirs) && isNewTo(l.seen(waiting.head), ours) && isNewTo(landed, theirs) {
 				l.joinInserts(first, ours[model.Name], theirs[model.Name], []side{shared, waiting})
 			}
 		}

@@ -41,6 +41,12 @@ func tableOf(row string) string {
 // ofSample is the column in which a jar has its sample's id.
 const ofSample = "sample"
 
+// The column and the value by which a table's own row says that v must be filled in.
+const (
+	ruleOfV = model.Definition + "v rule"
+	notNull = "NOT NULL"
+)
+
 // stem returns the first name of a table or a column. A new name is always that, an underscore and more.
 func stem(name string) string {
 	first, _, _ := strings.Cut(name, "_")
@@ -134,7 +140,7 @@ func newTables(all []*table, referred string) tables {
 			definition[model.Definition+stem(c.Name)] = c.Name
 			definition[model.Definition+stem(c.Name)+" type"] = c.Type
 			if c.NotNull && stem(c.Name) == "v" {
-				definition[model.Definition+"v rule"] = "NOT NULL"
+				definition[ruleOfV] = notNull
 			}
 		}
 		rows = append(rows, definition)
