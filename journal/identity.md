@@ -76,7 +76,7 @@ The rows that are merged by identity are held in memory. So were removed rows, a
 2.5 GB for deletions against edits, 4.3 GB for moves against edits, 3.8 GB for the same moves on both sides, and 7.9 GB for a shift of all keys against one edit.
 
 Look-alikes are now found by digests. A tracked row's large values wait in a tree that spills to the store, and the row holds a stand-in for each. A tangle is still one conflict that is read whole, so past 128 MB its table clashes whole instead.
-Reading a tangle's rows lazily would lift that limit, and was not tried. [The benchmarks](../docs/benchmarks.md#merging-large-rows) have the present figures.
+Reading a tangle's rows lazily would lift that limit, and was not tried. The benchmarks of 0.4.0 (`git show 7b87ae2c:docs/benchmarks.md`) have the figures.
 
 ## Giving up on a table
 

@@ -4,7 +4,7 @@ An author was only text. A field worker who set her address to the curator's pas
 A host runs no code of ours, and any laptop may be the lander. So an honest program can refuse, but a changed one can only be seen. [Members](../docs/members.md) lists both cases, and
 `laptop/roster/members_test.go` and `members/audit/dishonest_test.go` try them.
 
-The budget was 3% on a storm's bytes, and no noticeable delay in a catch-up of 1,000 syncs. [Benchmarks](../docs/benchmarks.md#signatures) has the figures.
+The budget was 3% on a storm's bytes, and no noticeable delay in a catch-up of 1,000 syncs. The benchmarks of 0.4.0 (`git show 7b87ae2c:docs/benchmarks.md`) have the figures.
 
 ## Where a signature goes
 

@@ -66,7 +66,7 @@ three packs of 372 MB; that is why large packs stay apart. Marking paid a system
 ## Paying the indexes' price back
 
 A large `INSERT` stayed slower than in format 1, and the indexes looked guilty. A profile of 2 million rows said otherwise: they took 0.8 s of 6, on all cores. The rest was one goroutine, which had SQLite find a row and then wrote it.
-`UPDATE` and `DELETE` already handed their rows to a second goroutine, and now `INSERT` does too (3ef411ac). Inserting a tenth of a million rows went from 449 ms to 273, and [the benchmarks](../docs/benchmarks.md#local-commands) have the rest.
+`UPDATE` and `DELETE` already handed their rows to a second goroutine, and now `INSERT` does too (3ef411ac). Inserting a tenth of a million rows went from 449 ms to 273, and the benchmarks of 0.4.0 (`git show 7b87ae2c:docs/benchmarks.md`) have the rest.
 
 The query and the writer would then have raced for `last_insert_rowid()`. So it now changes only when the statement ends, which is also the rule for everything else that a statement writes.
 Reading a table's difference once for all its indexes was considered, and not built. The indexes are a fifth of a large `DELETE`.

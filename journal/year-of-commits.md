@@ -1,6 +1,6 @@
 # Catching up with a year
 
-A year is 700,000 commits and 600,000 small trees of edits. The target for a clone is 15 CPU seconds, which is 21 µs a commit. It is missed: [the benchmarks](../docs/benchmarks.md#an-old-survey) have 21 s.
+A year is 700,000 commits and 600,000 small trees of edits. The target for a clone is 15 CPU seconds, which is 21 µs a commit. It is missed: the benchmarks of 0.4.0 (`git show 7b87ae2c:docs/benchmarks.md`) have 21 s.
 
 Unless it says otherwise, each figure here is one run on a machine at a load of 50 to 150, where two runs of one program differed by up to a fifth.
 
