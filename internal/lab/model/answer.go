@@ -56,9 +56,7 @@ func (m *Model) Decide(at Viewpoint, ours, got Version, answers []Answer) (decis
 	}
 	rules := map[Fact]bool{}
 	parents := m.parentsBroughtBack(all.Disputed, ours, got)
-	overturned := func(f Fact) bool {
-		return had[f] != has[f] && (m.isAmong(all.Disputed, f) || m.isOneOf(parents, f.Row))
-	}
+	overturned := func(f Fact) bool { return had[f] != has[f] && m.isAtStake(f, all.Disputed, parents) }
 	says, faults := m.overrule(at, got, overturned, func(f Fault) (asked bool) {
 		for i, a := range answers {
 			a.earlier = answers[:i]
@@ -97,6 +95,10 @@ func (m *Model) parentsBroughtBack(disputed []Fact, ours, got Version) (parents 
 		}
 	}
 	return parents
+}
+
+func (m *Model) isAtStake(f Fact, disputed []Fact, parents []string) bool {
+	return m.isAmong(disputed, f) || m.isOneOf(parents, f.Row)
 }
 
 // takesAStand reports whether an answer has decided a fact, which was true or false before it and is so now.

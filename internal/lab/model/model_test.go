@@ -287,7 +287,8 @@ func TestOnlyANullThatComesBackExcusesALostConstraint(t *testing.T) {
 		"the sample is not its own": {blank, sample("C1", "S2"), false},
 	} {
 		m := tale{model.New()}
-		base, anns, cys := version(loose, weir, marsh), version(loose, blank, marsh, c.child), version(strict, marsh)
+		base := version(loose, weir, marsh)
+		anns, cys := version(loose, blank, marsh, c.child), version(strict, marsh)
 		root := m.edit(seeing(0), version(), base)
 		all := root | m.edit(seeing(root), base, anns) | m.edit(seeing(root), base, cys)
 		answer := model.Answer{Rows: []string{"C1"}, Took: []model.Version{anns}, Before: cys, Breaches: map[model.Fact][]string{rule: {"S1"}}}

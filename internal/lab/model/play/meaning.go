@@ -22,10 +22,7 @@ func (d desk) meaning(c tabletrail.Conflict, take string) model.Answer {
 		answer.Only = stem(c.Column)
 	}
 	theirTables := d.theirs(c)
-	var theirs []model.Version
-	for _, t := range theirTables {
-		theirs = append(theirs, t.Version)
-	}
+	theirs := versionsOf(theirTables)
 	switch take {
 	case "ours":
 		answer.Took = []model.Version{d.ours.Version, d.now.Version}
@@ -51,6 +48,13 @@ func (d desk) meaning(c tabletrail.Conflict, take string) model.Answer {
 		d.forgetTallies(^model.Events(0))
 	}
 	return answer
+}
+
+func versionsOf(sides []tables) (versions []model.Version) {
+	for _, s := range sides {
+		versions = append(versions, s.Version)
+	}
+	return versions
 }
 
 // breaches returns for each table's NOT NULL the rows of some sides that it would refuse.
