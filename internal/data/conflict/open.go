@@ -53,6 +53,8 @@ type Open struct {
 	broad []*record.Conflict
 	// lastChecked is nil, or what asChecked last returned.
 	lastChecked *Open
+	// newcomers is only for such a view. It has what newcomersTo has returned for each table.
+	newcomers map[table.ID][]rowops.Row
 	// unseen is set while the turns are played with fresh answers that are Unseen.
 	unseen bool
 	// cascades is nil until an answer has needed them.

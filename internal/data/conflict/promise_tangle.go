@@ -10,7 +10,7 @@ import (
 )
 
 // An answer is carried out in its own turn, on the rows that its tangle had then. A later turn may have put other rows
-// in their places, which the tangle doesn't show. Those must not go unasked.
+// in their places, which only its ours shows. Those must not go unasked.
 
 // requireNoUnshownLoss refuses one statement's answers if they have taken such a row away. earlier is the merge before them.
 func (o *Open) requireNoUnshownLoss(ctx context.Context, earlier *Open, answered []fit) error {

@@ -3,7 +3,6 @@ package conflict
 import (
 	"bytes"
 	"context"
-	"slices"
 
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
@@ -35,45 +34,6 @@ func (o *Open) standing(ctx context.Context, c *record.Conflict) (stands rowops.
 // hasLayout reports whether the working set has a table as it is here.
 func (o *Open) hasLayout(l *table.Layout) bool {
 	return table.SameSchema(o.editor.Catalog().Table(l.Name), l)
-}
-
-func (o *Open) standingTangle(ctx context.Context, c *record.Conflict) (stands rowops.Row, overtaken bool, err error) {
-	members := slices.Clone(c.Members)
-	ours := idsOn(members, Ours)
-	all := idsOn(members, Base, Ours, Theirs)
-	for n, m := range members {
-		if sharesID(m, Ours, ours) {
-			continue
-		}
-		row, differs, err := o.standingRow(ctx, m)
-		if differs && row.Data == nil && err == nil {
-			row, err = o.copyInPlace(m, all)
-		}
-		if err != nil {
-			return stands, false, err
-		}
-		if differs {
-			members[n].Sides[Ours] = row
-			overtaken = true
-		}
-	}
-	if !overtaken {
-		return stands, false, nil
-	}
-	now, err := record.ForTangle(c.Table, c.Key, members)
-	if err != nil {
-		return stands, false, err
-	}
-	return now.Sides[Ours], true, nil
-}
-
-// copyInPlace returns the row that a query has put under the key of one of ours, unless its ID is among some.
-func (o *Open) copyInPlace(m record.Member, known map[rowName][]table.RowID) (rowops.Row, error) {
-	row, err := o.rowAt(m.Table, m.Sides[Ours].Key)
-	if row.Data == nil || !row.ID().ByQuery() || slices.ContainsFunc(known[rowName{m.Table.ID, row.ID().First}], row.Is) {
-		return rowops.Row{}, err
-	}
-	return row, nil
 }
 
 func (o *Open) standingRow(ctx context.Context, m record.Member) (stands rowops.Row, overtaken bool, err error) {
@@ -153,6 +113,7 @@ func (o *Open) viewOf(tables table.Snapshot) *Open {
 	view := &Open{graph: o.graph, header: o.header, checked: tables, versions: o.versions}
 	view.use(tables.Edit())
 	view.forgetWhereabouts()
+	view.newcomers = map[table.ID][]rowops.Row{}
 	return view
 }
 
