@@ -43,7 +43,7 @@ interface TableChanges { table: string; columns: Column[]; rows: RowChange[]; mo
 
 interface DroppedColumn { table: string; column: string; values: number; more: boolean }
 interface Fates { table: string; columns: Column[]; added: number; deleted: number; coming: Cell[][] | null; going: Cell[][] | null }
-interface Losing extends DiffSummary { dropped_columns: DroppedColumn[]; fates?: Fates[] }
+interface Losing extends DiffSummary { dropped_columns: DroppedColumn[]; fates?: Fates[]; gone?: number }
 
 interface Effects extends Losing {
   tables: Summary[]; views: { view: string; change: ChangeKind }[];

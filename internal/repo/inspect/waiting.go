@@ -15,6 +15,8 @@ type Waiting struct {
 	Clashes bool
 	Tables  []Summary
 	Views   []ViewDiff
+	// Gone counts the deleted rows, without those that only get another key.
+	Gone int64
 }
 
 // Describe looks at the head of one review branch. landed is the history of the shared head.
@@ -34,8 +36,19 @@ func Describe(ctx context.Context, g *history.Graph, landed *history.Ancestry, s
 		}
 	}
 	w.Views = diff.Views
-	w.Tables, err = diff.Summarize(ctx)
+	if w.Tables, err = diff.Summarize(ctx); err != nil || deletedIn(w.Tables) == 0 {
+		return w, err
+	}
+	byID, err := diff.WithoutMoves().Summarize(ctx)
+	w.Gone = deletedIn(byID)
 	return w, err
+}
+
+func deletedIn(tables []Summary) (rows int64) {
+	for _, t := range tables {
+		rows += t.Deleted
+	}
+	return rows
 }
 
 // underReview returns what a review takes in from a branch with so many commits of its own. A decision that waits is a

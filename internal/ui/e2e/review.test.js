@@ -149,6 +149,13 @@ test("work that was accepted can't be rejected until that is taken back, and non
   assert.deepEqual(query(dir, "SELECT count(*), (SELECT count(*) FROM trail_held) FROM t"), ["300,0"]);
 });
 
+test("Accept doesn't say that it deletes a row which only gets another key", async (t) => {
+  const { dir, press, confirm } = await desk(t, "UPDATE species SET code = 'emmet'; DELETE FROM t WHERE id <= 2", "backlog");
+  await press("Accept all…");
+  await confirm("Accept, and delete 2 rows");
+  assert.deepEqual(query(dir, "SELECT count(*), (SELECT code FROM species) FROM t"), ["298,emmet"]);
+});
+
 test("a dropped column says how many values go with it, and the focus is on Cancel", async (t) => {
   const { dir, page, press, see, type, shot } = await desk(t, "ALTER TABLE t DROP COLUMN a");
   await see("300 values of a deleted");

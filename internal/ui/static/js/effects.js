@@ -30,7 +30,7 @@ function valuesIn(columns) {
  * @param {Losing} effects
  */
 export function losses(effects) {
-  const rows = effects.fates?.reduce((sum, table) => sum + table.deleted, 0) ?? total(effects, (t) => t.deleted);
+  const rows = effects.gone ?? effects.fates?.reduce((sum, table) => sum + table.deleted, 0) ?? total(effects, (t) => t.deleted);
   const tables = (effects.tables ?? []).filter((t) => t.change === "deleted").map((t) => t.table);
   const views = (effects.views ?? []).filter((v) => v.change === "deleted").map((v) => v.view);
   /**
