@@ -78,5 +78,5 @@ A second sweep found these.
 | seed | at fault | cause |
 | --- | --- | --- |
 | 397002312 | an answer | A site came back without its sample. The cascade had listed the sample, but a rebuild had since put a copy in its place. Any query's row now counts as taken, if a cascade has reached its table. So one that was deleted by hand can come back too |
-| 397046846 | the listing | A later branch had rebuilt a tangle's rows, so its `ours` showed none. It now shows a query's row that has the key of one. A copy under a key that the tangle never had is still not shown |
+| 397046846 | the listing | A later branch had rebuilt a tangle's rows, so its `ours` showed none. Showing the query's rows that had their keys missed a copy under another key. So where a table has lost one of ours, `ours` shows all that a query has added to it in this merge, or all new rows if the lost one was a copy. It may thus show too many, and it keeps them all |
 | 397076973 | the model | `ours` for an orphan brings its parent back with a NULL, and so drops their `NOT NULL`. That is the rule, and the answer says so. The model lets only a `not_null` conflict's answer do that |

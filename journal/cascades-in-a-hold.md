@@ -61,7 +61,7 @@ A kept parent got back every child that the other side had lost. So it undid Ben
 | Let field 75 list the children that the cascade reached | Taken. It costs 4 bytes a child |
 
 The list has first keys, so a child that was moved or typed in again is still found. Where there is no list, all children come back: a row too many shows, and a lost one doesn't.
-It showed only after the answer, or in a dry run. Now `conflicts` tries both sides and names what each would bring back, as the page's cards do. That costs two dry runs for a list that has a conflict over a whole row, which was not timed.
+It showed only after the answer, or in a dry run. Now `conflicts` tries both sides and names what each would bring back, as the page's cards do. That costs two dry runs for a list that has a conflict over a whole row. With 4,000 deleted sites and 80,000 samples, the list then took 11.6 s instead of 0.07 s, and with 2,000 tangles 1.2 s instead of 0.09 s. So a list of over 100 such rows only points to `resolve --dry-run`.
 I also weighed trusting our side's list in an import or a revert. But a parent that an earlier file deleted with its children has no list, so those would have stayed deleted.
 
 A table that went through an export to a new name was there twice if an answer kept the dropped original. The file's labels name its table, so the import now records the copy as a query does. Clashing with every new table was not built, since keeping the old one would drop unrelated work.

@@ -90,8 +90,15 @@ func rowlessCells(ctx context.Context, state *tabletrail.State) (map[string]bool
 	return names, nil
 }
 
+// mostTried is the most rows for which a list tries both sides. A trial takes as long as the answer, and far longer than the list.
+const mostTried = 100
+
 // tellOfRevivals names the rows that each side would bring back besides the listed ones, such as a kept parent's children.
 func (a *app) tellOfRevivals(ctx context.Context, db *tabletrail.DB, filter tabletrail.ConflictFilter, listed map[[2]string]bool) {
+	if len(listed) > mostTried {
+		a.tell("An answer may also bring back rows that are not listed here: resolve --dry-run names them.")
+		return
+	}
 	isListed := func(row tabletrail.RowName) bool { return listed[[2]string{row.Table, string(row.Key)}] }
 	for _, side := range []string{"ours", "theirs"} {
 		trial, err := db.Resolve(ctx, tabletrail.ResolveOptions{Take: side, Filter: filter, DryRun: true})
