@@ -3,6 +3,7 @@ package promises
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"regexp"
 	"slices"
 	"time"
@@ -74,11 +75,20 @@ func (r *run) endCarriers(crews []*laptop) {
 	r.note(func(rec *judge.Record) { rec.FinalCarriers = final })
 }
 
-// askDates records what main was at ten moments of the storm.
+// longestStall is how much of even a short storm may be refused as stalled, since a busy machine can hold a swap that long.
+const longestStall = 25 * time.Second
+
+// askDates records what main was at ten moments of the storm. Stalls may hide half of those at most, or longestStall.
 func (l *laptop) askDates() {
+	var hidden time.Duration
 	for i := range 10 {
 		second := l.began.Add(l.stormBegan + l.For/10*time.Duration(i)).Truncate(time.Second).Add(time.Second)
-		l.askDate(second)
+		if wasRefused := l.askDate(second); wasRefused {
+			hidden += l.For / 10
+		}
+	}
+	if hidden > max(l.For/2, longestStall) {
+		l.must(fmt.Errorf("%s refuses the dates of %v of the storm as stalled", l.machine.Name, hidden))
 	}
 }
 
@@ -86,7 +96,7 @@ func (l *laptop) askDates() {
 var stallEnd = regexp.MustCompile(`may not have landed until (\S+),`)
 
 // askDate records what main was at the end of a second, or at the end of the stalled swap that this falls in.
-func (l *laptop) askDate(second time.Time) {
+func (l *laptop) askDate(second time.Time) (wasRefused bool) {
 	var answer struct{ Commits [1]struct{ Commit string } }
 	p := l.local("log", "-n", "1", "origin/main@"+second.UTC().Format(time.RFC3339))
 	out := l.execute(p)
@@ -94,7 +104,7 @@ func (l *laptop) askDate(second time.Time) {
 		if end, err := time.Parse(time.RFC3339, found[1]); err == nil && end.After(second) {
 			l.fault("date within a stalled swap")
 			l.askDate(end)
-			return
+			return true
 		}
 	}
 	if p.Exit == judge.Done { // any other refusal names no commit, which the judge then misses
@@ -102,6 +112,7 @@ func (l *laptop) askDate(second time.Time) {
 	}
 	past := judge.Past{Laptop: l.machine.Name, Head: answer.Commits[0].Commit, At: second.Add(time.Second).Sub(l.began)}
 	l.note(func(r *judge.Record) { r.Pasts = append(r.Pasts, past) })
+	return false
 }
 
 // viewSplits has these laptops read the first commit of every split on main, which shows the rows that it put back.
