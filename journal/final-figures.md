@@ -29,6 +29,23 @@ The folders were in memory, so that 300 laptops would not queue for one disk. Th
 
 A queue of 400 took 5.14, 5.51 and 5.16 s of CPU. The new lab can't fill a queue for 7b87ae2c.
 
+## The small storm
+
+This has 100 laptops that are 500 behind, on a disk. The builds ran in turn, and every run was right and held five rows. The last three columns are medians.
+
+| seed | build | saved | merged | up to date | CPU | written, MB | requests |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 701 | d0fdf9c3 | 1.30 / 1.59 / 1.78 | 1.57 / 4.83 / 5.09 | 4.32 / 5.68 / 5.71 | 2.07 | 73 | 49 |
+| 701 | 47c88003 | 1.36 / 2.00 / 2.04 | 1.76 / 4.94 / 5.04 | 4.56 / 5.59 / 5.69 | 2.64 | 73 | 49 |
+| 701 | 62ddca3f | 1.32 / 1.71 / 1.80 | 1.79 / 4.41 / 4.60 | 4.01 / 4.92 / 5.06 | 2.43 | 73 | 59 |
+| 702 | d0fdf9c3 | 1.31 / 1.52 / 1.67 | 1.74 / 4.62 / 4.75 | 4.58 / 5.76 / 6.02 | 2.30 | 73 | 47 |
+| 702 | 47c88003 | 1.35 / 1.90 / 1.98 | 1.59 / 4.90 / 5.16 | 4.49 / 5.78 / 5.82 | 2.29 | 75 | 46 |
+| 703 | d0fdf9c3 | 1.36 / 1.99 / 2.02 | 1.75 / 4.57 / 4.58 | 4.46 / 6.26 / 6.40 | 2.55 | 73 | 51 |
+| 703 | 47c88003 | 1.34 / 1.57 / 1.73 | 1.68 / 4.83 / 4.84 | 4.64 / 5.46 / 5.56 | 2.51 | 74 | 49 |
+| 703 | 62ddca3f | 1.31 / 1.70 / 1.81 | 1.69 / 3.97 / 4.02 | 4.00 / 4.67 / 4.78 | 2.16 | 72 | 59 |
+
+The last commits left `saved` and `up to date` within the noise, but the p99 of `merged` is 0.1 to 0.3 s later on each seed. 62ddca3f is merged and up to date over half a second sooner at the p99, with more requests.
+
 ## One laptop
 
 | each run, in order | new | 7b87ae2c |
@@ -72,8 +89,9 @@ These are the ones that got over a fifth slower, and take over 40 ms.
 
 ## The run that stopped
 
-One of three runs of `lab bench goals` ended at an import that refused a fresh export. Only the end of its message was kept. A label names its table by 16 bits, and the import took the first table that had them. Two of 40 tables share them in 1.2% of surveys. Among 700 small tables, five were refused with the same question.
+One of three runs of `lab bench goals` ended at an import that refused a fresh export. Only the end of its message was kept. The likely cause is that a label names its table by 16 bits, and the import took the first table that had them. Two of 40 tables share them in 1.2% of surveys. Among 700 small tables, five were refused with the same question. With [a patch](final-figures-shared-digest.patch) that prefers the table which the file goes into, none was.
 
 ## Wrong guesses
 
 - That a year could be generated in 13 minutes, and then that it could in 15. My own time limits stopped it at 98,500 and at 94,000 syncs of 100,000. Only 7b87ae2c's was finished. Its clones took 208, 215 and 210 s of CPU, wrote 11.6 GB and left 6.0 GB.
+  So a fifth of a year had to do. Its clones took 39.2, 40.1 and 38.9 s at 47c88003, and 43.7, 41.8 and 41.2 s at 7b87ae2c.
