@@ -6,3 +6,24 @@ Real cuts were last made [before 0.4.0](cleanup.md#what-the-crash-tests-found). 
 Does a real file system that drops its unsynced writes lose anything that one of those reported as done, or leave it half there?
 
 One machine can't say. A killed process leaves its writes in the kernel's cache, and SQLite doesn't write through the simulated disk. A few virtual machines of one core are enough, each with its own laptops and host.
+
+**The question is still open. No real power was cut for 0.5.0**, because the time for the machines ran out before they were started.
+
+## The script is ready
+
+`scripts/power-cuts` had one laptop, which never caught up, refreshed a file or cloned. Now Ana edits one row in 20 of 60,000, Ben catches up and adds rows in a linked file, and Cy clones.
+A build with coverage showed that this writes and reads patches, joins packs, copies in cleanup, keeps pieces of downloads and refreshes the file.
+
+At d6aeceee its processes were killed six times on one machine. Five checks after a kill passed. Before the sixth we noted a batch that had never been written, and the check failed on that, as it must. Kills say nothing about unsynced writes.
+
+## The simulation
+
+These are runs of `lab simulate seeds`, on a shared machine. None was run twice, except to print the trace of the seed that failed. The run before 0.4.0 was larger, with 16,000 seeds.
+
+| commit | hosts | first seed | seeds | failed |
+| --- | --- | --- | --- | --- |
+| d6aeceee | plain | 550000000 | 2,000 | 550000268 |
+| d6aeceee | `--encrypted` | 551000000 | 300 | none |
+
+In 550000268 a sync with no faults took 604 s, which is over the limit. It ended up to date and with no error, but it downloaded two packs of one large entry twice: 17 MB in place of 8.5, on a slow link. The seed stops there, before its last checks.
+We did not find why they were read again, and changed neither the program nor the limit. `lab simulate show --first 550000268` plays it.
