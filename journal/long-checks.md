@@ -24,6 +24,12 @@ These are runs of `lab simulate seeds`, on a shared machine. None was run twice,
 | --- | --- | --- | --- | --- |
 | d6aeceee | plain | 550000000 | 2,000 | 550000268 |
 | d6aeceee | `--encrypted` | 551000000 | 300 | none |
+| 57e3c042 | `--encrypted` | 551000300 | 500 | none |
+| e574c675 | plain | 550002000 | 1,600 | 550002751 |
 
 In 550000268 a sync with no faults took 604 s, which is over the limit. It ended up to date and with no error, but it downloaded two packs of one large entry twice: 17 MB in place of 8.5, on a slow link. The seed stops there, before its last checks.
 We did not find why they were read again, and changed neither the program nor the limit. `lab simulate show --first 550000268` plays it.
+
+## The simulated disk
+
+At d6aeceee the four tests of `internal/lab/sim/crash_test.go` passed with `TABLETRAIL_LONG=1` and `-thorough`, in five minutes on one core. The package's other tests were left out.
