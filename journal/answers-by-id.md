@@ -71,7 +71,7 @@ A sweep from seed 395000001 failed four stories.
 | 395038179 | the model | The curator's own answer to a foreign key brought a site back, while its deletion waited. The model records no decision about a fact that only waits, and later called the site back. The tables are right |
 | 395011828 | the model | At a rejection it takes a replaced site and its replacement for two inserts of one row, and then reads the new parent as the old. With that join switched off, the story passes, as do both answers after it |
 
-The third was judged by reading alone. The model is unchanged, so the last two seeds still fail.
+The third was judged by reading alone. Both have since been played, and [the model is corrected](model-identity.md#the-sweeps-for-050).
 
 A second sweep found these.
 

@@ -163,3 +163,25 @@ These were the model's mistakes.
 | 310012167 | One curator keeps a row, and another drops a column, with no clash. | The decisions are about different places, and both stand. |
 | 310022944 | A cell's emptying merges with its column's drop. An answer then brings the column back with a new value. | The two had become one change, and the answer chose against it. |
 | 360009415 | `base` brings back a site with its sample, but without one of that sample's jars. | That base never had the jar. Another answer had taken a side with it, and the model gave that one the credit for the sample. |
+
+## The sweeps for 0.5.0
+
+No seed was swept twice.
+
+| commit | stories | kind | failed |
+| --- | --- | --- | --- |
+| d0fdf9c3 | 100,000 from 395,000,001 | plain | 4: two of the product, and two of the model |
+| 8570291b | 100,000 from 397,000,001 | plain | 3: two of the product, and one of the model |
+| d6aeceee | 10,000 from 400,000,001 | plain | 0 |
+| 47c88003, with the model of 11a78d1c | 10,000 from 400,010,001 | plain | 0 |
+
+The product's four are [mended](answers-by-id.md#four-stories-of-100000). The merge's author blamed the model for the other three, so I played each with the command line, and read what it printed. I agree about all three.
+
+| seed | what a user sees | the model's correction |
+| --- | --- | --- |
+| 395011828 | The office accepts a site's replacement, which Bob rejects. Her sync is held, and the review asks. | It took the site and its replacement for two inserts of one key. A row of the common past is no longer joined so. |
+| 395038179 | A curator keeps a sample whose site's deletion waits. `conflicts` says that the site would come back, `resolve` that it has, and its deleter is told. | A parent that comes back with a disputed child is now decided too. |
+| 397076973 | `ours` for an orphan brings its parent back with a NULL, and prints `dropped from sites: v NOT NULL`. | An answer may lose that constraint if it brings back a row that breaks it. |
+
+My first correction of the second let the site be there or not. A test that demanded it showed that, and now it must stay.
+The third is the one new excuse. There `conflicts` names the parent beforehand, but not the constraint, which only the answer names.
