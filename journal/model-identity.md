@@ -174,8 +174,11 @@ No seed was swept twice.
 | 8570291b | 100,000 from 397,000,001 | plain | 3: two of the product, and one of the model |
 | d6aeceee | 10,000 from 400,000,001 | plain | 0 |
 | 47c88003, with the model of 11a78d1c | 10,000 from 400,010,001 | plain | 0 |
+| the same | 10,000 from 400,020,001 | about all five hard things | 2 of the product, which are below |
+| c00b5b31 | 10,000 from 400,030,001 | plain | 0 |
+| e45fddbf | 2,941 from 400,040,001, cut short | plain | 0 |
 
-The product's four are [mended](answers-by-id.md#four-stories-of-100000). The merge's author blamed the model for the other three, so I played each with the command line, and read what it printed. I agree about all three.
+The product's first four are [mended](answers-by-id.md#four-stories-of-100000). The merge's author blamed the model for the other three, so I played each with the command line, and read what it printed. I agree about all three.
 
 | seed | what a user sees | the model's correction |
 | --- | --- | --- |
@@ -185,3 +188,12 @@ The product's four are [mended](answers-by-id.md#four-stories-of-100000). The me
 
 My first correction of the second let the site be there or not. A test that demanded it showed that, and now it must stay.
 The third is the one new excuse. There `conflicts` names the parent beforehand, but not the constraint, which only the answer names.
+
+The sweep about hard things found two faults of the product. Both still fail at c00b5b31, and did before the model's corrections.
+
+| seed | harm | story |
+| --- | --- | --- |
+| 400025498 | An answer in a review of two branches panics, on a nil map in `Open.reader`. | `survey child-key; bob recount sample1 taken, add site1; ann move site1 3, type sample1; cy upsert site1; end: all-theirs` |
+| 400029757 | A jar's reference gets one column from each side, and so a parent that neither chose. | `survey child-key plots; ann rehome jar1 2; cy rehome jar1 3; bob rehome jar1 3; office delete sample3; cy move site1 3; end: add theirs` |
+
+The aim of three clean sweeps of 100,000 was missed.
