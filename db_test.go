@@ -49,12 +49,27 @@ func TestNoFailedTransactionKeepsTheLock(t *testing.T) {
 	if err := tx.Commit(); err == nil {
 		t.Error("an orphan was saved")
 	}
-	must(db.Exec(ctx, "BEGIN; INSERT INTO p VALUES (1)"))
+	must(db.SQL().ExecContext(ctx, "BEGIN; INSERT INTO p VALUES (1)"))
 	abandoned, abandon := context.WithCancel(ctx)
 	must(must(db.SQL().BeginTx(abandoned, nil)).Exec("INSERT INTO p VALUES (2)"))
 	abandon()
 	if _, err := db.Commit(ctx, "Nothing"); !errors.Is(err, tabletrail.ErrNothingToCommit) {
 		t.Errorf("commit gave %v, want nothing to commit", err)
+	}
+}
+
+func TestACallThatLeavesItsTransactionOpenIsRefused(t *testing.T) {
+	db := apitest.NewDB(t, "CREATE TABLE t (k INTEGER PRIMARY KEY)")
+	if _, err := db.Exec(t.Context(), "BEGIN; INSERT INTO t VALUES (1)"); err == nil {
+		t.Error("Exec reported a write that was never saved")
+	}
+	if rows, err := db.Query(t.Context(), "BEGIN; INSERT INTO t VALUES (2) RETURNING k"); err == nil {
+		t.Error("Query reported a write that was never saved", errors.Join(rows.Err(), rows.Close()))
+	}
+	must(db.Exec(t.Context(), "BEGIN; INSERT INTO t VALUES (3); COMMIT"))
+	var keys string
+	if err := db.SQL().QueryRowContext(t.Context(), "SELECT group_concat(k) FROM t").Scan(&keys); err != nil || keys != "3" {
+		t.Errorf("the table has %q (%v), want only 3", keys, err)
 	}
 }
 

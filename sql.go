@@ -3,6 +3,7 @@ package tabletrail
 import (
 	"context"
 	"database/sql"
+	"errors"
 	"io"
 	"strings"
 
@@ -31,14 +32,23 @@ func (db *DB) At(revision string) *sql.DB {
 	return db.pools[revision]
 }
 
+// errLeftOpen refuses a transaction that would be rolled back as soon as its connection went back to the pool.
+var errLeftOpen = errors.New("the call begins a transaction and doesn't end it: add COMMIT, or use SQL().BeginTx")
+
 // Exec runs one statement or several on the working set, all or nothing. What they change is on disk when it returns,
 // which takes a disk sync, so put many changes in one call or one transaction.
 func (db *DB) Exec(ctx context.Context, statements string, args ...any) (sql.Result, error) {
+	if LeavesTransactionOpen(statements) {
+		return nil, errLeftOpen
+	}
 	return db.SQL().ExecContext(ctx, statements, args...)
 }
 
 // Query reads the working set, as it is at the call. The caller closes the rows.
 func (db *DB) Query(ctx context.Context, query string, args ...any) (*sql.Rows, error) {
+	if LeavesTransactionOpen(query) {
+		return nil, errLeftOpen
+	}
 	return db.SQL().QueryContext(ctx, query, args...)
 }
 
