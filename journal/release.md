@@ -1,3 +1,67 @@
+# The outside check before 0.5.0
+
+[The long checks](long-checks.md) has the simulation and the crashes.
+
+## The promises, and what checks each
+
+A model that wrote none of the code compared the manual with the judge of `lab promises`. Quoted names are the judge's checks.
+
+| promise | check | what no storm checks |
+| --- | --- | --- |
+| Saved work stays, and counts once | "saved work is in every later fetch", "rows, counts and cells are right", and `verify --remote` beside cleanup | |
+| A failed call changes nothing | "refused work never lands", "the call after a doubt says which" | |
+| Nobody overwrites another's commits | "writes and reads have one order", "a shared branch only moves forward" | tags |
+| Every laptop merges alike, and commits no open clash | "a merge is the same everywhere", "no side is picked silently" | changed keys, and most changes of schema |
+| Commits survive, and a dead host fails cleanly | "local commits survive", "answers fit the documents" | power cuts |
+| Only rows at fault wait, under their author's name | "only rows that clash are held or asked about", "held rows wait in plain sight" | |
+| Curators agree or clash, and holding takes nothing back | "no decision is put back, and main loses nothing" | |
+| Only curators and its author settle work that waits | none | all of it |
+| A rule's rows get in only by a curator | "rules hold what they are about", and the guarded storm below | |
+| A stick is not the survey | "a carrier is not the survey, and its work gets home" | |
+| A saved photo opens | "a saved photo can be opened, and has its bytes" | |
+| Names are proved | "forged work never lands, and honest work gives no warning" | a changed program |
+| Only members read an encrypted host | A revoked laptop must be refused, and the hosts' disks are searched. | compressed text on those disks |
+| Only readers read a private column | the guarded storm | recovery by a spare |
+| A linked file's edit is taken once | "a linked file's edits are taken once, and it ends as the tables", and the guarded storm for parts | copies |
+| An author hears of a rejection | "an author hears that work was rejected" | other news |
+| A settled date names `main` | "a date names main as it stood then" | dates that are asked during the storm |
+| A slow host costs only time, and a restored one is noticed | `--throttled`, "a restored host is noticed and refilled" | a restore under load |
+
+## The long storms of 0.5.0
+
+Each row is the storms of `.ci/promises long`, side by side on 8 cores of a shared machine, at loads of up to 390. None was run twice.
+
+| commit | seeds | passed | failed | not judged |
+| --- | --- | --- | --- | --- |
+| 7cb5e735 | 5501 to 5511 | 10 | 5508 | |
+| 47c88003 | 5601 to 5611 | 4 | 5608 | 5601 to 5603 and 5605 to 5607, which were stopped to free the machine |
+| 415f058a | 5801 to 5812 | 9 | 5807, 5808 and 5810 | |
+
+The storm of linked files and photos on links that drop failed all three times. Those runs and 5807 broke only "answers fit the documents", and their records show no loss or wrong value. No storm ran on a later commit.
+
+In 5508 a push was paused for 20 s, lost its swap, and was still reading the manifest for its turn when the limit of three minutes ended it. It had probably taken the pause for its round trip, by which it spaces those reads. That is from reading its trace and the code: it was not reproduced, and is not mended.
+
+In 5608 and 5807 the `--timeout` of three syncs ended before they had asked the host, on laptops with a linked file. They exited 1 with "context deadline exceeded", where 5 is right. [A mend with its test](release-timeout.patch) came too late for the release.
+
+In 5808 a push won its swap after 20 s, and was still sending photos at the limit. The cause was not found.
+
+5810 is the upgrade from 7b87ae2c. An upgraded curator's merge of `origin/main` had tangles for a block of rows that she lacked and `main` had. The storm expects no tangle, so it stopped, and its record was not judged. The program asked and picked no side, but why it asked was not found.
+
+Two short storms with seed 1 also failed on the busy machine, and neither was traced. In one of 13 on 53fe2a65, a sync waited whole that the ledger would have split. In the other, whose program had a planted fault about dates, a cell had a conflict row that the ledger doesn't allow.
+
+## The guarded storm
+
+[This patch](release-guarded-storm.patch) of 7cb5e735 has `lab promises --proved --plays=rules,stick,linked` play private columns, frozen rows and parts under the same faults. Members edit, add, move and delete birds while curators approve visits. A reader is removed, and four laptops edit parts.
+
+| commit | seed | result |
+| --- | --- | --- |
+| 7cb5e735 | 5700 | A new reader got NULL six times. The script had skipped the syncs that `readers add` asks for, as the program told her. It now makes them. |
+| 47c88003 | 5701 | It passed, with 3 nodes, 1,069 calls and 146 heads of `main`. Only 10 visits ended approved. |
+| 47c88003 | 5702 | This control had no rule `frozen`, and failed as it must: 1,073 of 4,740 comparisons differed. |
+| 47c88003 | 5703 | It passed, with one node, 959 calls and 122 heads. |
+
+No plain private value was found in the bucket, on the stick or on any laptop, while the same search found plain tags in each. In 5701 it unpacked 1,822 packs. It searched 85 others, and the laptops' files, only as raw bytes.
+
 # The checks before 0.4.0
 
 All ran on one shared machine of 32 cores, at a load of 20 to 380. None was run twice. The last change of the program is b4cf07f4.
