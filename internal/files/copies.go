@@ -18,7 +18,7 @@ func (im *importer) exportedTable(ctx context.Context) (table.ID, error) {
 	}
 	var exported *origin.Record
 	if labels, errLabel := origin.ReadLabel(label); errLabel == nil {
-		exported, err = labels.Find(ctx, im.work)
+		exported, err = labels.Find(ctx, im.work, im.table.ID)
 	} else if im.sheet.Origin.Export != "" {
 		exported, err = im.findByProperties(ctx, im.sheet.Origin)
 	}

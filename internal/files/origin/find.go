@@ -13,7 +13,9 @@ import (
 )
 
 // Find returns the record of the export that a label names, with its Layout. It returns nil if those rows are not here.
-func (v Version) Find(ctx context.Context, w *repo.Work) (*Record, error) {
+// A label's digest is short, so tables may share it. Of those, it then names the one that the file is going into.
+func (v Version) Find(ctx context.Context, w *repo.Work, into table.ID) (*Record, error) {
+	pick := func(catalog *table.Catalog) *table.Layout { return v.table(catalog, into) }
 	all, err := Recall(w.Metadata)
 	if err != nil {
 		return nil, err
@@ -22,7 +24,7 @@ func (v Version) Find(ctx context.Context, w *repo.Work) (*Record, error) {
 		return r.IsExport() && r.ID == v.Export && strings.HasPrefix(r.Commit.String(), v.Commit)
 	})
 	if own != nil {
-		return own.For(w, v.table)
+		return own.For(w, pick)
 	}
 	c, err := w.Resolve(v.Commit)
 	if errors.Is(err, repo.ErrUnknownRevision) {
@@ -38,7 +40,7 @@ func (v Version) Find(ctx context.Context, w *repo.Work) (*Record, error) {
 		}
 	}
 	for _, c := range commits {
-		r, err := In(ctx, w, c, v.table)
+		r, err := In(ctx, w, c, pick)
 		if err != nil {
 			return nil, err
 		}
@@ -50,12 +52,13 @@ func (v Version) Find(ctx context.Context, w *repo.Work) (*Record, error) {
 	return nil, nil
 }
 
-func (v Version) table(catalog *table.Catalog) *table.Layout {
-	at := slices.IndexFunc(catalog.Tables, func(l *table.Layout) bool { return TableDigest(l.ID) == v.Table })
-	if at < 0 {
-		return nil
+func (v Version) table(catalog *table.Catalog, into table.ID) (found *table.Layout) {
+	for _, l := range catalog.Tables {
+		if TableDigest(l.ID) == v.Table && (found == nil || l.ID == into) {
+			found = l
+		}
 	}
-	return catalog.Tables[at]
+	return found
 }
 
 // nextCommits returns the commits that may have the work which was uncommitted on top of c: its children, and the few after those.
