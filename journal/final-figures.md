@@ -89,7 +89,7 @@ These are the ones that got over a fifth slower, and take over 40 ms.
 
 ## The run that stopped
 
-One of three runs of `lab bench goals` ended at an import that refused a fresh export. Only the end of its message was kept. The likely cause is that a label names its table by 16 bits, and the import took the first table that had them. Two of 40 tables share them in 1.2% of surveys. Among 700 small tables, five were refused with the same question. With [a patch](final-figures-shared-digest.patch) that prefers the table which the file goes into, none was.
+One of three runs of `lab bench goals` ended at an import that refused a fresh export. Only the end of its message was kept. The likely cause is that a label names its table by 16 bits, and the import took the first table that had them. Two of 40 tables share them in 1.2% of surveys. Among 700 small tables, five were refused with the same question. The import now prefers the table that the file goes into, and none is.
 
 ## Wrong guesses
 

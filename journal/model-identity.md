@@ -193,7 +193,7 @@ The sweep about hard things found two faults of the product. Both still fail at 
 
 | seed | harm | story |
 | --- | --- | --- |
-| 400025498 | An answer in a review of two branches panics, on a nil map in `Open.reader`. | `survey child-key; bob recount sample1 taken, add site1; ann move site1 3, type sample1; cy upsert site1; end: all-theirs` |
+| 400025498 | An answer in a review of two branches panics, on a nil map in `Open.reader`. It has been mended since. | `survey child-key; bob recount sample1 taken, add site1; ann move site1 3, type sample1; cy upsert site1; end: all-theirs` |
 | 400029757 | A jar's reference gets one column from each side, and so a parent that neither chose. | `survey child-key plots; ann rehome jar1 2; cy rehome jar1 3; bob rehome jar1 3; office delete sample3; cy move site1 3; end: add theirs` |
 
 The aim of three clean sweeps of 100,000 was missed.

@@ -63,7 +63,7 @@ func (b *batch) enter(t playedTurn, tables *table.Editor) {
 // counts as taken.
 func (b *batch) commit(ctx context.Context, g *history.Graph) (_ *history.Commit, err error) {
 	d := history.Draft{Parents: b.parents, Derived: true}
-	o := &Open{graph: g, log: b.log}
+	o := &Open{graph: g, log: b.log, versions: map[storedVersion]*versionReader{}}
 	o.Sources = b.sources
 	for _, c := range b.parents {
 		o.Parents = append(o.Parents, c.Hash)

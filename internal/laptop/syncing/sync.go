@@ -49,6 +49,9 @@ func Sync(ctx context.Context, l *laptop.Laptop, o Options) (Report, error) {
 	if err == nil {
 		err = prepareToSend(ctx, l)
 	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = fmt.Errorf("%w: time ran out, and nothing was saved", remote.ErrUnreachable)
+	}
 	if err != nil {
 		return Report{}, err
 	}
