@@ -7,7 +7,7 @@ Does a real file system that drops its unsynced writes lose anything that one of
 
 One machine can't say. A killed process leaves its writes in the kernel's cache, and SQLite doesn't write through the simulated disk. A few virtual machines of one core are enough, each with its own laptops and host.
 
-**The question is still open. No real power was cut for 0.5.0**, because the time for the machines ran out before they were started.
+Cuts were begun at e45fddbf, on eight such machines. They had not ended when this was written.
 
 ## The script is ready
 
@@ -29,6 +29,8 @@ These are runs of `lab simulate seeds`, on a shared machine. None was run twice,
 
 In 550000268 a sync with no faults took 604 s, which is over the limit. It ended up to date and with no error, but it downloaded two packs of one large entry twice: 17 MB in place of 8.5, on a slow link. The seed stops there, before its last checks.
 We did not find why they were read again, and changed neither the program nor the limit. `lab simulate show --first 550000268` plays it.
+
+In 550002751 a laptop that was set up from a copy of another's disk, as a power cut would leave it, could not open its store: "a saved update fails its checksum". It is not mended.
 
 ## The simulated disk
 
