@@ -7,9 +7,11 @@ Does a real file system that drops its unsynced writes lose anything that one of
 
 One machine can't say. A killed process leaves its writes in the kernel's cache, and SQLite doesn't write through the simulated disk. A few virtual machines of one core are enough, each with its own laptops and host.
 
-Cuts were begun at e45fddbf, on eight such machines. They had not ended when this was written.
+**At e45fddbf, 280 cuts lost nothing.** Eight machines with ext4 were cut 35 times each. They had reported 1,008 commits by Ana, 586 edits of the linked file and 1,485 saves.
+Of the cuts, 118 fell in Ben's syncs, 39 in Ana's, 39 in a clone, 29 in an import or a query, 23 in a commit, 12 in a laptop's `gc`, 3 in an edit of the file and 17 in the checks. None fell in the host's cleanup.
+Such cuts tear no block, and any sync saves all renames.
 
-## The script is ready
+## The script
 
 `scripts/power-cuts` had one laptop, which never caught up, refreshed a file or cloned. Now Ana edits one row in 20 of 60,000, Ben catches up and adds rows in a linked file, and Cy clones.
 A build with coverage showed that this writes and reads patches, joins packs, copies in cleanup, keeps pieces of downloads and refreshes the file.
@@ -31,6 +33,7 @@ In 550000268 a sync with no faults took 604 s, which is over the limit. It ended
 We did not find why they were read again, and changed neither the program nor the limit. `lab simulate show --first 550000268` plays it.
 
 In 550002751 a laptop that was set up from a copy of another's disk, as a power cut would leave it, could not open its store: "a saved update fails its checksum". It is not mended.
+A sync of the first laptop had been killed, and the seed sets disk faults. We guess that an `fsync` of the journal failed and the next command built on that batch, but did not confirm it.
 
 ## The simulated disk
 
