@@ -11,7 +11,7 @@ import (
 
 // KeepsIDs reports whether the marks of rows tell all that the commit did. If not, it may have moved or replaced rows
 // and left no sign of that in them.
-func (c *Commit) KeepsIDs() bool { return !c.IsOld() && !c.has(TagUnmarked) }
+func (c *Commit) KeepsIDs() bool { return !c.IsBeforeIDs() && !c.has(TagUnmarked) }
 
 // Unmarked passes the commits of which KeepsIDs is false.
 func Unmarked() Filter { return markTrait.only(traitUnmarked) }

@@ -34,7 +34,7 @@ func (c *Commit) DeletedKeys(id table.ID) (digests []uint32, listed bool) {
 
 // noteDeleted gives a commit the field for one table.
 func (g *Graph) noteDeleted(c *Commit, l *table.Layout, t tableRecord) error {
-	if !c.IsOld() || t.rows.Deleted == 0 || len(c.Parents) != 1 {
+	if !c.IsBeforeIDs() || t.rows.Deleted == 0 || len(c.Parents) != 1 {
 		return nil
 	}
 	f := Field{Tag: TagDeleted, Table: l.ID}

@@ -91,7 +91,7 @@ func (s *shifts) noting(changes tree.Changes) tree.Changes {
 
 // noteShifts gives a commit the field for one table. An empty list stands for any key.
 func (c *Commit) noteShifts(l *table.Layout, s shifts) {
-	if c.IsOld() || len(s.digests) == 0 && !s.tooMany {
+	if c.IsBeforeIDs() || len(s.digests) == 0 && !s.tooMany {
 		return
 	}
 	f := Field{Tag: TagShifted, Table: l.ID}

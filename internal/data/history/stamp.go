@@ -1,7 +1,10 @@
 package history
 
 // Format is the stamp of each commit that this release makes. Its rules of merging and splitting go by that number.
-const Format = 5
+const Format = 6
+
+// formatWithIDs is the first format in which a row carries its ID.
+const formatWithIDs = 5
 
 // stamped returns the fields of a new commit, which say under which format's rules it was made.
 func (fields Fields) stamped(format int) Fields {
@@ -21,6 +24,9 @@ func (c *Commit) Stamp() int {
 // IsStamped reports whether a commit is of format 4 or later.
 func (c *Commit) IsStamped() bool { return c.Stamp() > 0 }
 
-// IsOld reports whether an earlier release made a commit. The rows that it inserts or moves have no marks. If it is a
-// merge or a split, it may come out otherwise when it is made again, though its maker was honest.
-func (c *Commit) IsOld() bool { return c.Stamp() < Format }
+// IsBeforeIDs reports whether a commit is from before format 5. The rows that it inserts or moves have no marks.
+func (c *Commit) IsBeforeIDs() bool { return c.Stamp() < formatWithIDs }
+
+// HasEarlierRules reports whether an earlier release made a commit. If it is a merge or a split, it may come out
+// otherwise when it is made again, though its maker was honest.
+func (c *Commit) HasEarlierRules() bool { return c.Stamp() < Format }

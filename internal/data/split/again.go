@@ -24,7 +24,7 @@ func WriteAgain(ctx context.Context, g *history.Graph, first *history.Commit) (*
 		return nil, err
 	}
 	var cascades history.Fields
-	if !first.IsOld() {
+	if !first.IsBeforeIDs() {
 		if cascades, err = g.CascadeRecords(work); err != nil {
 			return nil, err
 		}

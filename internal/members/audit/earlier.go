@@ -39,7 +39,7 @@ func (h *hearing) excusable() (map[chunk.Hash]bool, error) {
 	highest, err := h.highestStamps()
 	excusable := map[chunk.Hash]bool{}
 	for _, c := range h.Commits {
-		mayBeOld := c.IsOld() && highest[c.Hash] == c.Stamp()
+		mayBeOld := c.HasEarlierRules() && highest[c.Hash] == c.Stamp()
 		excusable[c.Hash] = mayBeOld && (h.Stamp <= c.Stamp() || h.doubts[c.Hash] == "")
 	}
 	return excusable, err

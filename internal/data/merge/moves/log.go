@@ -137,14 +137,14 @@ func (log *Log) readShifts(ctx context.Context, t *tableLog) error {
 // readCommit enters what one commit shifted in its version of the table. It reads the edits only if they aren't listed.
 func (t *tableLog) readCommit(ctx context.Context, g *history.Graph, c *history.Commit, own *table.Converter) error {
 	digests, listed := c.Shifted(own.From.ID)
-	if c.IsOld() {
+	if c.IsBeforeIDs() {
 		digests, listed = c.DeletedKeys(own.From.ID)
 		listed = listed || !c.MayDelete() && !judges(c)
 	}
 	switch {
 	case listed && (len(digests) == 0 || own.SameKeys()):
 		t.enter(c, digests)
-	case !own.SameKeyColumns() || len(c.Parents) > 1 && !c.IsOld():
+	case !own.SameKeyColumns() || len(c.Parents) > 1 && !c.IsBeforeIDs():
 		t.anyKey = append(t.anyKey, c)
 	default:
 		return t.readEdits(ctx, g, c, own)

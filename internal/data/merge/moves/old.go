@@ -183,7 +183,7 @@ func (v *versions) untraces(c *history.Commit) (bool, error) {
 		return false, nil
 	case !now.SameKeyColumns():
 		return c.MayDelete(), nil
-	case was == nil || !c.IsOld():
+	case was == nil || !c.IsBeforeIDs():
 		return false, nil
 	case was.From.Rekeyed != now.From.Rekeyed || !was.SameKeyColumns():
 		return true, nil

@@ -55,7 +55,7 @@ func (t *Ties) read(ctx context.Context, l *table.Layout) (map[string][][]byte, 
 	versions := newVersions(t.graph, l)
 	for _, c := range t.commits {
 		moves, err := versions.oldMoves(c)
-		if !c.IsOld() && err == nil {
+		if !c.IsBeforeIDs() && err == nil {
 			moves, err = table.KeyChangesIn(versions.editsOf(ctx, c))
 		}
 		if err != nil {
