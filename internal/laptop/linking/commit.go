@@ -106,6 +106,7 @@ func (ls Links) take(ctx context.Context, w *repo.Work, path string) (report *Re
 		}
 		outcome, err := edits.Take(ctx, w, filepath.Base(path), who)
 		report = &Report{Path: path, Header: f.Header, Taken: edits.Counts, Conflicts: outcome.Conflicts}
+		report.Doubts = edits.Doubts
 		return err
 	})
 	return report, err
