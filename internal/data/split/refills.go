@@ -1,15 +1,18 @@
 package split
 
 import (
+	"context"
 	"slices"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/tree"
 )
 
-// A row that a query made may stand for any that its table lost. If only one of the two landed, the shared branch would
-// have that row twice, or not at all. So they wait together, with all the table's changes.
+// A row that a refill made (see moves.Refills) may stand for any that its table lost.
+// If only one of the two landed, the shared branch would have that row twice, or not at all.
+// So they wait together, with all the table's changes.
 
 // findUnmarkedRefills notes the tables in which any changed row may be such a one, given the commits that people made.
 // A restore or a revert from before format 5 may not tell which row went to which key.
@@ -22,7 +25,7 @@ func (s *selection) findUnmarkedRefills(work []*history.Commit) {
 }
 
 // followRefill picks a table once such a row waits.
-func (s *selection) followRefill(p *part) (err error) {
+func (s *selection) followRefill(ctx context.Context, p *part) (err error) {
 	if p.whole != "" || !p.holdsAny() {
 		return nil
 	}
@@ -30,7 +33,7 @@ func (s *selection) followRefill(p *part) (err error) {
 	if !tied {
 		tied, err = anyChange(p.heldChanges(), func(c tree.Change) bool { return leavesKey(c) || isByQuery(c) })
 		if tied {
-			tied, err = isRefill(p.tyingChanges())
+			tied, err = s.isRefill(ctx, p)
 		}
 	}
 	if tied {
@@ -39,16 +42,33 @@ func (s *selection) followRefill(p *part) (err error) {
 	return err
 }
 
-// isRefill reports whether some changes end a row, and add or end one that a query made.
-func isRefill(changes tree.Changes) (bool, error) {
-	ends, byQuery := false, false
-	for c, err := range table.DiffByID(changes) {
-		if err != nil {
-			return false, err
+// isRefill reports whether the backlog ends a row of a table, and has a new one that may stand for it: a refill made that,
+// or it has come back in place of a query's.
+func (s *selection) isRefill(ctx context.Context, p *part) (bool, error) {
+	commits := func(history.Filter) ([]*history.Commit, error) { return s.work, nil }
+	refills, err := moves.FindRefills(ctx, s.graph, p.Layout(), p.tyingChanges(), commits)
+	if err != nil {
+		return false, err
+	}
+	inserted := map[uint32]bool{}
+	for _, c := range s.work {
+		for _, stem := range c.Fields.Stems() {
+			inserted[stem] = true
 		}
-		ends = ends || c.New == nil
-		byQuery = byQuery || (c.Old == nil || c.New == nil) && c.ID().ByQuery()
-		if ends && byQuery {
+	}
+	var ends, endsCopy, copies, revives bool
+	for c, err := range table.DiffByID(p.tyingChanges()) {
+		switch {
+		case err != nil:
+			return false, err
+		case c.New == nil:
+			ends = true
+			endsCopy = endsCopy || c.ID().ByQuery()
+		case c.Old == nil:
+			copies = copies || refills.Made(c.ID())
+			revives = revives || !inserted[c.ID().Birth.Stem()]
+		}
+		if ends && copies || endsCopy && revives {
 			return true, nil
 		}
 	}

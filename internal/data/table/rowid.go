@@ -35,7 +35,7 @@ func (b Birth) Stem() uint32 { return uint32(b >> 32) }
 // OfQuery returns the birth for rows that INSERT ... SELECT makes.
 func (b Birth) OfQuery() Birth { return b | 1 }
 
-// ByQuery reports whether INSERT ... SELECT made the row, which may then stand for any that its table has lost.
+// ByQuery reports whether INSERT ... SELECT made the row, which may then be a copy of one that its table has lost.
 func (b Birth) ByQuery() bool { return b&1 == 1 }
 
 // A RowID follows a row through edits and changes of key. Compare two with Is.

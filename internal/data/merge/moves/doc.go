@@ -10,7 +10,7 @@
 //  2. It finds the three versions of each row under those keys by their IDs, and reads each reference as a parent (row.go).
 //     Two new rows under one key may be one (inserts.go), and may be parted again (regrouped.go).
 //  3. It joins into groups the rows between which a key or a referenced value passed, and those that a query may have
-//     made from each other (copies.go, shared.go). A group in which anything clashes is a tangle (judge.go).
+//     made from each other (refills.go, copies.go, shared.go). A group in which anything clashes is a tangle (judge.go).
 //  4. It writes a clean group out. A tangle stays wholly ours, and is one conflict (write.go).
 //  5. A new row that only looks like an ended one makes a conflict, and never decides anything (guess.go, likeness.go).
 //

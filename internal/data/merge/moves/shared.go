@@ -14,14 +14,14 @@ import (
 // Rows that both sides insert under one key are one row. So a side's queries may also have copied a row that the base
 // lacks and the other side has.
 
-// trackSharedOriginals makes one group of all that a side's queries made, and each new row of the other side whose
+// trackSharedOriginals makes one group of all that a side's refills made, and each new row of the other side whose
 // namesake it has ended.
 func (t *tracker) trackSharedOriginals(ctx context.Context, side Side, find func(context.Context) ([][]byte, error)) error {
 	originals, err := find(ctx)
 	if len(originals) == 0 || err != nil {
 		return err
 	}
-	copies, err := t.madeByQueries(side)
+	copies, err := t.madeByRefills(ctx, side)
 	if len(copies) == 0 {
 		return err
 	}
@@ -116,13 +116,17 @@ func (t *tracker) endedOnTheWay(ctx context.Context, side Side) (map[string]ende
 	return ended, err
 }
 
-// madeByQueries returns the keys of the rows that a side's queries have made.
-func (t *tracker) madeByQueries(side Side) (keys [][]byte, err error) {
+// madeByRefills returns the keys of the rows that a side's refills have made.
+func (t *tracker) madeByRefills(ctx context.Context, side Side) (keys [][]byte, err error) {
+	refills, err := t.refillsBy(ctx, side)
+	if err != nil {
+		return nil, err
+	}
 	for c, err := range table.DiffByID(t.changesOf(side)) {
 		if err != nil {
 			return nil, err
 		}
-		if c.Old == nil && c.ID().ByQuery() || joinsCopy(c) {
+		if (c.Old == nil || joinsCopy(c)) && refills.Made(c.ID()) {
 			keys = append(keys, bytes.Clone(c.NewKey))
 		}
 	}

@@ -44,3 +44,8 @@ func KeyResemblances(l *table.Layout, row *table.Row) (digests []uint64) {
 	}
 	return digests
 }
+
+// HasMadeUpKey reports whether a table's key may say nothing about its rows: it is hidden, is one integer, or has a default.
+func HasMadeUpKey(l *table.Layout) bool {
+	return l.Keyless() || l.MadeUpKey() >= 0 || len(l.KeyColumns) == 1 && l.Columns[l.KeyColumns[0]].Default != ""
+}

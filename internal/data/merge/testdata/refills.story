@@ -49,9 +49,7 @@ main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO
   CREATE TABLE s (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO s VALUES (5, 'bay')
 ours: DELETE FROM t WHERE id = 2; UPDATE t SET name = 'weir'; INSERT INTO t (id, name) SELECT * FROM s
 theirs: UPDATE t SET note = 'deep' WHERE id = 1; DELETE FROM t WHERE id = 2
-conflicts: tangle,t,[2],-
-do: UPDATE trail_conflicts SET take = '{ours}'
-done:
+conflicts:
 want: SELECT * FROM t => 1,weir,deep / 5,bay,-
 
 == both sides refresh a summary alike
@@ -400,9 +398,7 @@ main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO
 ours: INSERT INTO t SELECT id + 20, name, 'new' FROM t WHERE id = 1; DELETE FROM t WHERE id = 3
 ours: UPDATE t SET id = id + 10 WHERE id < 3; UPDATE t SET id = 13 - id WHERE id IN (11, 12)
 theirs: DELETE FROM t WHERE id = 3
-conflicts: tangle,t,[3],-
-do: UPDATE trail_conflicts SET take = '{ours}'
-done:
+conflicts:
 want: SELECT * FROM t => 1,ford,- / 2,weir,- / 21,weir,new
 
 == both sides type a table in again
@@ -480,9 +476,18 @@ main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO
 ours: DELETE FROM t WHERE id = 1
 ours: INSERT INTO t SELECT 3, name, note FROM t; INSERT INTO t SELECT 4, upper(name), note FROM backup WHERE id = 1
 theirs: UPDATE t SET note = 'deep' WHERE id = 1
+conflicts: delete,t,[1],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+want: SELECT * FROM t => 1,weir,deep / 2,ford,- / 3,ford,- / 4,WEIR,-
+
+== the same, but the deleted row comes back with the cells that it had
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL); CREATE TABLE backup AS SELECT * FROM t
+ours: DELETE FROM t WHERE id = 1
+ours: INSERT INTO t SELECT 3, name, note FROM t; INSERT INTO t SELECT 4, name, note FROM backup WHERE id = 1
+theirs: UPDATE t SET note = 'deep' WHERE id = 1
 conflicts: tangle,t,[1],-
 do: UPDATE trail_conflicts SET take = '{theirs}'
-want: SELECT * FROM t => 1,weir,deep / 2,ford,-
+want: SELECT * FROM t => 1,weir,deep / 2,ford,- / 3,ford,-
 
 == both sides copy a table to one new name, and drop it
 main: CREATE TABLE log (tag TEXT, v INT); INSERT INTO log VALUES ('a', 1), ('b', 2)
