@@ -87,10 +87,19 @@ func (r *Repo) dropHostMemory(s *State) (dropped []error) {
 		if r.canRead(known.Branches, 0) && r.canRead(known.Tags, 0) && r.canRead(known.Seen, 1) && s.canReadLandings(name) && r.canReadShipments(known) {
 			continue
 		}
-		s.Remotes[name] = Remote{URL: known.URL, Endpoint: known.Endpoint, Key: known.Key, Unchosen: known.Unchosen, Rewound: known.Rewound, Role: known.Role, Naming: known.Naming, Environment: known.Environment}
+		s.Remotes[name] = known.withoutChunks()
 		dropped = append(dropped, fmt.Errorf("what this laptop knew of %s, which the next sync reads again", name))
 	}
 	return dropped
+}
+
+// withoutChunks returns the remote without what chunks say of it.
+func (r Remote) withoutChunks() Remote {
+	for _, h := range []*chunk.Hash{&r.Branches, &r.Tags, &r.Seen, &r.Delivered, &r.Landings, &r.Shipments} {
+		*h = chunk.Hash{}
+	}
+	r.LostShipments = nil
+	return r
 }
 
 // dropLostNotes forgets the tags and records that are gone. No host has a copy, and they would stop other work.

@@ -124,15 +124,20 @@ func (p *replay) round(ctx context.Context) error {
 	return nil
 }
 
-// tidy drops the tables that no waiting commit starts from, and moves the rest to the disk if they take too much room.
-func (p *replay) tidy(ctx context.Context) error {
-	var needed []chunk.Hash
+// sweep drops the tables that no waiting commit starts from, and returns the others.
+func (p *replay) sweep() (needed []chunk.Hash) {
 	for _, n := range p.waiting {
 		needed = append(needed, n.from)
 	}
 	p.memory.sweep(needed)
+	p.use(p.memory)
+	return needed
+}
+
+// tidy sweeps, and moves what is left to the disk if it takes too much room.
+func (p *replay) tidy(ctx context.Context) error {
+	needed := p.sweep()
 	if p.memory.size <= p.room {
-		p.use(p.memory)
 		return nil
 	}
 	if err := p.memory.spill(); err != nil {

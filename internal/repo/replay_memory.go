@@ -13,6 +13,8 @@ import (
 // and so never reach the disk, which supplies the rest.
 type replayMemory struct {
 	disk chunk.Store
+	// watch, if it is set, is shown each new chunk.
+	watch func(chunk.Hash, []byte) error
 
 	mu sync.RWMutex
 	// size is the sum of the chunks' sizes, and kept what that was after the last sweep.
@@ -53,6 +55,9 @@ func (m *replayMemory) Put(data []byte) (chunk.Hash, error) {
 		return h, nil
 	}
 	_, refs, _, err := chunk.Split(data)
+	if m.watch != nil && err == nil {
+		err = m.watch(h, data)
+	}
 	held := heldChunk{bytes.Clone(s2.Encode(nil, data)), bytes.Clone(refs)} //nolint:staticcheck // S2 has a successor, but is part of the format
 	m.mu.Lock()
 	defer m.mu.Unlock()

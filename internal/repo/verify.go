@@ -1,6 +1,7 @@
 package repo
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -135,7 +136,8 @@ type Repaired struct {
 }
 
 // Repair mends what Verify found, and verifies again. It builds the head's tables and the indexes anew, and only if
-// that is not enough asks supply, which may be nil, for the history. It drops nothing that can still be read.
+// that is not enough asks supply, which may be nil, for the history. Last, it builds earlier commits' tables.
+// It drops nothing that can still be read.
 func (r *Repo) Repair(ctx context.Context, supply Supplier) (done Repaired, err error) {
 	if err := r.dropHistoryIndex(); err != nil {
 		return done, err
@@ -153,13 +155,23 @@ func (r *Repo) Repair(ctx context.Context, supply Supplier) (done Repaired, err 
 	}
 	done.Reset = append(done.Reset, unsigned...)
 	done.Verified, err = r.rebuild(ctx)
-	if err != nil || len(done.Damage)+len(unsigned) == 0 || supply == nil {
+	if err != nil {
 		return done, err
 	}
-	if err := r.supplied(ctx, supply); err != nil {
-		return done, err
+	var unsupplied error
+	if len(done.Damage)+len(unsigned) > 0 && supply != nil {
+		if unsupplied = r.supplied(ctx, supply); unsupplied == nil {
+			done.Verified, err = r.rebuild(ctx)
+		}
 	}
-	done.Verified, err = r.rebuild(ctx)
+	for found := true; found && err == nil && len(done.Damage) > 0; { // Verify can't see past a damaged chunk
+		if found, err = r.mendFromHistory(ctx); found && err == nil {
+			done.Verified, err = r.rebuild(ctx)
+		}
+	}
+	if len(done.Damage)+len(unsigned) > 0 {
+		err = cmp.Or(unsupplied, err)
+	}
 	return done, err
 }
 
@@ -169,6 +181,9 @@ func (r *Repo) rebuild(ctx context.Context) (Verified, error) {
 		return Verified{}, err
 	}
 	defer release()
+	if err := r.Store.Salvage(ctx); err != nil { // what was mended last may lead further into a damaged pack
+		return Verified{}, err
+	}
 	s, err := r.state()
 	if err != nil {
 		return Verified{}, err

@@ -26,6 +26,11 @@ func IsFull(err error) bool {
 	return slices.ContainsFunc(fullErrors, func(target error) bool { return errors.Is(err, target) })
 }
 
+// IsUnreadable reports whether the error of a read says that the disk can't give those bytes, as with a bad sector.
+func IsUnreadable(err error) bool {
+	return err != nil && slices.ContainsFunc(unreadableErrors, func(target error) bool { return errors.Is(err, target) })
+}
+
 type osFS struct{}
 
 type osFile struct{ *os.File }

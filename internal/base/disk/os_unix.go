@@ -18,6 +18,9 @@ var (
 	lastingErrors = []error{syscall.EROFS, syscall.EFBIG}
 )
 
+// unreadableErrors are how a bad sector, or a file system's own failed checksum, is reported.
+var unreadableErrors = []error{syscall.EIO, syscall.EBADMSG, syscall.EILSEQ}
+
 func openFile(path string, flag int) (*os.File, error) { return os.OpenFile(path, flag, 0o666) }
 
 func openLock(path string) (*os.File, error) { return openFile(path, os.O_RDWR|os.O_CREATE) }

@@ -19,6 +19,12 @@ var (
 	lastingErrors = []error{windows.ERROR_WRITE_PROTECT, windows.ERROR_FILE_TOO_LARGE}
 )
 
+// unreadableErrors are how a bad sector, or a file system's own failed checksum, is reported.
+var unreadableErrors = []error{
+	syscall.EIO, windows.ERROR_CRC, windows.ERROR_SECTOR_NOT_FOUND, windows.ERROR_READ_FAULT, windows.ERROR_IO_DEVICE,
+	windows.ERROR_DEVICE_HARDWARE_ERROR, windows.ERROR_DATA_CHECKSUM_ERROR,
+}
+
 // retryWhileBusy repeats a call for about four seconds while it fails in one of the given ways. Virus scanners, indexers and
 // backup programs open files that have just been written, and may share them with nobody meanwhile.
 func retryWhileBusy(call func() error, transient ...windows.Errno) error {

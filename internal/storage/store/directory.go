@@ -2,6 +2,7 @@ package store
 
 import (
 	"iter"
+	"runtime/debug"
 
 	"tabletrail/internal/storage/chunk"
 )
@@ -105,8 +106,11 @@ func (list sources) likely(h *chunk.Hash) iter.Seq[int] {
 }
 
 func (list sources) readFilters(h *chunk.Hash, filters []uint32) {
-	for i, src := range list {
+	defer surviveFault(nil, debug.SetPanicOnFault(true)) // the pack is then searched
+	for i := range list {
 		filters[i] = ^uint32(0)
+	}
+	for i, src := range list {
 		if p, ok := src.(*pack); ok {
 			if d := p.directory.Load(); d != nil {
 				filters[i] = d.filter(h)

@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"hash/crc32"
 	"slices"
 	"sort"
 
@@ -57,13 +56,6 @@ func (p *pack) numbered(yield func(int, entry) bool) {
 			i++
 		}
 	}
-}
-
-func (p *pack) indexCRC() (sum uint32) {
-	for block := range p.blocks {
-		sum = crc32.Update(sum, crc32.IEEETable, block)
-	}
-	return crc32.Update(sum, crc32.IEEETable, p.storedDirectory)
 }
 
 // search returns the number of h's entry, and where its record lies.

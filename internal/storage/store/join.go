@@ -82,8 +82,8 @@ func (s *Store) joinSmall(ctx context.Context, many int) error {
 func (s *Store) joinOnce(ctx context.Context, many int) error {
 	start := s.current().view
 	old := s.limits.toJoin(start.packs, many)
-	if unsound := func(p *pack) bool { return p.check() != nil }; slices.ContainsFunc(old, unsound) {
-		old = s.limits.toJoin(slices.DeleteFunc(slices.Clone(start.packs), unsound), many)
+	if slices.ContainsFunc(old, isUnsound) {
+		old = s.limits.toJoin(soundPacks(start.packs), many)
 	}
 	if old == nil {
 		return nil
@@ -125,7 +125,7 @@ func (v *view) since(earlier *view) []packInfo {
 }
 
 // tidy calls fn with a Store of its own, whose view changes only when fn says, and then catches up with the result.
-// The tidy lock must be held.
+// The tidy lock must be held if fn drops anything.
 func (s *Store) tidy(fn func(*Store) error) error {
 	t, err := open(s.fs, s.dir, s.limits)
 	if err != nil {

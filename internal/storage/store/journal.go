@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"iter"
 	"maps"
 	"slices"
@@ -95,8 +96,12 @@ type journal struct {
 	file   string
 	data   []byte // up to the end of the last whole batch or receipt
 	index  map[chunk.Hash]extent
-	// torn is set if the file goes on after data, and proven if it has a receipt.
-	torn, proven bool
+	// torn is set if the file goes on after data.
+	torn bool
+	// proven is the offset of the last receipt, or 0. What follows may be readable, and yet never reach the disk.
+	proven int
+	// lastSum is the offset of the CRC of the last batch, or else of the header.
+	lastSum int
 }
 
 // newJournal returns a journal with a salt of its own, ready to be written.
@@ -110,7 +115,7 @@ func parseJournal(path string, data []byte) (*journal, error) {
 	if err != nil {
 		return nil, err
 	}
-	return (&journal{header: h, file: path, data: data[:size], index: map[chunk.Hash]extent{}}).extend(data)
+	return (&journal{header: h, file: path, data: data[:size], index: map[chunk.Hash]extent{}, lastSum: size - crcSize}).extend(data)
 }
 
 // extend returns the journal that data holds, which starts with j.data.
@@ -119,7 +124,7 @@ func (j *journal) extend(data []byte) (*journal, error) {
 	next.index = maps.Clone(j.index)
 	at := len(j.data)
 	durable := j.lastReceipt(data, at)
-	next.proven = j.proven || durable > 0
+	next.proven = max(j.proven, durable)
 	for at < len(data) {
 		n := receiptSize
 		if !j.isReceipt(data, at) {
@@ -136,6 +141,14 @@ func (j *journal) extend(data []byte) (*journal, error) {
 	next.data = data[:at]
 	next.torn = at < len(data)
 	return &next, nil
+}
+
+// isIn reports whether a file still starts with j. Its name doesn't show that, since another folder may have taken the
+// place of j's. The CRC that it compares covers the salt, the root and the offset.
+func (j *journal) isIn(f io.ReaderAt) bool {
+	sum := make([]byte, crcSize)
+	n, _ := f.ReadAt(sum, int64(j.lastSum)) // whoever reads the file afresh reports a failure
+	return n == crcSize && bytes.HasPrefix(j.data[j.lastSum:], sum)
 }
 
 func (j *journal) sum(at int, frame []byte) uint32 {
@@ -195,6 +208,7 @@ func (j *journal) takeBatch(data []byte, at int, durable bool) int {
 		j.index[e.hash] = e.extent
 	}
 	j.Root = chunk.Hash(frame[8:])
+	j.lastSum = at + len(frame) - crcSize
 	return size
 }
 

@@ -23,14 +23,13 @@ type marker struct {
 	live  []bits
 	// patched has the packs in which a patch is live.
 	patched bits
-	// sketch is nil if any index is damaged.
-	sketch *sketch
+	sketch  *sketch
 }
 
 // A spot is an entry of one of a marker's packs.
 type spot struct{ pack, number int32 }
 
-// mark returns which entries of some packs a root leads to, and which of them are the bases of those.
+// mark returns which entries of some sound packs a root leads to, and which of them are the bases of those.
 func mark(ctx context.Context, packs []*pack, root chunk.Hash) (map[*pack]bits, error) {
 	m := &marker{packs: packs, all: asSources(packs), patched: newBits(len(packs)), sketch: newSketch(packs)}
 	live := map[*pack]bits{}
@@ -85,7 +84,7 @@ func (m *marker) markBases(ctx context.Context, pack int) error {
 			return badChecksum(m.packs[pack], e)
 		}
 		if err := m.locateAll([]chunk.Hash{base}, m.markBase); err != nil {
-			return baseError(e.hash, err)
+			return baseError{e.hash, base, err}
 		}
 		return ctx.Err()
 	})
@@ -103,9 +102,7 @@ func (m *marker) markBase(h chunk.Hash, s spot, flags uint32) error {
 func (m *marker) locateAll(hashes []chunk.Hash, visit func(h chunk.Hash, s spot, flags uint32) error) error {
 	var found [32]sketchSlot
 	for some := range slices.Chunk(hashes, len(found)) {
-		if m.sketch != nil {
-			m.sketch.findAll(some, found[:])
-		}
+		m.sketch.findAll(some, found[:])
 		for i, h := range some {
 			s, flags, err := m.locate(h, found[i])
 			if err == nil {
@@ -132,6 +129,5 @@ func (m *marker) locate(h chunk.Hash, sketched sketchSlot) (s spot, flags uint32
 	}
 	n := slices.Index(m.all, src)
 	number, _, _ := m.packs[n].search(h)
-	e.hasRefs = e.hasRefs || m.packs[n].check() != nil
 	return spot{int32(n), int32(number)}, flagsOf(e.extent), nil
 }

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/crc32"
-	"io/fs"
 	"path/filepath"
 	"slices"
 
@@ -25,7 +23,8 @@ type Mended struct {
 }
 
 // Mend repairs the store in dir from its own files, even if it doesn't open. The journal is put together with its
-// mirror, and any header, index or chunk that has one wrong bit is corrected. Verify finds what is left.
+// mirror, every whole record is taken from a damaged pack, and any header or chunk that has one wrong bit is corrected.
+// Verify finds what is left.
 func Mend(ctx context.Context, fsys disk.FS, dir string) (Mended, error) {
 	return mend(ctx, fsys, dir, &defaultLimits)
 }
@@ -105,96 +104,77 @@ func (s *Store) setAside(found *salvage) (lost, err error) {
 		return nil, err
 	}
 	for _, file := range []string{path, mirrorOf(path)} {
-		data, err := readStart(s.fs, file, maxJournalSize)
-		if err == nil {
+		data, _, err := readCopy(s.fs, file)
+		if data != nil && err == nil {
 			err = disk.WriteAtomic(s.fs, filepath.Join(aside, filepath.Base(file)), data)
 		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err != nil {
 			return nil, err
 		}
 	}
 	return fmt.Errorf("%w; the file is kept in %s", lost, aside), nil
 }
 
-// mendChunks stores a good copy of each damaged chunk that can be had from the store's own files.
+// mendChunks salvages the chunks that are damaged, and drops the damaged packs if nothing needs them any more.
 func (m *Mended) mendChunks(ctx context.Context, s *Store) error {
-	var mended sources
-	done := map[chunk.Hash]bool{}
-	for progress := true; progress; { // Verify can't see past a damaged chunk
-		progress = false
-		_, damage, err := s.Verify(ctx)
-		if err != nil {
+	_, before, err := s.Verify(ctx)
+	if len(before) == 0 || err != nil {
+		return err
+	}
+	if err := s.tidy(func(t *Store) error { return t.salvage(ctx) }); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(s.current().view.packs, isUnsound) {
+		if _, err := s.Collect(ctx); err != nil && !chunk.IsDamage(err) {
 			return err
 		}
-		if mended == nil && len(damage) > 0 {
-			mended = s.current().view.mendedSources(s.fs)
-		}
-		for _, d := range damage {
-			data := mended.mendChunk(d.Hash)
-			if data == nil || done[d.Hash] {
-				continue
-			}
-			if _, err := s.Replace(data); err != nil {
-				return err
-			}
+	}
+	_, after, err := s.Verify(ctx)
+	left := map[chunk.Hash]bool{}
+	for _, d := range after {
+		left[d.Hash] = true
+	}
+	for _, d := range before {
+		if !left[d.Hash] && err == nil {
 			m.Repaired = append(m.Repaired, d.Err)
-			done[d.Hash] = true
-			progress = true
 		}
 	}
-	if len(done) == 0 {
-		return nil
-	}
-	return s.Update(func(root chunk.Hash) (chunk.Hash, error) { return root, nil })
+	return err
 }
 
-// mendedSources returns the view's sources, with their indexes mended and their masks off. They share its files.
-func (v *view) mendedSources(fsys disk.FS) sources {
-	all := sources{v.journal.withSoundRecords(fsys)}
-	for _, p := range v.packs {
-		index := p.index
-		if p.check() != nil {
-			frame := order.AppendUint32(slices.Concat(index, p.storedDirectory), p.IndexCRC)
-			mendBit(frame, crc32.ChecksumIEEE)
-			index = slices.Clip(frame[:len(index)])
+// Salvage takes from any pack whose index is damaged the chunks that the root now leads to. It drops nothing.
+func (s *Store) Salvage(ctx context.Context) error {
+	return s.tidy(func(t *Store) error {
+		if !slices.ContainsFunc(t.current().view.packs, isUnsound) {
+			return nil
 		}
-		all = append(all, &pack{packInfo: p.packInfo, dir: p.dir, opened: p.opened, scattered: p.scattered, index: index, check: p.check})
-	}
-	return all
+		return t.salvage(ctx)
+	})
 }
 
-// mendChunk returns a chunk of which some source has a record with at most one wrong bit, or else nil.
-// The base of a patch may have one too.
-func (list sources) mendChunk(h chunk.Hash) []byte {
-	if data := list.mendWhole(h); data != nil {
-		return data
+// salvage stores a good copy of each chunk that the root leads to, if neither the journal nor a sound pack has one and it
+// can be had from the store's own files. It runs on the private Store that tidy made.
+func (s *Store) salvage(ctx context.Context) error {
+	v := s.current().view
+	sound := append(sources{v.journal}, asSources(soundPacks(v.packs))...)
+	found, err := openRemains(ctx, s.fs, v)
+	defer found.close()
+	if err != nil {
+		return err
 	}
-	for _, record := range list.mendedRecords(h) {
-		if base, ok := baseNamedBy(h, record); ok {
-			if data, ok := applyPatch(record, list.mendWhole(base), nil); ok && chunk.Sum(data) == h {
-				return data
-			}
+	err = walkOnce(ctx, v.journal.Root, func(h chunk.Hash) ([]byte, error) {
+		data, isThere, err := sound.get(h, nil, nil)
+		if err != nil && !chunk.IsDamage(err) || isThere && err == nil && chunk.Sum(data) == h {
+			return data, err
 		}
-	}
-	return nil
-}
-
-func (list sources) mendWhole(h chunk.Hash) []byte {
-	for _, record := range list.mendedRecords(h) {
-		if data, ok := decodeRecord(h, record, nil); ok && chunk.Sum(data) == h {
-			return data
+		if data = found.chunk(h); data == nil {
+			return nil, nil
 		}
+		return data, s.add(h, data, lasting)
+	})
+	if err != nil {
+		return err
 	}
-	return nil
-}
-
-// mendedRecords returns a chunk's records, with nil for those that are beyond repair.
-func (list sources) mendedRecords(h chunk.Hash) (records [][]byte) {
-	for _, c := range list.copies(h) {
-		e := entry{h, c.at}
-		if record, err := c.in.record(e, new([]byte)); err == nil {
-			records = append(records, mendRecord(e, record))
-		}
-	}
-	return records
+	_, err = s.update(func(root chunk.Hash) (chunk.Hash, error) { return root, nil })
+	return err
 }

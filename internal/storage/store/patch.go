@@ -98,7 +98,7 @@ func (list sources) readPatch(src source, e entry, record, room []byte, b *base)
 		defer spareBases.Put(b)
 	}
 	if err := list.readBase(h, parseAddress(record[addressAt:]), b); err != nil {
-		return nil, baseError(e.hash, err)
+		return nil, baseError{e.hash, h, err}
 	}
 	data, ok := applyPatch(record, b.data, room)
 	if !ok {
@@ -143,9 +143,17 @@ func (list sources) readBase(h chunk.Hash, likely address, b *base) (err error) 
 	return err
 }
 
-func baseError(patch chunk.Hash, err error) error {
-	return fmt.Errorf("chunk %s is stored as a patch of another: %w", patch, err)
+// A baseError is a failure to read the base of a patch.
+type baseError struct {
+	patch, base chunk.Hash
+	cause       error
 }
+
+func (e baseError) Error() string {
+	return fmt.Sprintf("chunk %s is stored as a patch of another: %v", e.patch, e.cause)
+}
+
+func (e baseError) Unwrap() error { return e.cause }
 
 // hasWhole reports whether some copy of a chunk could be a base.
 func (list sources) hasWhole(h chunk.Hash) bool {

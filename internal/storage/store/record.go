@@ -92,6 +92,13 @@ func decodeRecord(h chunk.Hash, record, room []byte) (data []byte, ok bool) {
 	if !intact(h, record) {
 		return nil, false
 	}
+	return decodeUnchecked(record, room)
+}
+
+func decodeUnchecked(record, room []byte) (data []byte, ok bool) {
+	if len(record) <= crcSize {
+		return nil, false
+	}
 	body := record[1 : len(record)-crcSize]
 	switch record[0] {
 	case codecPlain:

@@ -76,13 +76,11 @@ func (r *rescue) take(h chunk.Hash) error {
 	if src == nil {
 		return err
 	}
-	if !e.isPatch {
-		return errors.Join(r.copy(src, e), r.followRefs(e))
-	}
 	data, err := r.all.read(src, e, nil, nil)
 	if err != nil {
 		return err
 	}
+	r.todo = append(r.todo, refsOf(data)...)
 	r.buf = encodeRecord(r.buf, h, data)
-	return r.add(entry{hash: h}, r.buf, lasting)
+	return r.add(entry{h, extent{hasRefs: hasRefs(data)}}, r.buf, lasting)
 }

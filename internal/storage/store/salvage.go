@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"io/fs"
 	"slices"
 
@@ -28,15 +27,15 @@ type salvage struct {
 }
 
 func salvageJournal(fsys disk.FS, path string) (*salvage, error) {
-	mirror, err := readCopy(fsys, mirrorOf(path))
+	mirror, _, err := readCopy(fsys, mirrorOf(path))
 	if err != nil {
 		return nil, err
 	}
-	own, err := readCopy(fsys, path)
+	own, badUpTo, err := readCopy(fsys, path)
 	if err != nil {
 		return nil, err
 	}
-	s := &salvage{}
+	s := &salvage{durable: int(badUpTo)} // a bad sector may have held a receipt
 	shown := startProof(mirror)
 	copy(mirror, journalMagic)
 	s.add(mirrorOf(path), mirror)
@@ -46,28 +45,28 @@ func salvageJournal(fsys disk.FS, path string) (*salvage, error) {
 	}
 	s.journal.file = path
 	if shown.salt == s.journal.Salt {
-		s.durable = shown.at
+		s.durable = max(s.durable, shown.at)
 	}
 	s.readFrames()
 	return s, nil
 }
 
-// readCopy returns as much of a file as can belong to a journal, and nothing if it is missing.
-func readCopy(fsys disk.FS, path string) ([]byte, error) {
-	data, err := readStart(fsys, path, maxJournalSize)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	return data, err
-}
-
-func readStart(fsys disk.FS, path string, most int64) ([]byte, error) {
+// readCopy returns as much of a file as can belong to a journal, as readAround does, and nothing if it is missing.
+func readCopy(fsys disk.FS, path string) (data []byte, badUpTo int64, err error) {
 	f, err := fsys.Open(path)
-	if err != nil {
-		return nil, err
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, 0, nil
+	} else if err != nil {
+		return nil, 0, err
 	}
 	defer func() { _ = f.Close() }()
-	return io.ReadAll(io.NewSectionReader(f, 0, most))
+	size, err := f.Size()
+	if err != nil {
+		return nil, 0, err
+	}
+	data = make([]byte, min(size, maxJournalSize))
+	badUpTo, err = readAround(f, data, 0)
+	return data, badUpTo, err
 }
 
 // add takes a copy, unless its header is that of another journal than the first.
@@ -210,7 +209,7 @@ func (j *journal) withSoundRecords(fsys disk.FS) *journal {
 	if len(found) == 0 {
 		return j
 	}
-	mirror, _ := readCopy(fsys, mirrorOf(j.file)) // without it, single bits can still be mended
+	mirror, _, _ := readCopy(fsys, mirrorOf(j.file)) // without it, single bits can still be mended
 	mended := *j
 	mended.data = bytes.Clone(j.data)
 	for _, e := range found {

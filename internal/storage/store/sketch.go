@@ -41,13 +41,9 @@ func flagsOf(at extent) (flags uint32) {
 	return flags
 }
 
-// newSketch returns nil if any index is damaged.
 func newSketch(packs []*pack) *sketch {
 	shown := 0
 	for _, p := range packs {
-		if p.check() != nil {
-			return nil
-		}
 		shown += p.shown()
 	}
 	s := &sketch{slots: make([]sketchSlot, shown+shown/3+1)}

@@ -114,6 +114,9 @@ func (list sources) read(src source, e entry, room []byte, b *base) ([]byte, err
 	if !ok {
 		return nil, badChecksum(src, e)
 	}
+	if !e.hasRefs && hasRefs(data) { // a collection would take it for a leaf
+		return nil, damaged(src.path(), e.off, "the entry of chunk "+e.hash.String()+" hides its references")
+	}
 	if b != nil {
 		*b = base{e.hash, append(b.data[:0], data...), addressOf(src, e.extent)}
 	}
@@ -122,7 +125,10 @@ func (list sources) read(src source, e entry, room []byte, b *base) ([]byte, err
 
 func readSpan(src source, f io.ReaderAt, at extent, buf *[]byte) ([]byte, error) {
 	*buf = slices.Grow((*buf)[:0], int(at.size))[:at.size]
-	n, err := f.ReadAt(*buf, at.off)
+	if n, _ := f.ReadAt(*buf, at.off); n == len(*buf) { // which spares making the path
+		return *buf, nil
+	}
+	n, err := readAt(f, src.path(), *buf, at.off)
 	if n == len(*buf) {
 		return *buf, nil
 	}

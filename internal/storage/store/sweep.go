@@ -3,6 +3,8 @@ package store
 import (
 	"cmp"
 	"slices"
+
+	"tabletrail/internal/base/disk"
 )
 
 const (
@@ -35,6 +37,10 @@ func (p *pack) sweep(want func(number int, e entry) bool, visit func(e entry, re
 	for len(entries) > 0 {
 		n, stretch := firstStretch(entries)
 		data, err := readSpan(p, p.opened[0], stretch, &buf)
+		if disk.IsUnreadable(err) { // the bad sector may lie between the records
+			n, stretch = 1, entries[0].extent
+			data, err = readSpan(p, p.opened[0], stretch, &buf)
+		}
 		for i := 0; i < n && err == nil; i++ {
 			e := entries[i]
 			err = visit(e, data[e.off-stretch.off:][:e.size])

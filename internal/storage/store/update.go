@@ -13,6 +13,9 @@ import (
 // ErrUnconfirmed means that others may see an update although it failed, and that a power cut may yet undo it.
 var ErrUnconfirmed = errors.New("the disk failed while it saved the change, which may have been made all the same")
 
+// ErrReplaced means that a change was made for a folder whose place another has taken since.
+var ErrReplaced = errors.New("the database's folder was replaced while the change was being made, so nothing was saved")
+
 // Update waits for other writers, refreshes, and calls fn once with the current root. It then makes the root that fn
 // returns, and every chunk put so far, durable and visible to others in one step.
 //
@@ -150,7 +153,7 @@ func (s *Store) publish(v *view, root chunk.Hash) (rotated bool, err error) {
 
 // appendBatch publishes a small update, with one sync.
 func (s *Store) appendBatch(j *journal, root chunk.Hash, from sources) error {
-	if !j.proven { // whoever named this journal may have died before syncing the folder
+	if j.proven == 0 { // whoever named this journal may have died before syncing the folder
 		if err := s.fs.SyncDir(s.dir); err != nil {
 			return err
 		}
@@ -160,23 +163,31 @@ func (s *Store) appendBatch(j *journal, root chunk.Hash, from sources) error {
 		return err
 	}
 	defer func() { _ = f.Close() }()
+	if !j.isIn(f) {
+		return ErrReplaced
+	}
+	// After a failed sync the bytes stay readable, and no later sync saves them unless they are written again.
+	unproven := j.data[j.proven:]
 	if root == j.Root && len(from) == 0 {
-		return syncLate(f, len(j.data))
+		if len(unproven) > receiptSize {
+			_, err = f.WriteAt(unproven, int64(j.proven))
+		}
+		return errors.Join(err, f.Sync())
 	}
 	batch, err := j.encodeBatch(root, from)
 	if err != nil {
 		return err
 	}
 	end := len(j.data)
-	if written, err := f.WriteAt(batch, int64(end)); err != nil {
-		if written < len(batch) && disk.IsFull(err) {
+	if written, err := f.WriteAt(slices.Concat(unproven, batch), int64(j.proven)); err != nil {
+		if written < len(unproven)+len(batch) && disk.IsFull(err) {
 			// Nobody can have read half a batch. Left as a torn tail, it would make the next update need room for a whole pack.
 			_ = f.Truncate(int64(end))
 		}
 		return err
 	}
 	if err := syncBatch(f); err != nil {
-		// The batch may never reach the disk, so nothing may build on it. Leave a torn tail, which ends this journal.
+		// Take the batch back. Someone may have read it, so leave a torn tail, which ends this journal.
 		if stays := f.Truncate(int64(end + 1)); stays != nil {
 			return fmt.Errorf("%w: %w", ErrUnconfirmed, errors.Join(err, stays))
 		}
@@ -187,17 +198,6 @@ func (s *Store) appendBatch(j *journal, root chunk.Hash, from sources) error {
 	_, _ = f.WriteAt(receipt, int64(end)) // the update is saved without it
 	extendMirror(s.fs, j, append(batch, receipt...))
 	return nil
-}
-
-// syncLate syncs a journal whose last writer may have died before it could. If that fails, the last batch may never
-// reach the disk, so it leaves a torn tail, and nothing builds on that batch in this journal.
-func syncLate(journal disk.File, end int) error {
-	err := journal.Sync()
-	if err == nil {
-		return nil
-	}
-	_, tearing := journal.WriteAt([]byte{0}, int64(end))
-	return errors.Join(err, tearing)
 }
 
 // syncBatch makes a batch that was written to the journal durable. Nobody may be told of it before then.

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
@@ -14,6 +15,8 @@ type Damage struct {
 	// Hash names the chunk that can't be read. It is zero for damage to a pack as a whole, which Collect clears once
 	// every chunk is readable.
 	Hash chunk.Hash
+	// Base names the chunk that it is a patch of, if the damage is there.
+	Base chunk.Hash
 	// Err wraps chunk.ErrMissing or chunk.ErrCorrupt, and names the file if there is one.
 	Err error
 }
@@ -22,25 +25,18 @@ type Damage struct {
 // past a damaged chunk, so verify again after a Replace. The damage is in order of hash.
 func (s *Store) Verify(ctx context.Context) (count int, damaged []Damage, err error) {
 	var mu sync.Mutex
-	seen := map[chunk.Hash]struct{}{}
-	err = walk(ctx, roots(s.Root()), func(h chunk.Hash) ([]chunk.Hash, error) {
+	err = walkOnce(ctx, s.Root(), func(h chunk.Hash) ([]byte, error) {
 		data, err := s.getVerified(h)
-		refs := refsOf(data)
 		mu.Lock()
 		defer mu.Unlock()
-		switch {
-		case err == nil:
+		if err == nil {
 			count++
-		case chunk.IsDamage(err):
-			damaged = append(damaged, Damage{h, err})
-		default:
-			return nil, err
+		} else if chunk.IsDamage(err) {
+			inBase, _ := errors.AsType[baseError](err)
+			damaged = append(damaged, Damage{h, inBase.base, err})
+			return nil, nil
 		}
-		return slices.DeleteFunc(refs, func(ref chunk.Hash) bool {
-			_, again := seen[ref]
-			seen[ref] = struct{}{}
-			return again
-		}), nil
+		return data, err
 	})
 	slices.SortFunc(damaged, func(a, b Damage) int { return bytes.Compare(a.Hash[:], b.Hash[:]) })
 

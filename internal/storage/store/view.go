@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -165,7 +166,7 @@ func readJournal(fsys disk.FS, path string, known *journal) (*journal, error) {
 		return nil, fmt.Errorf("%w: %s has %d bytes, more than any journal", chunk.ErrCorrupt, path, size)
 	}
 	var data []byte
-	if known != nil && size >= int64(len(known.data)) {
+	if known != nil && size >= int64(len(known.data)) && known.isIn(f) {
 		if size == int64(len(known.data)) && !known.torn {
 			return known, nil
 		}
@@ -173,7 +174,7 @@ func readJournal(fsys disk.FS, path string, known *journal) (*journal, error) {
 	}
 	have := len(data)
 	data = slices.Grow(data, int(size)-have)[:size]
-	n, err := f.ReadAt(data[have:], int64(have))
+	n, err := readAt(f, path, data[have:], int64(have))
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
@@ -183,10 +184,31 @@ func readJournal(fsys disk.FS, path string, known *journal) (*journal, error) {
 	return parseJournal(path, data[:n])
 }
 
-// covers reports whether v is sure to have every chunk of an earlier view.
+// covers reports whether v is sure to have every chunk of an earlier view. It looks, since v may be of another folder.
 func (v *view) covers(earlier *view) bool {
 	if v.number == earlier.number {
-		return len(v.journal.data) >= len(earlier.journal.data)
+		return bytes.HasPrefix(v.journal.data, earlier.journal.data)
 	}
-	return v.journal.Epoch == earlier.journal.Epoch
+	if v.journal.Epoch != earlier.journal.Epoch {
+		return false
+	}
+	now := v.sources()
+	for _, src := range earlier.sources() {
+		if !slices.Contains(now, src) && !now.hasAllOf(src) {
+			return false
+		}
+	}
+	return true
+}
+
+func (list sources) hasAllOf(src source) bool {
+	if p, ok := src.(*pack); ok && p.check() != nil {
+		return false
+	}
+	for e := range src.entries() {
+		if !list.has(e.hash) {
+			return false
+		}
+	}
+	return true
 }

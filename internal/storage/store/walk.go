@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -48,6 +49,23 @@ func walk[T any](ctx context.Context, level []T, visit func(T) ([]T, error)) err
 		level = slices.Concat(found...)
 	}
 	return ctx.Err()
+}
+
+// walkOnce reads each chunk that a root leads to, once. read returns nil for one that it can't see past.
+func walkOnce(ctx context.Context, root chunk.Hash, read func(chunk.Hash) ([]byte, error)) error {
+	var mu sync.Mutex
+	seen := map[chunk.Hash]struct{}{}
+	return walk(ctx, roots(root), func(h chunk.Hash) ([]chunk.Hash, error) {
+		data, err := read(h)
+		refs := refsOf(data)
+		mu.Lock()
+		defer mu.Unlock()
+		return slices.DeleteFunc(refs, func(ref chunk.Hash) bool {
+			_, again := seen[ref]
+			seen[ref] = struct{}{}
+			return again
+		}), err
+	})
 }
 
 // inParallel starts no goroutine for one worker, since a long history is many narrow levels.

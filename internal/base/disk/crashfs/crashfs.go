@@ -76,6 +76,16 @@ func (f *FS) CrashAt(n int) {
 	f.crashAt = f.points + n
 }
 
+// Spoil makes the sector at an offset of a file bad: reads fail with EIO, and a mapping shows zeros.
+func (f *FS) Spoil(name string, off int) error {
+	return f.existing("spoil", name, func(p place) error {
+		off -= off % sector
+		clear(p.node.data[off:min(off+sector, len(p.node.data))])
+		p.node.spoilt = append(p.node.spoilt, off)
+		return nil
+	})
+}
+
 // Kill ends the process: its locks are released and all its calls fail.
 func (f *FS) Kill() {
 	f.mu.Lock()

@@ -3,6 +3,8 @@ package crashfs
 import (
 	"io"
 	"io/fs"
+	"slices"
+	"syscall"
 )
 
 // file is an open file.
@@ -28,6 +30,11 @@ func (f *file) do(op string, valid bool, call func() error) error {
 func (f *file) ReadAt(p []byte, off int64) (n int, err error) {
 	err = f.do("read", off >= 0, func() error {
 		n = copy(p, f.node.data[min(off, int64(len(f.node.data))):])
+		if slices.ContainsFunc(f.node.spoilt, func(bad int) bool { return n > 0 && bad < int(off)+n && int(off) < bad+sector }) {
+			n = 0
+			clear(p)
+			return syscall.EIO
+		}
 		return nil
 	})
 	if err == nil && n < len(p) {

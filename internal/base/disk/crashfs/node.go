@@ -8,6 +8,8 @@ import (
 	"slices"
 )
 
+const sector = 512
+
 // node is a folder or a file, with enough history to take back what isn't synced.
 type node struct {
 	born int // orders the draws of a power cut, which must not depend on random file names
@@ -21,6 +23,8 @@ type node struct {
 	// What a failed sync gave up on can be read, but no later sync saves it. Until the next sync it is failed, and
 	// a power cut may keep, tear or drop it as any other write. From then on it is lost.
 	failed, lost []undo
+	// spoilt are the offsets of the sectors that can't be read.
+	spoilt []int
 }
 
 // change is one atomic step in a folder. A nil node removes the name.
@@ -61,8 +65,20 @@ func (n *node) sync() {
 
 func (n *node) remember(off, end int) {
 	size := len(n.data)
+	n.undo = append(n.undo, undo{off, end, size, bytes.Clone(n.withoutLost()[min(off, size):min(end, size)])})
 	n.failed, n.lost = outside(n.failed, off, end), outside(n.lost, off, end)
-	n.undo = append(n.undo, undo{off, end, size, bytes.Clone(n.data[min(off, size):min(end, size)])})
+}
+
+// withoutLost returns the file's bytes with the lost writes taken back. The caller must not change them.
+func (n *node) withoutLost() []byte {
+	if len(n.lost) == 0 {
+		return n.data
+	}
+	data := bytes.Clone(n.data)
+	for _, u := range slices.Backward(n.lost) {
+		copy(data[min(u.off, len(data)):], grown(bytes.Clone(u.old), u.end-u.off))
+	}
+	return data
 }
 
 // outside returns the parts of the writes that lie outside [off, end).
@@ -112,7 +128,7 @@ func (c powerCut) survivor(n *node) *node {
 		return c.copies[n]
 	}
 	if n.names == nil {
-		c.copies[n] = &node{born: n.born, data: c.content(n)}
+		c.copies[n] = &node{born: n.born, data: c.content(n), spoilt: slices.Clone(n.spoilt)}
 		return c.copies[n]
 	}
 	names := maps.Clone(n.durable)
@@ -130,11 +146,7 @@ func (c powerCut) survivor(n *node) *node {
 }
 
 func (c powerCut) content(n *node) []byte {
-	const sector = 512
-	data := bytes.Clone(n.data)
-	for _, u := range slices.Backward(n.lost) {
-		copy(data[min(u.off, len(data)):], grown(bytes.Clone(u.old), u.end-u.off))
-	}
+	data := bytes.Clone(n.withoutLost())
 	if len(n.undo) == 0 {
 		return data
 	}
