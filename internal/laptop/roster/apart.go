@@ -90,7 +90,7 @@ func baseForMembers(ctx context.Context, l *laptop.Laptop, w *repo.Work, author 
 	if shared == nil {
 		return w.Head, err
 	}
-	base, err := membersApart(l, w, shared)
+	base, err := membersApart(l, w, shared, w.Head)
 	if base == nil && err == nil {
 		base, err = w.Repo.Graph.Ancestry(shared).FirstBase(w.Head)
 	}
@@ -104,10 +104,10 @@ func baseForMembers(ctx context.Context, l *laptop.Laptop, w *repo.Work, author 
 	return base, nil
 }
 
-// membersApart returns the last of this laptop's changes to the members that shared lacks, and that bring no other work
-// along. It returns nil if there is none.
-func membersApart(l *laptop.Laptop, w *repo.Work, shared *history.Commit) (last *history.Commit, err error) {
-	missing, err := w.Repo.Graph.Ancestry(shared).Missing(w.Head)
+// membersApart returns the last of this laptop's changes to the members that head has and shared lacks, and that bring no
+// other work along. It returns nil if there is none.
+func membersApart(l *laptop.Laptop, w *repo.Work, shared, head *history.Commit) (last *history.Commit, err error) {
+	missing, err := w.Repo.Graph.Ancestry(shared).Missing(head)
 	if err != nil {
 		return nil, err
 	}
@@ -132,15 +132,23 @@ func membersApart(l *laptop.Laptop, w *repo.Work, shared *history.Commit) (last 
 	return last, nil
 }
 
-// membersToLand returns the commit that LandMembersApart has to land, or nil. One that is the head goes with a sync.
+// membersToLand returns the commit of main that LandMembersApart has to land, or nil, whichever branch is the current one.
+// On main, one that is the head goes with a sync.
 func membersToLand(l *laptop.Laptop, w *repo.Work) (apart, shared *history.Commit, err error) {
-	if w.Branch != repo.MainBranch || w.Data.Catalog.Table(table.KeysTable) == nil {
+	if w.Branches[repo.MainBranch].IsZero() {
 		return nil, nil, nil
+	}
+	main, err := w.Repo.Graph.Load(w.Branches[repo.MainBranch])
+	if err != nil {
+		return nil, nil, err
+	}
+	if catalog, err := w.Repo.Graph.Catalog(main); err != nil || catalog.Table(table.KeysTable) == nil {
+		return nil, nil, err
 	}
 	if shared, err = w.RemoteHead(w.Metadata.HomeRemote(), repo.MainBranch); shared == nil {
 		return nil, nil, err
 	}
-	if apart, err = membersApart(l, w, shared); apart == nil || apart.Hash == w.Head.Hash {
+	if apart, err = membersApart(l, w, shared, main); apart == nil || apart.Hash == main.Hash && w.Branch == repo.MainBranch {
 		return nil, nil, err
 	}
 	return apart, shared, nil

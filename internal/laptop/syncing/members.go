@@ -62,13 +62,15 @@ func landMembers(ctx context.Context, l *laptop.Laptop) (shared bool, err error)
 // membersSent is what a sync has done about the members, ahead of its other work.
 type membersSent struct {
 	mayHaveLanded bool
+	// failure says why they have not, unless a clash or a rule has stopped them.
+	failure error
 }
 
 func sendMembersFirst(ctx context.Context, l *laptop.Laptop, w *repo.Work, remoteName string) (sent membersSent, err error) {
 	if remoteName != w.Metadata.HomeRemote() {
 		return sent, nil
 	}
-	sent.mayHaveLanded, _ = roster.LandMembersApart(ctx, l) // or else they go with the rest
+	sent.mayHaveLanded, sent.failure = roster.LandMembersApart(ctx, l) // or else they go with the rest
 	return sent, l.RenewHostKey(ctx)
 }
 

@@ -9,6 +9,7 @@ import (
 	"tabletrail/internal/laptop"
 	"tabletrail/internal/laptop/attached"
 	"tabletrail/internal/laptop/gate"
+	"tabletrail/internal/laptop/readers"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/repo"
 )
@@ -34,6 +35,9 @@ func Push(ctx context.Context, l *laptop.Laptop, remoteName, name string) (PushR
 	result := PushResult{Remote: cmp.Or(remoteName, l.UsualRemote()), Branch: cmp.Or(name, w.Branch)}
 	err = l.OnRemote(ctx, result.Remote, func(client *remote.Client) error {
 		tip, isTag, err := tipOf(w, result.Branch)
+		if err == nil && result.Branch != repo.MainBranch {
+			err = readers.RequireKeysSent(ctx, w, tip, result.Remote)
+		}
 		if err != nil {
 			return err
 		}
