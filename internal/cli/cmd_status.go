@@ -45,7 +45,7 @@ func (a *app) statusCommand() *cobra.Command {
 func (p page) status(s *tabletrail.Status, links []tabletrail.Link) error {
 	p.line("on branch %s, at %s", s.Branch, s.Head.Short())
 	switch {
-	case s.Upstream == "":
+	case s.Upstream == "" || s.Emptied:
 	case s.Ahead+s.Behind == 0:
 		p.line("level with %s, as last fetched", s.Upstream)
 	default:
@@ -113,6 +113,8 @@ func safetyLine(s *tabletrail.Status) string {
 	switch {
 	case !s.Shared:
 		return ""
+	case safety == tabletrail.SafetyUnknown && s.Emptied:
+		return "the host's folder was empty when it was last tried, so this laptop's work may not be saved: connect its drive and sync, or run 'tabletrail remote recover'"
 	case safety == tabletrail.SafetyUnknown:
 		return "the host has lost changes that this laptop saw there, so its work may not be saved: 'tabletrail sync' says what to do"
 	case safety == tabletrail.SafetyLaptopOnly && s.Home == "":

@@ -69,6 +69,7 @@ func (client *Client) NoteLoss() error {
 	return client.Repo.ChangeMetadata(func(n *repo.Metadata) error {
 		if stored, ok := n.Remotes[client.Name]; ok {
 			stored.Rewound = !stored.Branches.IsZero()
+			stored.Emptied = false
 			n.Remotes[client.Name] = stored
 		}
 		return nil

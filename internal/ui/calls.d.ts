@@ -59,16 +59,17 @@ type Safety = "merging" | "uncommitted" | "laptop-only" | "rows-saved" | "on-car
 type SyncStage = "" | "saving" | "merging" | "downloading" | "helping" | "sending";
 interface Status extends DiffSummary {
   branch: string; head: string; clean: boolean; upstream: string; ahead: number; behind: number; unsaved: number;
+  emptied?: boolean; unsaved_links?: string[];
   shared: boolean; merging: string[]; conflicts: number; reviews: string[]; rescued?: string[]; rewound: boolean; unshared_tags: string[] | null; queued: number; held_rows: number;
   home: string; on_carrier: number; to_carry: number; carriers: string[]; waits_on?: string; would_be_held?: string[];
   unsent_files: number; unsent_bytes: number; files_on_carrier: number; warnings?: { commit: string; text: string }[];
 }
 interface PageStatus {
   folder: string; name: string; version: string; status: Status; safety: Safety; elsewhere: string[]; only_carries: boolean; sync: SyncStage;
-  drafts: string; has_readers: boolean; has_links: boolean; step: number; held_rows: number; unmerged: boolean; host_version: string;
+  drafts: string; has_readers: boolean; step: number; held_rows: number; unmerged: boolean; host_version: string;
   tables: { name: string; rows: number; files: boolean }[]; views: string[]; rules: Rules; news: News[];
   named: boolean; author: string; user_name: string; user_email: string; places: Place[]; main_place: string; sync_place: string; watching: boolean;
-  by_itself: boolean; watch_problem: string; emptied: boolean; reasons: string;
+  by_itself: boolean; watch_problem: string; reasons: string;
   start?: { surveys: Survey[]; copying: string; problem: string };
 }
 interface Place { name: string; url: string; endpoint: string; home: boolean; carrier: boolean; reached: boolean; has_key: boolean; encrypted: boolean }

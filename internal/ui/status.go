@@ -54,9 +54,6 @@ type pageStatus struct {
 	// ByItself says that the last sync was such a one, and WatchProblem why that failed although the place was reached.
 	ByItself     bool   `json:"by_itself"`
 	WatchProblem string `json:"watch_problem"`
-	// Emptied says that the last sync found the main place's folder empty.
-	Emptied  bool `json:"emptied"`
-	HasLinks bool `json:"has_links"`
 	// Reasons says why work was turned down in the open merge.
 	Reasons string `json:"reasons"`
 
@@ -95,7 +92,6 @@ func (s *Server) status(ctx context.Context, _ nothing) (status pageStatus, err 
 	status.SyncPlace = memory.place
 	status.ByItself = memory.byItself
 	status.WatchProblem = memory.problem
-	status.Emptied = memory.emptied
 	status.Step = memory.step
 	status.HeldRows = memory.heldRows(status.Status) - status.heldKeys
 	status.Unmerged = memory.isUnmerged(status.Status)
@@ -118,7 +114,6 @@ func (s *Server) readStatus(ctx context.Context, db *tabletrail.DB) (pageStatus,
 	status.Folder = db.Dir()
 	status.Name = filepath.Base(db.Dir())
 	status.Watching = isWatched(config)
-	status.HasLinks = db.HasLinks()
 	status.Named = isNamed(config)
 	status.UserName = config["user.name"]
 	status.UserEmail = config["user.email"]
@@ -161,7 +156,7 @@ func (c *statusCache) get(ctx context.Context, state *tabletrail.State) (pageSta
 	if err != nil {
 		return pageStatus{}, err
 	}
-	of := digest(state.Version(), state.Branches(), tags, state.HostVersion(), author, warnings)
+	of := digest(state.Version(), state.Branches(), tags, state.HostVersion(), author, warnings, state.UnsavedLinks())
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if of == c.of {

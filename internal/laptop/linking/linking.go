@@ -186,6 +186,7 @@ func (ls Links) Remove(ctx context.Context, name string) (Report, error) {
 	}
 	return ls.look(ctx, w, path), ls.Repo.ChangeMetadata(func(notes *repo.Metadata) error {
 		notes.Forget(ls.recordName(path))
+		notes.Forget(settledPrefix + ls.recordName(path))
 		return nil
 	})
 }

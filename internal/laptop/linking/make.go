@@ -68,6 +68,7 @@ func (ls Links) create(ctx context.Context, path string, o Options) (report Repo
 		return report, err
 	}
 	report.Notes = o.Spell.Texts(notes)
+	defer ls.noteIfSettled(ctx, path)
 	return report, ls.remember(path, report.Header)
 }
 

@@ -60,5 +60,8 @@ func (ls Links) refresh(ctx context.Context, path string, o linked.RefreshOption
 		}
 	}
 	report.IsCurrent = report.Behind == nil
+	if report.IsCurrent {
+		ls.noteIfSettled(ctx, path)
+	}
 	return report
 }

@@ -40,6 +40,9 @@ func host(ctx context.Context, r *repo.Repo, name string, stats *bucket.Stats, m
 		return nil, err
 	}
 	stored, err := Stored(r, name)
+	if err == nil && !stored.Emptied && LooksEmptied(stored) {
+		err = noteEmptied(r, name)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -70,6 +73,16 @@ func LooksEmptied(stored repo.Remote) bool {
 	}
 	entries, err := os.ReadDir(stored.URL)
 	return len(entries) == 0 && err == nil
+}
+
+func noteEmptied(r *repo.Repo, name string) error {
+	return r.ChangeMetadata(func(notes *repo.Metadata) error {
+		if stored, ok := notes.Remotes[name]; ok {
+			stored.Emptied = true
+			notes.Remotes[name] = stored
+		}
+		return nil
+	})
 }
 
 // Stored returns the remote with a name.

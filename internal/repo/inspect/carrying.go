@@ -28,7 +28,7 @@ func carryingOf(w *repo.Work, unsaved []*history.Commit) (c Carrying, err error)
 	onlyHere := slices.Clone(unsaved)
 	for _, name := range w.Metadata.RemotesThatAre(repo.Carrier) {
 		lacking := unsaved
-		if len(unsaved) > 0 {
+		if len(unsaved) > 0 && !w.Metadata.Remotes[name].Emptied {
 			if lacking, _, err = Unsaved(w, name); err != nil {
 				return c, err
 			}

@@ -36,6 +36,8 @@ type Status struct {
 	InQueue int
 	// Rewound means that the host was found to have lost changes, so that no commit counts as saved.
 	Rewound bool
+	// Emptied means that its folder was empty when it was last tried.
+	Emptied bool
 	// Merging names what an open merge brings in, and Conflicts counts its conflict rows.
 	Merging   []string
 	Conflicts int
@@ -75,6 +77,7 @@ func (s *Status) compareWithHost(w *repo.Work) error {
 	name := w.Metadata.HomeRemote()
 	s.Queued = w.Metadata.Remotes[name].Queued
 	s.Rewound = w.Metadata.Remotes[name].Rewound
+	s.Emptied = w.Metadata.Remotes[name].Emptied
 	branches, err := w.Metadata.RemoteBranches(repo.Survey)
 	if err != nil {
 		return err

@@ -39,7 +39,7 @@ test("a part is linked, its edits are committed and synced, and a bad one is tol
   inFile("UPDATE sites SET depth = 'deep'; INSERT INTO sites (id, basin) VALUES (3, 'Gila')");
   await press("Sync");
   await see("this waits until it is corrected in the file");
-  await see("Edits in linked files go with the next sync");
+  await see("Ana.gpkg may have edits that are on this laptop only");
   assert.equal(inFile("SELECT group_concat(id) FROM (SELECT id FROM sites ORDER BY id)"), "1,2,3");
   assert.deepEqual(query(ana, "SELECT id, depth FROM sites"), ["1,5.0", "2,2.0", "3,"]);
 

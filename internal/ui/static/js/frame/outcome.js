@@ -61,8 +61,8 @@ function atHome({ outcome, held, waits_whole: waitsWhole, rest_landed: restLande
  */
 export function tellOutcome(result, place, wasSafe) {
   const left = hasWorkLeft();
-  const work = left ? "What you had committed" : "Your work";
-  const isAllWell = result.home && !left && result.held === 0 && !result.behind && !result.links && ["landed", "nothing-to-save"].includes(result.outcome);
+  const work = left || now.status.unsaved_links ? "What you had committed" : "Your work";
+  const isAllWell = result.home && !left && result.held === 0 && !result.behind && !result.links && !now.status.unsaved_links && ["landed", "nothing-to-save"].includes(result.outcome);
   news(isAllWell ? "good" : "note", result.home ? atHome(result, work, wasSafe) : atCarrier(result, work, place), showSent(result.rows),
     result.files_sent !== undefined && h("p", {}, `Files sent: ${number(result.files_sent)}.`), result.files_left && h("small", {}, sentence(result.files_left)),
     result.links?.map((line) => h("p", {}, visible(line))),
@@ -83,7 +83,7 @@ export function tellFailure(error, place) {
     unknown: `No answer came from ${host}. Sync again to learn whether your work was saved.`,
     stopped: "The sync was stopped.",
   }[kind];
-  const isRecoverShown = (now.status.rewound || now.emptied) && place === now.main_place;
+  const isRecoverShown = (now.status.rewound || now.status.emptied) && place === now.main_place;
   news(kind === "stopped" ? "note" : "bad", h("b", {}, said ?? "The sync failed."), h("p", {}, isSafe ? "You had nothing new to save." : "Your work is still on this laptop."),
     kind !== "stopped" && kind !== "empty" && h("small", {}, sentence(error)),
     (kind === "lost" || kind === "empty") && !isRecoverShown && h("p", {}, button("Recover", () => askRecover(place), "small")));

@@ -53,7 +53,6 @@ function answerSaved() {
   if (elsewhere.length > 0) return ["warn", "check", "Saved", [`This branch is on the host, but ${elsewhere.join(", ")} has work that is only on this laptop.`, later]];
   const tags = status.unshared_tags ?? [];
   return ["good", "check", "Saved", ["All your work is on the host.", unmerged ? " It isn't merged yet: anyone's next sync does that." : later,
-    now.has_links && " Edits in linked files go with the next sync.",
     tags.length > 0 && ` ${tags.length === 1 ? `The tag ${visible(tags[0])} is` : `${count(tags.length, "tag")} are`} only on this laptop.`]];
 }
 
@@ -81,6 +80,19 @@ function answerRowsSaved() {
 }
 
 /** @returns {Answer} */
+function answerUncommitted() {
+  const { status } = now;
+  const rows = (status.tables ?? []).reduce((sum, t) => sum + t.added + t.changed + t.deleted, 0);
+  const changes = h("a", { href: address("changes") }, rows > 0 ? `Changes to ${count(rows, "row")}` : "Changes to the tables");
+  const files = (status.unsaved_links ?? []).map((path) => visible(path.replace(/.*[\\/]/, "")));
+  return ["warn", "changes", "Not committed", [
+    !status.clean && [changes, " are on this laptop only. "],
+    files.length > 0 && `${files.join(", ")} may have edits that are on this laptop only. Sync takes them in, or says why it can't.`,
+    status.clean && status.unsaved > 0 && ` The host also lacks ${count(status.unsaved, "commit")}.`,
+  ]];
+}
+
+/** @returns {Answer} */
 function answer() {
   const { status } = now;
   const byHand = status.home ? "Sync when you are online." : "Sync shares them with your crew.";
@@ -101,11 +113,8 @@ function answer() {
     case "merging":
       return ["warn", "review", "Not committed: a merge is open",
         h("a", { href: address("review") }, status.conflicts > 0 ? `${clashes(status.conflicts)} to settle` : "Everything is settled. Finish the merge.")];
-    case "uncommitted": {
-      const rows = (status.tables ?? []).reduce((sum, t) => sum + t.added + t.changed + t.deleted, 0);
-      return ["warn", "changes", "Not committed",
-        [h("a", { href: address("changes") }, rows > 0 ? `Changes to ${count(rows, "row")}` : "Changes to the tables"), " are on this laptop only."]];
-    }
+    case "uncommitted":
+      return answerUncommitted();
     case "laptop-only":
       return ["warn", "laptop", "Only on this laptop",
         status.shared ? `${count(status.unsaved - status.on_carrier, "commit")} to save. ${nextStep}` : "This survey isn't shared yet. Sync sets that up."];
@@ -114,7 +123,7 @@ function answer() {
     case "on-carrier":
       return answerOnCarrier();
     case "unknown":
-      if (now.emptied) return ["bad", "question", "Unknown", "The host's folder is empty. Your work is still on this laptop. If its drive isn't connected, connect it and sync. If it was emptied, press Recover."];
+      if (now.status.emptied) return ["bad", "question", "Unknown", "The host's folder is empty. Your work is still on this laptop. If its drive isn't connected, connect it and sync. If it was emptied, press Recover."];
       return ["bad", "question", "Unknown", status.rewound
         ? "The host has lost work that it had, as after a restore from a backup. Yours is still on this laptop. Someone must press Recover, and then everyone syncs."
         : "The last sync couldn't confirm that the host has your work. It is still on this laptop: sync again."];
@@ -146,8 +155,8 @@ export function safetyBar() {
     const words = h("div", {}, h("b", {}, short), h("small", {}, detail));
     element.className = `topbar ${tone}`;
     if (!words.isEqualNode(said.lastChild)) fill(said, h("span", "seal", icon(picture)), words);
-    commit.hidden = now.safety !== "uncommitted";
-    recover.hidden = !(now.status.rewound || now.emptied) || Boolean(now.sync);
+    commit.hidden = now.safety !== "uncommitted" || now.status.clean;
+    recover.hidden = !(now.status.rewound || now.status.emptied) || Boolean(now.sync);
     stop.hidden = !now.sync;
     const names = now.sync && !now.by_itself ? [] : otherPlaces().slice(0, 2).map((place) => place.name);
     if (names.join() !== others.dataset.names) fill(others, names.map((name) => button([icon("stick"), `Sync with ${visible(name)}`], () => sync(name), "tip")));

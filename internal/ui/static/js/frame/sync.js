@@ -5,6 +5,7 @@ import { warnIfHeld } from "../desk/rules.js";
 import { ask, dismissNews, dropAside, toast } from "../dialog.js";
 import { address, fill, h, labelled } from "../dom.js";
 import { showSummary } from "../effects.js";
+import { showLinks } from "../files/links.js";
 import { clashes, count, sentence } from "../format.js";
 import { carrierName, changing, followSync, isCarrier, now, refreshStatus } from "../state.js";
 import { betweenEdits, finishTyping, refused } from "../table/edits.js";
@@ -62,7 +63,8 @@ export async function askCommit(syncing) {
 
 /** Commits if there is anything to commit. */
 export async function commitTyped() {
-  if (finishTyping() || now.safety === "uncommitted") await askCommit(false);
+  if (finishTyping() || now.safety === "uncommitted" && !now.status.clean) await askCommit(false);
+  else if (now.status.unsaved_links) await showLinks();
   else toast("good", "There is nothing to commit.");
 }
 
@@ -80,7 +82,7 @@ function showOpenClashes() {
 export async function sync(place) {
   dropAside();
   const typed = finishTyping();
-  if (!typed && now.safety !== "uncommitted") await refreshStatus();
+  if (!typed && (now.safety !== "uncommitted" || now.status.clean)) await refreshStatus();
   if (now.status.conflicts > 0) {
     location.hash = address("review");
     toast("note", `Settle the ${clashes(now.status.conflicts)} first, or abort the merge.`);
