@@ -12,7 +12,10 @@ import (
 // A key is made and not sent, and then a side branch goes to the host, by every road. Whatever is saved, the spare reads.
 func TestASavedCellCanBeReadWithoutItsLaptop(t *testing.T) {
 	for road := range 16 {
-		branchesLater, hasOtherWork, pushes, byStick := road&1 > 0, road&2 > 0, road&4 > 0, road&8 > 0
+		branchesLater := road&1 > 0
+		hasOtherWork := road&2 > 0
+		pushes := road&4 > 0
+		byStick := road&8 > 0
 		t.Run(fmt.Sprintf("later=%v,work=%v,push=%v,stick=%v", branchesLater, hasOtherWork, pushes, byStick), func(t *testing.T) {
 			o := newOffice(t)
 			o.reader(benName)

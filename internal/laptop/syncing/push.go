@@ -34,10 +34,7 @@ func Push(ctx context.Context, l *laptop.Laptop, remoteName, name string) (PushR
 	}
 	result := PushResult{Remote: cmp.Or(remoteName, l.UsualRemote()), Branch: cmp.Or(name, w.Branch)}
 	err = l.OnRemote(ctx, result.Remote, func(client *remote.Client) error {
-		tip, isTag, err := tipOf(w, result.Branch)
-		if err == nil && result.Branch != repo.MainBranch {
-			err = readers.RequireKeysSent(ctx, w, tip, result.Remote)
-		}
+		tip, isTag, err := tipToPush(ctx, w, result.Remote, result.Branch)
 		if err != nil {
 			return err
 		}
@@ -62,6 +59,14 @@ func Push(ctx context.Context, l *laptop.Laptop, remoteName, name string) (PushR
 		_ = l.RenewHostKey(ctx) // the push is done, and the next sync does this first
 	}
 	return result, err
+}
+
+// tipToPush is tipOf, but refuses a commit whose private cells would go without their key.
+func tipToPush(ctx context.Context, w *repo.Work, remoteName, name string) (tip *history.Commit, isTag bool, err error) {
+	if tip, isTag, err = tipOf(w, name); err == nil && name != repo.MainBranch {
+		err = readers.RequireKeysSent(ctx, w, tip, remoteName)
+	}
+	return tip, isTag, err
 }
 
 // tipOf returns the commit of the branch with a name, or else of the tag.
