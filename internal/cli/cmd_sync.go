@@ -202,7 +202,10 @@ func (a *app) sync(ctx context.Context, db *tabletrail.DB, o tabletrail.SyncOpti
 	}
 	isSent := err == nil || errors.Is(err, tabletrail.ErrFilesUnsent) || errors.Is(err, tabletrail.ErrLinkClash)
 	if !isSent && errors.Is(err, tabletrail.ErrConflicts) { // its exit code would say that the work is saved
-		return errors.New("nothing was sent: " + explain(err))
+		err = errors.New("nothing was sent: " + explain(err))
+		if db.Changed() { // it has opened the merge
+			return late(err)
+		}
 	}
 	if !isSent {
 		return err

@@ -53,6 +53,8 @@ func (c *Call) hasDocumentedExit() bool {
 		return true
 	case Failed:
 		return c.Tolerated || c.isTooOld() || c.isTooEarly()
+	case Late:
+		return c.Opened
 	}
 	return slices.Contains(exits[c.Verb], c.Exit)
 }

@@ -14,6 +14,7 @@ const (
 	Refused     = 4
 	Unreachable = 5
 	Unknown     = 6
+	Late        = 8
 	Killed      = -1
 	Hung        = -2
 )
@@ -40,6 +41,7 @@ type Call struct {
 	Offline    bool   // its link was cut from start to end
 	Large      bool   `json:",omitempty"` // it offers so much that no other sync need wait for it
 	Old        bool   `json:",omitempty"` // an earlier release ran it
+	Opened     bool   `json:",omitempty"` // it was the sync of a side branch, and has opened a merge in place of sending
 	Tolerated  bool   // exit 1 is a right answer here
 	Start, End time.Duration
 	Saved      time.Duration // when it printed `saved` or `rows saved`, or 0
@@ -143,7 +145,7 @@ func (c *Call) decided() (time.Duration, bool) {
 
 // changedNothing reports whether the exit code says that the call had no effect, and never will.
 func (c *Call) changedNothing() bool {
-	return c.Exit == Failed || c.Exit == Refused || c.Exit == Unreachable
+	return c.Exit == Failed || c.Exit == Refused || c.Exit == Unreachable || c.Exit == Late && c.Opened
 }
 
 // cutShort reports whether the call ended before it could say how it had gone.

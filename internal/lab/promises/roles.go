@@ -178,6 +178,7 @@ func (l *laptop) sync() *judge.Call {
 		l.must(fmt.Errorf("%v waits for a side branch", c))
 	}
 	c.Tolerated = strings.Contains(c.Stderr, "conflict rows remain")
+	c.Opened = c.Tolerated
 	l.finishMerge(c, false)
 	if c.Tolerated {
 		return l.sync()
