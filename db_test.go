@@ -49,7 +49,9 @@ func TestNoFailedTransactionKeepsTheLock(t *testing.T) {
 	if err := tx.Commit(); err == nil {
 		t.Error("an orphan was saved")
 	}
-	must(db.SQL().ExecContext(ctx, "BEGIN; INSERT INTO p VALUES (1)"))
+	if _, err := db.SQL().ExecContext(ctx, "BEGIN; INSERT INTO p VALUES (1)"); err == nil {
+		t.Error("the pool reported a write that was never saved")
+	}
 	abandoned, abandon := context.WithCancel(ctx)
 	must(must(db.SQL().BeginTx(abandoned, nil)).Exec("INSERT INTO p VALUES (2)"))
 	abandon()
@@ -88,6 +90,49 @@ func TestWriteInsideOwnTransactionFailsAndLosesNothing(t *testing.T) {
 	check(tx.Commit())
 	if added := must(db.Commit(t.Context(), "Now")).Rows.Added; added != 1 {
 		t.Errorf("%d rows were committed, want 1", added)
+	}
+}
+
+func TestAPanicInASessionsCallbackSavesNothing(t *testing.T) {
+	db := apitest.NewDB(t, "CREATE TABLE t (k INTEGER PRIMARY KEY)")
+	session := db.Session(tabletrail.SessionOptions{})
+	defer session.Close()
+	run := func(script string) (panicked any) {
+		defer func() { panicked = recover() }()
+		must(session.Run(t.Context(), script, func(*tabletrail.Rows) error { panic("in the callback") }))
+		return nil
+	}
+	for _, script := range []string{"INSERT INTO t VALUES (1) RETURNING k", "BEGIN; INSERT INTO t VALUES (2)", "INSERT INTO t VALUES (3); SELECT 1", "COMMIT"} {
+		if panicked := run(script); panicked != nil && panicked != "in the callback" {
+			t.Fatal(script, panicked)
+		}
+	}
+	if keys := apitest.One(db.SQL(), "SELECT group_concat(k) FROM t"); keys != "2" {
+		t.Errorf("the table has %v, want only 2", keys)
+	}
+}
+
+func TestAWriteFromASessionsCallbackFails(t *testing.T) {
+	for _, script := range []string{"INSERT INTO t VALUES (1)", "INSERT INTO t VALUES (1); SELECT 1"} {
+		t.Run(script, func(t *testing.T) {
+			t.Parallel()
+			db := apitest.NewDB(t, "CREATE TABLE t (k INTEGER PRIMARY KEY)")
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			write := func() error {
+				_, err := db.Exec(ctx, "INSERT INTO t VALUES (2)")
+				return err
+			}
+			session := db.Session(tabletrail.SessionOptions{Confirm: func(_, _ *tabletrail.State) error { return write() }})
+			defer session.Close()
+			_, err := session.Run(ctx, script, func(rows *tabletrail.Rows) error {
+				rows.Next()
+				return write()
+			})
+			if !errors.Is(err, tabletrail.ErrBusy) {
+				t.Errorf("got %v, want ErrBusy", err)
+			}
+		})
 	}
 }
 

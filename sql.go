@@ -3,7 +3,6 @@ package tabletrail
 import (
 	"context"
 	"database/sql"
-	"errors"
 	"io"
 	"strings"
 
@@ -32,23 +31,14 @@ func (db *DB) At(revision string) *sql.DB {
 	return db.pools[revision]
 }
 
-// errLeftOpen refuses a transaction that would be rolled back as soon as its connection went back to the pool.
-var errLeftOpen = errors.New("the call begins a transaction and doesn't end it: add COMMIT, or use SQL().BeginTx")
-
 // Exec runs one statement or several on the working set, all or nothing. What they change is on disk when it returns,
 // which takes a disk sync, so put many changes in one call or one transaction.
 func (db *DB) Exec(ctx context.Context, statements string, args ...any) (sql.Result, error) {
-	if LeavesTransactionOpen(statements) {
-		return nil, errLeftOpen
-	}
 	return db.SQL().ExecContext(ctx, statements, args...)
 }
 
 // Query reads the working set, as it is at the call. The caller closes the rows.
 func (db *DB) Query(ctx context.Context, query string, args ...any) (*sql.Rows, error) {
-	if LeavesTransactionOpen(query) {
-		return nil, errLeftOpen
-	}
 	return db.SQL().QueryContext(ctx, query, args...)
 }
 
@@ -119,7 +109,8 @@ func (db *DB) Session(o SessionOptions) *Session {
 }
 
 // Run runs one statement or several, all or nothing. It passes the result of each that has columns to read, which must
-// not use the session. The arguments, which [ValueOf] must accept, go to the parameters in turn.
+// not use the session. If the script writes, so that it holds the writer's lock, a write from read fails with ErrBusy.
+// The arguments, which [ValueOf] must accept, go to the parameters in turn.
 func (s *Session) Run(ctx context.Context, script string, read func(*Rows) error, args ...any) (ScriptResult, error) {
 	s.files.Reset()
 	done, err := s.session.Run(ctx, script, func(found *query.Rows) error { return read(&Rows{found: found}) }, args...)

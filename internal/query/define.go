@@ -37,6 +37,13 @@ func (s *Session) complete(ctx context.Context, outcome ddl.Outcome) error {
 	if err := next.rekeyAdditions(ctx, outcome.Data); err != nil {
 		return err
 	}
+	if s.txn.deferred != nil {
+		before, err := next.Editor.Snapshot(ctx)
+		if err != nil {
+			return err
+		}
+		s.txn.deferred = s.txn.deferred.Rewritten(before, outcome.Data)
+	}
 	s.noteMadePrivate(outcome.Data.Catalog)
 	next.Editor = outcome.Data.Edit()
 	if outcome.Then != "" {

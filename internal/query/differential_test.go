@@ -76,7 +76,9 @@ func (p *pair) both(sql string, ordered bool) (ok bool) {
 func TestOuterJoinKeepsARowThatNoLikeMatches(t *testing.T) {
 	s := newSession(t, newRepo(t))
 	expect(t, s, "CREATE TABLE l (s TEXT COLLATE NOCASE); CREATE INDEX by_s ON l (s); INSERT INTO l VALUES ('z')", "")
-	expect(t, s, "SELECT * FROM (SELECT 1) LEFT JOIN l ON s LIKE 'a%'", "1,NULL")
+	for _, term := range []string{"s LIKE 'a%'", "s LIKE 'a%' ESCAPE '!'", "s COLLATE NOCASE LIKE 'a%'", "s COLLATE BINARY GLOB 'a*'"} {
+		expect(t, s, "SELECT * FROM (SELECT 1) LEFT JOIN l ON "+term, "1,NULL")
+	}
 }
 
 func TestRandomSQLAgreesWithSQLite(t *testing.T) {

@@ -21,6 +21,16 @@ func newRepo(t testing.TB) *repo.Repo {
 	return r
 }
 
+func commit(t testing.TB, r *repo.Repo) {
+	t.Helper()
+	err := r.Edit(t.Context(), func(w *repo.Work) error {
+		return w.Commit(t.Context(), repo.Authorship{Author: "Ann", Time: time.Unix(1e9, 0)}, "seen")
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
 func newSession(t testing.TB, r *repo.Repo) *query.Session {
 	s := query.NewSession(r, query.Options{})
 	t.Cleanup(s.Close)

@@ -168,7 +168,8 @@ func (g *generator) comparison(columns []madeColumn) string {
 		return "(" + c.name + ", " + other.name + ") " + pick(g, ">", "<=", "=") + " (" + g.value(c) + ", " + g.value(other) + ")"
 	case 5:
 		if c.kind == "TEXT" {
-			return c.name + pick(g, " LIKE 'a%'", " GLOB 'a*'", " LIKE 'A'", " LIKE '1%'", " GLOB 'k1*'")
+			return c.name + pick(g, " LIKE 'a%'", " GLOB 'a*'", " LIKE 'A'", " LIKE '1%'", " GLOB 'k1*'",
+				" LIKE 'a%' ESCAPE '!'", " COLLATE NOCASE LIKE 'a%'", " COLLATE BINARY GLOB 'a*'")
 		}
 	}
 	return c.name + pick(g, " = ", " = ", " = ", " IS ", " < ", " <= ", " > ", " >= ", " <> ", " IS NOT ") + g.operand(c) + g.maybe(10, pick(g, " COLLATE NOCASE", " COLLATE BINARY"))

@@ -17,6 +17,8 @@ type Rows struct {
 	// A query's rows come from a running statement.
 	engine *engine
 	result result
+	// isLent says that the session is paused while its caller has the rows.
+	isLent bool
 	// Those of RETURNING are all worked out beforehand, and wait here as cells.
 	cells, scratch []byte
 }
@@ -102,6 +104,10 @@ func (r *Rows) Next() bool {
 }
 
 func (r *Rows) step() (err error) {
+	if r.isLent {
+		r.engine.session.resume()
+		defer r.engine.session.pause()
+	}
 	defer r.engine.translateError(&err)
 	if r.result.Step() {
 		for i := range r.columns {

@@ -107,7 +107,7 @@ func (s *Session) Run(ctx context.Context, sql string, read func(*Rows) error, a
 	_, err := s.run(ctx, parseScript(sql), args, func(rows *Rows, _ bool) (*Rows, error) {
 		var err error
 		if len(rows.Columns()) > 0 {
-			err = read(rows)
+			err = s.lend(rows, read)
 		}
 		return nil, cmp.Or(err, rows.drain())
 	})
@@ -115,6 +115,17 @@ func (s *Session) Run(ctx context.Context, sql string, read func(*Rows) error, a
 		return Result{MadePrivate: seq.Distinct(s.madePrivate)}, err // for a trial, which Approve ends
 	}
 	return Result{s.totalChanges - before, s.lastID, s.fates, seq.Distinct(s.madePrivate)}, nil
+}
+
+// lend passes rows to the caller's function. Meanwhile the session is at work only while it finds the next row.
+func (s *Session) lend(rows *Rows, read func(*Rows) error) error {
+	rows.isLent = true
+	s.pause()
+	defer func() {
+		rows.isLent = false
+		s.resume()
+	}()
+	return read(rows)
 }
 
 // Query is Exec, but returns the rows of the last statement. Those of a query are worked out as they are read,
@@ -156,26 +167,35 @@ func (s *Session) run(ctx context.Context, sc script, args []any, use rowsUser) 
 		return nil, err
 	}
 	foreignKeysOff := s.foreignKeysOff
+	failed := true // also if the caller's function panics
+	defer func() {
+		s.settleForeignKeys(sc, foreignKeysOff, failed)
+		s.endCall(outer, failed)
+	}()
 	kept, err = s.runStatements(ctx, sc, newArguments(args), use)
 	if err == nil && len(s.txn.savepoints) == 0 {
 		err = s.txn.save(ctx, s.options.Approve)
 	}
-	s.settleForeignKeys(sc, foreignKeysOff, err)
-	if err != nil && outer != nil {
-		s.txn = outer
-	} else if err != nil || len(s.txn.savepoints) == 0 {
-		s.Rollback()
-	}
-	if err != nil && kept != nil {
+	failed = err != nil
+	if failed && kept != nil {
 		kept.end()
 		return nil, err
 	}
 	return kept, err
 }
 
+// endCall undoes a call that failed, and gives up the transaction unless it is to stay open. outer is the one before the call.
+func (s *Session) endCall(outer *transaction, failed bool) {
+	if failed && outer != nil {
+		s.txn = outer
+	} else if failed || len(s.txn.savepoints) == 0 {
+		s.Rollback()
+	}
+}
+
 // settleForeignKeys ends a call, before which the PRAGMA was off or not. One that failed has not changed it.
-func (s *Session) settleForeignKeys(sc script, wasOff bool, failure error) {
-	if failure != nil {
+func (s *Session) settleForeignKeys(sc script, wasOff, failed bool) {
+	if failed {
 		s.foreignKeysOff = wasOff
 	} else if !sc.locks && s.foreignKeysOff != wasOff {
 		s.keepsKeysOff = s.foreignKeysOff

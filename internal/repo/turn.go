@@ -29,7 +29,7 @@ type folder struct {
 	path string
 }
 
-func (r *Repo) folder() folder {
+func (r *Repo) findFolder() folder {
 	path, _ := filepath.Abs(r.Dir) // it fails only without a current folder
 	if target, err := filepath.EvalSymlinks(path); err == nil {
 		path = target

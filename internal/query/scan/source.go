@@ -2,6 +2,8 @@ package scan
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"iter"
 	"slices"
 
@@ -23,7 +25,7 @@ type Source struct {
 
 // A Row is a row of a Source.
 type Row struct {
-	// Key tells the row from all others. If it is nil, the values do.
+	// Key tells the row from all others. If it is nil, the values do, and the row's place among those that are equal.
 	Key []byte
 	// Values may be short of NULLs at the end.
 	Values []value.Value
@@ -102,10 +104,12 @@ type sourceCursor struct {
 	decoded []value.Value
 	scratch []byte
 	done    bool
+	keys    madeKeys
 }
 
 func (c *sourceCursor) Filter(number int, _ string, args ...sqlite3.Value) error {
 	c.plan = c.table.plans.list[number]
+	c.keys = madeKeys{}
 	c.predicates, c.kept = bindAll(c.predicates[:0], c.kept[:0], c.plan.terms, args)
 	var err error
 	if c.lists, err = bindLists(c.predicates, args); err == nil {
@@ -192,6 +196,7 @@ func (c *sourceCursor) Next() error {
 }
 
 func (c *sourceCursor) advance() error {
+	c.keys.current = nil
 	if c.matches.join == nil {
 		row, err, ok := c.pull()
 		c.row = row
@@ -209,17 +214,48 @@ func (c *sourceCursor) advance() error {
 func (c *sourceCursor) EOF() bool { return c.done }
 
 func (c *sourceCursor) Column(ctx sqlite3.Context, i int) error {
-	switch {
-	case slices.Contains(c.table.Arguments, i):
-		lite.Return(ctx, c.given[i])
-	case i < len(c.table.Columns):
-		lite.Return(ctx, c.row.column(i))
-	case len(c.row.Key) > 0:
-		ctx.ResultBlob(c.row.Key)
-	default:
-		ctx.ResultBlob(value.AppendCells([]byte{}, c.row.Values))
+	if i < len(c.table.Columns) {
+		lite.Return(ctx, c.cell(i))
+	} else {
+		ctx.ResultBlob(c.key())
 	}
 	return nil
+}
+
+func (c *sourceCursor) cell(i int) value.Value {
+	if slices.Contains(c.table.Arguments, i) {
+		return c.given[i]
+	}
+	return c.row.column(i)
+}
+
+// madeKeys are those that one scan has made for rows that have none.
+type madeKeys struct {
+	current []byte
+	// equals counts the rows so far that had some values.
+	equals map[[sha256.Size]byte]uint64
+}
+
+// key returns that by which SQLite knows the present row again in another scan, for an OR or a RIGHT JOIN.
+// No condition tells equal rows apart, so each scan finds all of them or none, and numbers them alike.
+func (c *sourceCursor) key() []byte {
+	if len(c.row.Key) > 0 {
+		return c.row.Key
+	}
+	if c.keys.current != nil {
+		return c.keys.current
+	}
+	var cells []byte
+	for i := range c.table.Columns {
+		cells = value.AppendCell(cells, c.cell(i))
+	}
+	digest := sha256.Sum256(cells)
+	if c.keys.equals == nil {
+		c.keys.equals = map[[sha256.Size]byte]uint64{}
+	}
+	c.keys.equals[digest]++
+	c.keys.current = binary.AppendUvarint(digest[:], c.keys.equals[digest])
+	return c.keys.current
 }
 
 func (c *sourceCursor) Close() error {

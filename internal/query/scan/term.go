@@ -106,6 +106,10 @@ func (o *offer) readOperand(info *sqlite3.IndexInfo, own lite.Collation) {
 		o.collation = lite.Collation(strings.ToUpper(info.Collation(o.at)))
 		o.certain = o.class == value.ClassText && o.literal && operand.Type() == sqlite3.TEXT && o.cutShort(operand.RawText()) == nil
 	}
+	// Such a bound may stand for a LIKE. If SQLite left both bounds to the scan, it would apply the LIKE after an outer join.
+	if o.collation == lite.NoCase && !o.equality() {
+		o.certain = false
+	}
 	// For a row value's IN, SQLite names the first field's collation. A type's own finds all that BINARY
 	// does, and SQLite checks the rows again.
 	if own.OfType() && o.collation == lite.Binary && o.op == opEq && !o.literal && !o.list {

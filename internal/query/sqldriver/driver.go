@@ -85,7 +85,17 @@ func (c conn) Close() error {
 	return nil
 }
 
-// IsValid keeps a connection out of the pool if a bare BEGIN has left it holding the writer's lock.
+var errLeftOpen = errors.New("the call begins a transaction and doesn't end it: add COMMIT, or use BeginTx")
+
+// refuseLeftOpen refuses a transaction that database/sql doesn't know of. The pool would hand its connection to anybody.
+func (c conn) refuseLeftOpen(text string) error {
+	if !c.session.InTransaction() && query.LeavesOpen(text) {
+		return errLeftOpen
+	}
+	return nil
+}
+
+// IsValid keeps a connection out of the pool while it has a transaction.
 func (c conn) IsValid() bool { return !c.session.InTransaction() }
 
 // ResetSession keeps one script's PRAGMA from whoever gets the connection next.
@@ -113,11 +123,17 @@ func (c conn) Rollback() error {
 }
 
 func (c conn) ExecContext(ctx context.Context, text string, args []driver.NamedValue) (driver.Result, error) {
+	if err := c.refuseLeftOpen(text); err != nil {
+		return nil, err
+	}
 	done, err := c.session.Exec(ctx, text, arguments(args)...)
 	return result{done}, err
 }
 
 func (c conn) QueryContext(ctx context.Context, text string, args []driver.NamedValue) (driver.Rows, error) {
+	if err := c.refuseLeftOpen(text); err != nil {
+		return nil, err
+	}
 	found, err := c.session.Query(ctx, text, arguments(args)...)
 	if err != nil {
 		return nil, err

@@ -188,6 +188,26 @@ func (w *Writer) Finish(earlier *Deferred) (*Deferred, error) {
 	return &Deferred{deferred, earlier}, nil
 }
 
+// Rewritten returns the list for after a step that made one version of the tables from another, without a Writer.
+// Where that changed rows they may have other keys, so the whole table is checked.
+func (d *Deferred) Rewritten(before, after table.Snapshot) *Deferred {
+	var whole []orphanRow
+	for part := d; part != nil; part = part.earlier {
+		for _, orphan := range part.orphans {
+			was := before.Catalog.PositionOf(orphan.table)
+			now := after.Catalog.PositionOf(orphan.table)
+			isListed := slices.ContainsFunc(whole, func(o orphanRow) bool { return o.link == orphan.link })
+			if !isListed && was >= 0 && now >= 0 && before.At(was).Rows.Root() != after.At(now).Rows.Root() {
+				whole = append(whole, orphanRow{table: orphan.table, link: orphan.link})
+			}
+		}
+	}
+	if whole == nil {
+		return d
+	}
+	return &Deferred{whole, d}
+}
+
 // Check fails if one of the rows still lacks its parent.
 func (d *Deferred) Check(ctx context.Context, editor *table.Editor) error {
 	w := New(ctx, editor, Rules{})
@@ -207,9 +227,6 @@ func (w *Writer) audit(d orphanRow, report table.Report) error {
 	at := slices.IndexFunc(catalog.Tables, func(l *table.Layout) bool { return l.ID == d.table })
 	if at < 0 {
 		return nil
-	}
-	if now := catalog.Tables[at]; now != d.link.Child && !table.NewConverter(d.link.Child, now).SameKeys() {
-		d.key = nil // the row has another key by now
 	}
 	for _, link := range catalog.Links() {
 		if link.Child == catalog.Tables[at] && (link == d.link || !slices.Contains(catalog.Links(), d.link)) { // or the schema has changed since
