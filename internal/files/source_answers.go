@@ -11,6 +11,7 @@ import (
 // the download is the newest.
 const (
 	answerBeginAgain = "begin-again"
+	answerNotSecret  = "not-secret"
 	emptiedPrefix    = "emptied:"
 )
 
@@ -28,7 +29,7 @@ func (j *sourceImport) choice(text string, answers ...string) Choice {
 
 func (j *sourceImport) refuseUnknownAnswers() error {
 	for _, answer := range splitSaves(j.SameAs) {
-		if answer != SameAsNone && answer != answerBeginAgain && !strings.HasPrefix(answer, emptiedPrefix) {
+		if !slices.Contains([]string{SameAsNone, answerBeginAgain, answerNotSecret}, answer) && !strings.HasPrefix(answer, emptiedPrefix) {
 			return fmt.Errorf("%q answers no question that a source asks", answer)
 		}
 	}

@@ -262,3 +262,22 @@ func TestARepeatThatWasEmptyWhenItsSourceBeganAgainComesIn(t *testing.T) {
 	load(" Ben,a,a/member[1]")
 	d.expect("SELECT name FROM people_member", "'Ben'")
 }
+
+func TestASourceKeepsItsSecrets(t *testing.T) {
+	d := newDB(t, "SELECT 1")
+	form := func(repeat string) string {
+		return d.zipped(map[string]string{"people.csv": "KEY a", "people-" + repeat + ".csv": "age,phone,PARENT_KEY,KEY 7,555,a,a/" + repeat + "[1]"})
+	}
+	d.load("", form("member"), ImportOptions{Source: "people", Ignore: []string{"member.phone"}})
+	d.commit()
+	d.colleague("DROP TABLE people_member; DROP TABLE people")
+	d.load("", form("member"), fromServer)
+	d.commit()
+	d.expect("SELECT * FROM people_member", "7,'a','a/member[1]'")
+
+	d.ask("", form("person"), fromServer, AskRepeat, "member.phone", "person.phone")
+	d.answer("", form("person"), ImportOptions{Source: "people", Ignore: []string{"person.phone"}}, AskRepeat, "Everybody")
+	d.commit()
+	d.load("", form("person"), fromServer)
+	d.expect("SELECT * FROM people_person", "7,'a','a/person[1]'")
+}
