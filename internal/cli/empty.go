@@ -12,7 +12,7 @@ import (
 // An empty text has a meaning of its own for these flags, and for the arguments of these commands.
 var (
 	flagsOfFreeText    = []string{"message", "null", "endpoint"}
-	commandsOfFreeText = []string{"blame", "config", "sql"}
+	commandsOfFreeText = []string{"blame", "config", "rule", "sql"}
 )
 
 // refuseEmpty keeps a script's unset variable from standing for everything, or for the usual thing.
