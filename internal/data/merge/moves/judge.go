@@ -76,7 +76,7 @@ func (m *merger) judge(ctx context.Context) error {
 	for again := true; again; {
 		again = false
 		for _, r := range rows {
-			again = r.joinParents() || again
+			again = r.joinLine() || again
 		}
 		for i := 0; i < len(m.tables) && !again; i++ {
 			again = m.tables[i].joinRivals()
@@ -127,7 +127,7 @@ func (r *row) trackNeeds(ctx context.Context) error {
 	for _, side := range bothSides {
 		for i := 0; i < len(r.table.links) && r.has(side) && (r.needy || r.isTangled()); i++ {
 			l := r.table.links[i]
-			if err := l.trackIfGone(ctx, rowops.Pick(r.sides[side].values, l.ChildColumns)); err != nil {
+			if err := l.trackGoneLine(ctx, rowops.Pick(r.sides[side].values, l.ChildColumns)); err != nil {
 				return err
 			}
 		}

@@ -34,6 +34,8 @@ type link struct {
 	hasReadOurs bool
 	// searched has the values whose children have been looked up.
 	searched map[string]bool
+	// references are those of the changed children, and targets the values of the changed parents, once a line is followed.
+	references, targets valuesByKey
 }
 
 // A passedValue is what a link refers to, and the keys of the parents that lost or gained it.
@@ -139,21 +141,21 @@ func (l *link) trackParents(ctx context.Context, values []value.Value, sides ...
 	return tracked, nil
 }
 
-// trackIfGone tracks the key of a reference's parent, if the merged table lacks that. Any other values that are gone
-// count as disturbed.
-func (l *link) trackIfGone(ctx context.Context, values []value.Value) error {
+// trackIfGone tracks and returns the key of a reference's parent, if the merged table lacks that. Any other values that
+// are gone count as disturbed.
+func (l *link) trackIfGone(ctx context.Context, values []value.Value) ([]byte, error) {
 	if !l.byKey || rowops.HasNull(values) {
-		return nil
+		return nil, nil
 	}
 	parents, err := l.parent.merger.Merged.Table(l.Target.Name)
 	key := rowops.ParentKey(l.Link, values)
 	if err != nil || key == nil {
-		return err
+		return nil, err
 	}
 	if cells, err := parents.Get(key); cells != nil || err != nil {
-		return err
+		return nil, err
 	}
-	return l.parent.track(ctx, key)
+	return key, l.parent.track(ctx, key)
 }
 
 // parentOf returns the tracked row that a side has for the values of a reference, or nil. One that the base doesn't know
