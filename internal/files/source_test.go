@@ -281,3 +281,24 @@ func TestASourceKeepsItsSecrets(t *testing.T) {
 	d.load("", form("person"), fromServer)
 	d.expect("SELECT * FROM people_person", "7,'a','a/person[1]'")
 }
+
+func TestASlipThatWasCorrectedStaysSoWhenItsRowIsEdited(t *testing.T) {
+	d := newDB(t, "SELECT 1")
+	d.download("KEY,name,age a,Ana,seven b,Ben,5", fromServer)
+	d.colleague("UPDATE people SET age = 7 WHERE KEY = 'a'; ALTER TABLE people ALTER COLUMN age TYPE INTEGER")
+	d.download("KEY,name,age a,Anna,seven b,Ben,5", fromServer)
+	d.download("KEY,name,age a,Anna,seven b,Ben,5 c,Cy,3", fromServer)
+	d.expect("SELECT name, age FROM people", "'Anna',7 'Ben',5 'Cy',3")
+	d.refuse("", d.write("word.csv", "KEY,name,age\na,Anna,eight\n"), fromServer, "eight")
+}
+
+func TestACodeNeverTakesTheRowOfANumber(t *testing.T) {
+	for first, later := range map[string]string{"412": "0412", "1.1": "1.10", "44": "+44"} {
+		d := newDB(t, "SELECT 1")
+		d.download("tag,bird "+first+",heron", ImportOptions{Source: "people", Key: []string{"tag"}})
+		d.refuse("", d.write("later.csv", "tag,bird\n"+first+",heron\n"+later+",rail\n"), fromServer, later, "ALTER TABLE")
+		d.colleague("ALTER TABLE people ALTER COLUMN tag TYPE TEXT")
+		d.load("", "later.csv", ImportOptions{Source: "people", ExactKeys: true})
+		d.expect("SELECT tag FROM people ORDER BY bird", "'"+first+"' '"+later+"'")
+	}
+}

@@ -1,0 +1,144 @@
+package files
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/files/grid"
+	"tabletrail/internal/files/origin"
+	"tabletrail/internal/storage/tree"
+)
+
+// A column's type may change between two downloads. A cell that the server has not touched is no edit, however the new
+// type reads it.
+
+// noteNarrower remembers the types under which the last download had the columns that have become TEXT.
+func (s *sheet) noteNarrower(last table.Schema) {
+	s.narrower = map[int]value.Type{}
+	for i, at := range table.Match(last.Columns, s.layout.Columns, func(c table.Column) (table.ID, string) { return c.ID, c.Name }) {
+		if at >= 0 && s.layout.Columns[i].Type.Kind == value.KindText && widerKinds[last.Columns[at].Type.Kind] != nil {
+			s.narrower[i] = last.Columns[at].Type
+		}
+	}
+}
+
+// widened returns a download's layout with the wider types, short of TEXT, that later ones had. The table's 3 became 3.0
+// before it became text, so the download's must too.
+func (p *sourcePast) widened(l *table.Layout, d *download) (*table.Layout, error) {
+	schema, isWider := l.Clone(), false
+	for _, later := range p.retyping {
+		for i, c := range schema.Columns {
+			at := slices.IndexFunc(later.Schema.Columns, func(other table.Column) bool { return other.ID == c.ID })
+			if at < 0 || later.number <= d.number {
+				continue
+			}
+			if t := later.Schema.Columns[at].Type; t.Kind != value.KindText && slices.Contains(widerKinds[c.Type.Kind], t.Kind) {
+				schema.Columns[i].Type = t
+				isWider = true
+			}
+		}
+	}
+	if !isWider {
+		return l, nil
+	}
+	return table.Compile(schema)
+}
+
+// isSameAnswer reports whether a download has the answer that the last one had. The REAL 2.0 became the text 2.0, though the
+// server has 2.
+func (s *sheet) isSameAnswer(column int, was, is value.Value) bool {
+	then, isWider := s.narrower[column]
+	if !isWider || was.Equal(is) || was.IsNull() || is.IsNull() {
+		return was.Equal(is)
+	}
+	v, err := s.readText(is.Bytes(), then)
+	if err == nil {
+		v, err = s.layout.Columns[column].Type.Coerce(v)
+	}
+	return err == nil && v.Equal(was)
+}
+
+// spareCorrections gives the base the server's spelling of such an answer, wherever the office has corrected or deleted it.
+// Elsewhere the table takes that spelling, as if the column had always been TEXT.
+func (d *draft) spareCorrections(ctx context.Context) (err error) {
+	if len(d.narrower) == 0 {
+		return nil
+	}
+	base := d.base.Edit()
+	for change, err := range tree.Diff(d.base, d.rows) {
+		before, after, current, decodeErr := decodeChange(d.layout, change, d.current)
+		if err := cmp.Or(err, decodeErr); err != nil {
+			return err
+		}
+		if before == nil || after == nil {
+			continue
+		}
+		for i := range d.narrower {
+			if d.isSameAnswer(i, before[i], after[i]) && (current == nil || !current[i].Equal(before[i])) {
+				before[i] = after[i]
+			}
+		}
+		if err := base.Put(change.Key, d.layout.Recode(change.Old, before)); err != nil {
+			return err
+		}
+	}
+	d.base, err = base.Flush(ctx)
+	return err
+}
+
+// keepMisfit is for a download's cell that doesn't fit its column. If the last download had the same text, the row gets that,
+// and so doesn't edit the cell. The office must have corrected it before it changed the type.
+func (r *rowReader) keepMisfit(cell *grid.Cell, column int) (isKept bool, err error) {
+	key := r.keyWhenExported()
+	if !r.isDownload || key == nil {
+		return false, nil
+	}
+	was, err := origin.Row(r.layout, r.exported, key)
+	if was == nil || was[column].IsNull() || !bytes.Equal(was[column].AppendText(nil), cell.AppendText(nil)) {
+		return false, err
+	}
+	r.row[column] = was[column]
+	return true, nil
+}
+
+// mendMisfits is for such a cell in a row that the server has edited elsewhere. Both downloads get the table's value there.
+func (d *draft) mendMisfits(ctx context.Context) error {
+	last := d.feed.rows.Edit()
+	base, rows := d.base.Edit(), d.rows.Edit()
+	for change, err := range tree.Diff(d.feed.rows, d.rows) {
+		if err == nil && (change.Old == nil || change.New == nil) {
+			continue
+		}
+		before, after, current, decodeErr := decodeChange(d.layout, change, d.current)
+		if err = cmp.Or(err, decodeErr); err == nil && d.mendMisfitsOf(before, after, current) {
+			old := d.layout.Recode(change.Old, before)
+			err = errors.Join(last.Put(change.Key, old), base.Put(change.Key, old), rows.Put(change.Key, d.layout.Recode(change.New, after)))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	var errs [3]error
+	d.feed.rows, errs[0] = last.Flush(ctx)
+	d.base, errs[1] = base.Flush(ctx)
+	d.rows, errs[2] = rows.Flush(ctx)
+	return errors.Join(errs[:]...)
+}
+
+func (d *draft) mendMisfitsOf(before, after, current []value.Value) (hadAny bool) {
+	if current == nil {
+		current = make([]value.Value, len(after))
+	}
+	for _, i := range d.given() {
+		if _, err := d.layout.Columns[i].Type.Coerce(after[i]); err != nil && before[i].Equal(after[i]) {
+			before[i], after[i] = current[i], current[i]
+			hadAny = true
+		}
+	}
+	return hadAny
+}
