@@ -81,7 +81,7 @@ func (e *exporter) revealRow(t grid.Table, row []value.Value) ([]value.Value, er
 			continue
 		}
 		v, isRead := e.repo.Env.Keys.Reveal(row[i])
-		if !isRead && e.repo.Env.Keys.HasKeyOf(row[i]) {
+		if !isRead && e.repo.Env.Keys.IsDamaged(row[i]) {
 			e.damaged.Store(t.Name+"."+t.Names[i], true)
 			row[i] = value.Value{}
 			continue
@@ -90,7 +90,10 @@ func (e *exporter) revealRow(t grid.Table, row []value.Value) ([]value.Value, er
 			v = value.TextBytes(v.AppendText(nil))
 		}
 		var err error
-		if row[i], err = declared.Typed().Coerce(v); !isRead || err != nil {
+		if row[i], err = declared.Typed().Coerce(v); err != nil {
+			return nil, fmt.Errorf("%s.%s has a cell that was copied from a column of another type, and must be corrected first: %w", t.Name, t.Names[i], err)
+		}
+		if !isRead {
 			return nil, setting.Errorf("%v: this laptop can't read all of %s, which is for the group %s", setting.Reveal, fmt.Sprint(t.Name, ".", t.Names[i]), declared.Group())
 		}
 	}

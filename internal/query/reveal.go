@@ -13,18 +13,13 @@ import (
 	"tabletrail/internal/query/lite"
 )
 
-// addReveal adds the function that gives the value of a sealed cell, or NULL if this laptop can't read it. In a statement
-// that writes, that is an error. Any other value stays as it is.
+// addReveal adds the function that gives the value of a sealed cell. Any other value stays as it is.
 // It is DIRECTONLY, since a view is somebody else's SQL, and exports and linked files run it unasked.
 func (e *engine) addReveal() error {
 	err := e.conn.CreateFunction("reveal", 1, sqlite3.DIRECTONLY|sqlite3.DETERMINISTIC, func(ctx sqlite3.Context, args ...sqlite3.Value) {
-		v := lite.Read(args[0])
-		isRead := true
-		if value.LooksSealed(v) {
-			v, isRead = e.session.repo.Env.Keys.Reveal(v)
-		}
-		if !isRead && e.writes {
-			ctx.ResultError(errors.New("reveal: this laptop can't read one of the cells, so the statement would go by NULL in its place"))
+		v, err := e.reveal(lite.Read(args[0]))
+		if err != nil {
+			ctx.ResultError(err)
 			return
 		}
 		lite.Return(ctx, v)
@@ -32,6 +27,23 @@ func (e *engine) addReveal() error {
 	return errors.Join(err, e.conn.CreateFunction(showFunction, 3, sqlite3.DIRECTONLY, func(ctx sqlite3.Context, args ...sqlite3.Value) {
 		lite.Return(ctx, e.session.repo.Env.ShownIn(e.catalog.Table(args[0].Text()), args[1].Text(), lite.Read(args[2])))
 	}))
+}
+
+// reveal fails at a cell that this laptop can't read. A query gets NULL instead if the laptop reads nothing of that group,
+// or if the cell is damaged, and so has no value for anybody.
+func (e *engine) reveal(cell value.Value) (value.Value, error) {
+	if !value.LooksSealed(cell) {
+		return cell, nil
+	}
+	keys := e.session.repo.Env.Keys
+	v, isRead := keys.Reveal(cell)
+	if isRead {
+		return v, nil
+	}
+	if sealed, _ := value.SealedOf(cell); e.writes || keys.Reads(sealed.Group) && !keys.IsDamaged(cell) {
+		return v, errors.New("reveal: this laptop can't read one of the cells, so the statement would go by NULL in its place")
+	}
+	return v, nil
 }
 
 // showFunction is table.Env's ShownIn.

@@ -20,7 +20,7 @@ const (
 	benName = "Ben Okoro <ben@example.org>"
 	devName = "Dev Rao <dev@example.org>"
 	// phones reads all private values, with a dash for each that can't be read.
-	phones = "SELECT group_concat(ifnull(reveal(phone), '-'), ' ') FROM nests"
+	phones = "SELECT group_concat(iif(shown NOT LIKE 'sealed:%', shown, '-'), ' ') FROM (SELECT trail_shown('nests', 'phone', phone) AS shown FROM nests)"
 )
 
 // An office is a survey whose curator reads the private columns of nests. Ana is a member who doesn't.

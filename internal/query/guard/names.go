@@ -32,6 +32,18 @@ type origin struct {
 	isQuoted bool
 	// isComputed says that a function or an operator gives it, with no collation.
 	isComputed bool
+	// plain is the kind of the values that a private column hides, if it has one.
+	plain value.Kind
+	// mayBeSealed says that it has the cells of any column, as trail_conflicts does.
+	mayBeSealed bool
+}
+
+func originOf(c table.Column) origin {
+	o := origin{name: c.Name, kind: c.Type.Kind, collation: lite.CollationOf(c)}
+	if o.isSealed() {
+		o.plain = c.Type.Plain().Kind
+	}
+	return o
 }
 
 func (o origin) isText() bool { return o.direct && value.Type{Kind: o.kind}.Class() == value.ClassText }
@@ -53,7 +65,7 @@ type resolver struct {
 
 func (r *resolver) origin(e *syntax.Expr, scope *syntax.Scope) (o origin) {
 	if c, ok := lite.CalledColumn(e); ok {
-		return origin{name: c.Name, kind: c.Type.Kind, collation: lite.CollationOf(c)}
+		return originOf(c)
 	}
 	switch e.Kind {
 	case syntax.Column:
@@ -63,7 +75,7 @@ func (r *resolver) origin(e *syntax.Expr, scope *syntax.Scope) (o origin) {
 			o = results[0]
 		}
 	case syntax.Operation:
-		return origin{isComputed: (e.Op == "||" || e.Op == "->>") && !hasCollate(e)}
+		return origin{isComputed: (e.Op == "||" || e.Op == "->>") && !hasCollate(e), mayBeSealed: r.extractsSealed(e, scope)}
 	case syntax.Cast: // which keeps its operand's collation
 		operand := r.origin(e.Args[0], scope)
 		return origin{isComputed: operand.isPlainText() || operand.collation.OfType()}
@@ -80,11 +92,17 @@ func (r *resolver) origin(e *syntax.Expr, scope *syntax.Scope) (o origin) {
 
 // returned is origin for a function or a CASE.
 func (r *resolver) returned(e *syntax.Expr, scope *syntax.Scope) (o origin) {
-	for _, passed := range r.origins(passedThrough(e), scope) {
+	if plain := r.revealedKind(e, scope); plain != 0 {
+		return originOf(table.Column{Name: "the revealed value", Type: value.Type{Kind: plain}})
+	}
+	all := r.origins(passedThrough(e), scope)
+	for _, passed := range all {
 		if o.kind == 0 || passed.isSealed() {
 			o = passed
 		}
 	}
+	o = o.withPrivacyOf(all)
+	o.mayBeSealed = o.mayBeSealed || r.extractsSealed(e, scope)
 	o.isComputed = o.collation == "" && !hasCollate(e)
 	return o
 }
@@ -156,7 +174,9 @@ func (r *resolver) column(e *syntax.Expr, scope *syntax.Scope) origin {
 func sharesColumns(s *syntax.Source) bool { return s.Join.Natural || s.Using != nil || s.Nested != nil }
 
 // common returns the origin of values that may come from any of several.
-func common(origins []origin) origin {
+func common(origins []origin) origin { return commonType(origins).withPrivacyOf(origins) }
+
+func commonType(origins []origin) origin {
 	first := origins[0]
 	if len(origins) > 1 && slices.ContainsFunc(origins, origin.isSealed) {
 		return origin{name: first.name, kind: value.KindPrivate}
@@ -237,13 +257,16 @@ func (r *resolver) stored(name string) (columns []origin) {
 		return r.renamed(view.Query, nil, view.Columns)
 	}
 	for _, c := range r.schema.Columns(name) {
-		columns = append(columns, origin{name: c.Name, kind: c.Type.Kind, collation: lite.CollationOf(c), direct: c.Type.Kind != 0})
+		o := originOf(c)
+		o.direct = o.kind != 0
+		o.mayBeSealed = o.kind == 0 && holdsAnyCell(c.Name)
+		columns = append(columns, o)
 	}
 	if columns != nil {
 		return columns
 	}
 	for column := range strings.FieldsSeq(builtInColumns[table.Fold(name)]) {
-		columns = append(columns, origin{name: column})
+		columns = append(columns, origin{name: column, mayBeSealed: holdsAnyCell(column)})
 	}
 	return columns
 }

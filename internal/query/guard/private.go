@@ -17,8 +17,11 @@ import (
 // A private cell is random text to SQLite, so lat + 1 would be 1 and phone = '0123' never true. It may be shown, copied,
 // counted, and compared by IS with NULL. All else needs reveal.
 
-// sealedOperands refuses an expression that would take a sealed cell for its value.
+// sealedOperands refuses an expression that would take a sealed cell for its value. It also gives reveal its type.
 func (p *guarding) sealedOperands(e *syntax.Expr, scope *syntax.Scope) {
+	if plain := p.revealedKind(e, scope); plain != 0 {
+		lite.GuardRevealed(&p.rewrite, e, plain)
+	}
 	operands := e.Children()
 	if p.needsNoValue(e, scope) {
 		operands = operands[len(e.Args):] // a call's window and filter still do
@@ -27,13 +30,13 @@ func (p *guarding) sealedOperands(e *syntax.Expr, scope *syntax.Scope) {
 	if e.Kind == syntax.Case || e.Kind == syntax.Function && !slices.Contains([]string{"min", "max", "nullif"}, name) {
 		operands = slices.DeleteFunc(slices.Clone(operands), func(arg *syntax.Expr) bool { return slices.Contains(passedThrough(e), arg) })
 	}
-	p.refuseSealed(p.origins(operands, scope))
+	p.needValues(operands, scope)
 	if e.Kind == syntax.In && e.Query != nil {
-		p.refuseSealed(p.results(e.Query, scope))
+		p.needResults(e.Query, scope)
 	}
 	for _, operand := range operands {
 		if operand.Kind == syntax.Subquery { // which may give a row
-			p.refuseSealed(p.results(operand.Query, scope))
+			p.needResults(operand.Query, scope)
 		}
 	}
 }
@@ -48,7 +51,9 @@ func (p *guarding) needsNoValue(e *syntax.Expr, scope *syntax.Scope) bool {
 		return name == "reveal" || name == "typeof" || name == "count" && !e.Call.Distinct || strings.HasPrefix(name, "trail_")
 	}
 	if e.Op == "IS" || e.Op == "IS NOT" {
-		return slices.ContainsFunc(p.origins(e.Args, scope), func(o origin) bool { return o.isNull })
+		sides := p.origins(e.Args, scope)
+		isUnwritten := func(o origin) bool { return o.name == "base" && sides[0].mayBeSealed && sides[1].mayBeSealed } // base IS ours
+		return slices.ContainsFunc(sides, func(o origin) bool { return o.isNull || isUnwritten(o) })
 	}
 	return e.Op == "ISNULL" || e.Op == "NOTNULL"
 }
@@ -56,16 +61,19 @@ func (p *guarding) needsNoValue(e *syntax.Expr, scope *syntax.Scope) bool {
 // sealedClauses refuses to filter, group, sort or tell rows apart by a sealed cell.
 func (p *guarding) sealedClauses(q *syntax.Query, c *syntax.Core, scope *syntax.Scope) {
 	inner := &syntax.Scope{Outer: scope, Core: c}
-	p.refuseSealed(p.origins(slices.Concat(c.Where.Terms(), c.Having.Terms(), c.Windows), inner))
+	p.needValues(slices.Concat(c.Where.Terms(), c.Having.Terms(), c.Windows), inner)
 	p.sealedJoins(c.Sources, inner)
 	if c.Distinct || q.Compares {
 		p.refuseSealed(p.knownResults(inner))
+		p.needValues(yielded(c), inner)
 	}
 	for _, term := range c.GroupBy {
 		p.refuseSealed(p.termOrigins(term, inner))
+		p.guardTerm(term, inner, true)
 	}
 	for _, term := range q.OrderBy {
 		p.refuseSealed(p.orderOrigins(q, term, inner))
+		p.guardTerm(term, inner, len(q.Cores) == 1)
 	}
 }
 
@@ -73,7 +81,7 @@ func (p *guarding) sealedClauses(q *syntax.Query, c *syntax.Core, scope *syntax.
 func (p *guarding) sealedJoins(sources []*syntax.Source, inner *syntax.Scope) {
 	for at, s := range sources {
 		p.sealedJoins(s.Nested, inner)
-		p.refuseSealed(p.origins(s.On.Terms(), inner))
+		p.needValues(s.On.Terms(), inner)
 		if !s.Join.Natural && s.Using == nil {
 			continue
 		}

@@ -3,7 +3,6 @@ package lite
 import (
 	"bytes"
 	"fmt"
-	"strconv"
 
 	"tabletrail/internal/data/sqltext"
 	"tabletrail/internal/data/table"
@@ -64,10 +63,10 @@ const columnMark = "'trail_column'"
 // ColumnCall returns a call of a function that gives a row's value in column i. Its other arguments are only there for
 // CalledColumn.
 func ColumnCall(function string, i int, c table.Column) string {
-	return fmt.Sprintf("%s(%d, %s, %d, %s)", function, i, columnMark, c.Type.Kind, value.Text(c.Name))
+	return fmt.Sprintf("%s(%d, %s, %s, %s)", function, i, columnMark, value.Text(c.Type.String()).AppendLiteral(nil), value.Text(c.Name))
 }
 
-// CalledColumn returns the name and the kind of the column that a ColumnCall reads, even from within Typed.
+// CalledColumn returns the name and the type of the column that a ColumnCall reads, even from within Typed.
 func CalledColumn(e *syntax.Expr) (c table.Column, ok bool) {
 	if e = e.Uncollated(); e.Kind == syntax.Cast {
 		e = e.Args[0]
@@ -75,8 +74,8 @@ func CalledColumn(e *syntax.Expr) (c table.Column, ok bool) {
 	if e.Kind != syntax.Function || len(e.Args) != 4 || e.Args[1].Token.Text != columnMark {
 		return c, false
 	}
-	kind, err := strconv.ParseUint(e.Args[2].Token.Text, 10, 8)
-	return table.Column{Name: string(literal(e.Args[3])), Type: value.Type{Kind: value.Kind(kind)}}, err == nil
+	t, err := value.ParseType(string(literal(e.Args[2])))
+	return table.Column{Name: string(literal(e.Args[3])), Type: t}, err == nil
 }
 
 // OfType reports whether c belongs to a type, whose columns hold only texts in normal form.

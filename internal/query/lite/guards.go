@@ -35,6 +35,8 @@ func createGuards(conn *sqlite3.Conn) error {
 		create(zoneGuard, meansZone, errTimeZone),
 		create(clockGuard, meansNow, errClock),
 		create(truthGuard, meansTruth, errQuotedTruth),
+		create(SealedGuard, isSealed, errSealed),
+		conn.CreateFunction(classGuard, 2, sqlite3.DETERMINISTIC|sqlite3.INNOCUOUS, giveClass),
 	)
 }
 

@@ -42,7 +42,7 @@ export const isText = (type) => /^(TEXT|VARCHAR)/.test(type);
  * Reports whether a cell is a private one that this laptop can't read.
  * @param {Cell | undefined} cell
  */
-export const isSealed = (cell) => /^sealed:\w+:[\da-f]{16}:/.test(cell ?? "");
+export const isSealed = (cell) => /^sealed:\w+:[\da-f]{16}\w*:/.test(cell ?? "");
 
 /**
  * Spells out the characters that can't be seen, or that would reorder their neighbours. Line ends and tabs stay.
