@@ -147,7 +147,7 @@ func TestAClashOfPhotosIsToldInOneShortLine(t *testing.T) {
 	long.Only(t)
 	fleet := newFleet(t, "CREATE TABLE p (id INTEGER PRIMARY KEY, photo BLOB); INSERT INTO p VALUES (1, zeroblob(9000000)), (2, NULL)", "ana", "ben")
 	fleet["ana"].sync("UPDATE p SET photo = zeroblob(iif(id = 1, 9000001, 1000))", "landed")
-	fleet["ben"].sync("DELETE FROM p WHERE id = 1; UPDATE p SET photo = zeroblob(1000) || x'01'", "in-review")
+	fleet["ben"].sync("DELETE FROM p WHERE id = 1; UPDATE p SET photo = CAST(zeroblob(1000) || x'01' AS BLOB)", "in-review")
 	fleet["curator"].review(2).decide("ours", "[] []").finish()
 	wantTold(t, fleet, map[string]string{
 		"ben": "p [1]: curator brought back the row\np [2] photo: curator chose '(a blob of 1000 bytes)'; yours was '(a blob of 1001 bytes)'",

@@ -16,6 +16,9 @@ type BlobKeeper func(ctx context.Context, blob []byte) (value.Value, error)
 // Fit is Type.Coerce for a value that a person writes: a blob also fits a FILE, since this laptop then sends its bytes.
 // A merge uses Coerce alone, as nobody would send them. For a PRIVATE column, Fit seals the value.
 func (env *Env) Fit(ctx context.Context, t value.Type, v value.Value) (value.Value, error) {
+	if err := t.Plain().KeepsDigits(v); err != nil {
+		return value.Value{}, err
+	}
 	if t.Kind == value.KindPrivate {
 		return env.seal(t, v)
 	}
