@@ -12,11 +12,16 @@ import (
 const (
 	answerBeginAgain = "begin-again"
 	answerNotSecret  = "not-secret"
+	answerSameSheets = "same-sheets"
 	emptiedPrefix    = "emptied:"
+	retiredPrefix    = "retired:"
 )
 
 // answerEmptied says that one member's cells were emptied on the server. It has no comma, and needs no quotes in a shell.
 func answerEmptied(member string) string { return emptiedPrefix + url.QueryEscape(member) }
+
+// answerRetired says that a repeat is no longer downloaded.
+func answerRetired(repeat string) string { return retiredPrefix + url.QueryEscape(repeat) }
 
 func (j *sourceImport) hasAnswer(answer string) bool {
 	return slices.Contains(splitSaves(j.SameAs), answer)
@@ -29,7 +34,8 @@ func (j *sourceImport) choice(text string, answers ...string) Choice {
 
 func (j *sourceImport) refuseUnknownAnswers() error {
 	for _, answer := range splitSaves(j.SameAs) {
-		if !slices.Contains([]string{SameAsNone, answerBeginAgain, answerNotSecret}, answer) && !strings.HasPrefix(answer, emptiedPrefix) {
+		isAboutOne := strings.HasPrefix(answer, emptiedPrefix) || strings.HasPrefix(answer, retiredPrefix)
+		if !slices.Contains([]string{SameAsNone, answerBeginAgain, answerNotSecret, answerSameSheets}, answer) && !isAboutOne {
 			return fmt.Errorf("%q answers no question that a source asks", answer)
 		}
 	}

@@ -5,6 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
+	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -20,6 +23,7 @@ const (
 	koboIndex       = "_index"
 	koboParentIndex = "_parent_index"
 	koboParentSheet = "_parent_table_name"
+	koboSubmission  = "_submission__id"
 )
 
 // rowNumbers returns those of some headings that Kobo works out again for each download, or copies from a submission.
@@ -32,59 +36,152 @@ func (f *feed) rowNumbers(headings []string) []string {
 	})
 }
 
-// openKobo returns the sheets of Kobo's workbook, or nil for any other.
-func openKobo(ctx context.Context, in grid.Input) (parts []*part, err error) {
-	sheets, err := xlsx.Sheets(in)
-	if err != nil || len(sheets) < 2 {
-		return nil, err
+// koboSheetName returns what Kobo calls the sheet of a repeat.
+func koboSheetName(repeat string) string {
+	const longest, dots = 31, "..."
+	if letters := []rune(repeat); len(letters) > longest {
+		return string(letters[:longest-len(dots)]) + dots
 	}
-	// keys has the key of each row by its sheet and its number.
-	keys := map[string]map[string]string{}
-	for n, sheet := range sheets {
-		in.Sheet = sheet
-		p := &part{format: XLSX}
-		p.file, err = xlsx.Open(in)
-		switch {
-		case n == 0 && (err != nil || !slices.Contains(p.file.Names, koboID) || !slices.Contains(p.file.Names, koboIndex)):
-			return nil, nil
-		case n == 0:
-			keys[sheet] = map[string]string{}
-			err = eachText(ctx, p.file, []string{koboIndex, koboID}, func(_ int64, texts []string) { keys[sheet][texts[0]] = texts[1] })
-		case err == nil && !slices.Contains(p.file.Names, koboParentIndex):
-			err = errors.New("it is no repeat of the form, since it has no " + koboParentIndex)
-		case err == nil:
-			p.name = sheet
-			keys[sheet], err = p.addKeys(ctx, keys, sheets[0])
-		}
-		if err != nil {
-			return nil, fmt.Errorf("the sheet %s: %w", sheet, err)
-		}
-		parts = append(parts, p)
-	}
-	return parts, nil
+	return repeat
 }
 
-// addKeys gives a repeat two more columns, with keys such as ODK's. It returns the rows' own by their numbers.
-func (p *part) addKeys(ctx context.Context, parents map[string]map[string]string, form string) (map[string]string, error) {
-	own := map[string]string{}
+// numberedSheet matches the name that Kobo gives the second of two sheets whose names it has cut to the same. Which one that
+// is depends on their rows.
+var numberedSheet = regexp.MustCompile(`\.\.\. \(\d+\)$`)
+
+// sharesName reports whether a sheet is one of those, among some sheets.
+func sharesName(sheet string, all iter.Seq[string]) bool {
+	for other := range all {
+		if numberedSheet.MatchString(other) && strings.Contains(sheet, "...") && strings.HasPrefix(sheet, numberedSheet.ReplaceAllString(other, "")) {
+			return true
+		}
+	}
+	return false
+}
+
+// askSwappedSheets returns a Question if such a sheet does more than add rows, since it may be the other repeat's.
+func (im *importer) askSwappedSheets(_ context.Context, d *draft) error {
+	f := im.feed
+	if f == nil || d.Changed+d.Deleted == 0 || f.source.hasAnswer(answerSameSheets) || !f.sharesName && !sharesName(f.name, maps.Keys(f.source.pasts)) {
+		return nil
+	}
+	return &Question{
+		Kind: AskRepeat,
+		Why: "Kobo has cut the names of two repeats to one, and this sheet lacks rows that it had, so the two may have changed places: " +
+			"if so, give those repeats shorter names in the form",
+		Choices: []Choice{f.source.choice("Each sheet is the same repeat as before", answerSameSheets)},
+	}
+}
+
+// openKobo returns the parts of Kobo's workbook, or nil for any other, and for a form that has never had a repeat.
+func (j *sourceImport) openKobo(ctx context.Context, in grid.Input) ([]*part, error) {
+	sheets, err := xlsx.Sheets(in)
+	if err != nil || len(sheets) == 0 || len(sheets) < 2 && len(j.pasts) < 2 {
+		return nil, err
+	}
+	form, _ := openKoboSheet(in, sheets[0]) // an error comes up again when it is opened as any other workbook
+	if form == nil || !slices.Contains(form.Names, koboID) || !slices.Contains(form.Names, koboIndex) {
+		return nil, nil
+	}
+	// keys has the key of each row by its repeat and its number.
+	keys := map[string]map[string]string{"": {}}
+	if err := eachText(ctx, form, []string{koboIndex, koboID}, func(_ int64, texts []string) { keys[""][texts[0]] = texts[1] }); err != nil {
+		return nil, fmt.Errorf("the sheet %s: %w", sheets[0], err)
+	}
+	parts := []*part{{file: form, format: XLSX}}
+	for _, sheet := range sheets[1:] {
+		keys[sheet] = map[string]string{}
+		parts = append(parts, &part{name: sheet, format: XLSX})
+	}
+	for _, p := range parts[1:] {
+		if err := p.openRepeat(ctx, in, keys); err != nil {
+			return nil, fmt.Errorf("the sheet %s: %w", p.name, err)
+		}
+	}
+	return append(parts, j.missingRepeats(sheets[1:])...), nil
+}
+
+// openKoboSheet leaves out the row of HXL hashtags that Kobo may write under the headings.
+func openKoboSheet(in grid.Input, sheet string) (*grid.File, error) {
+	in.Sheet = sheet
+	file, err := xlsx.Open(in)
+	if err != nil {
+		return nil, err
+	}
+	isAnswer := func(cell grid.Cell) bool { return !cell.Blank() && !hashtag.Match(cell.Bytes()) }
+	file.Scan = onlyRows(file, func(cells []grid.Cell) bool { return slices.ContainsFunc(cells, isAnswer) }).Scan
+	return file, nil
+}
+
+func (p *part) openRepeat(ctx context.Context, in grid.Input, keys map[string]map[string]string) (err error) {
+	if p.file, err = openKoboSheet(in, p.name); err != nil {
+		return err
+	}
+	if !slices.Contains(p.file.Names, koboParentIndex) {
+		return errors.New("it is no repeat of the form, since it has no " + koboParentIndex)
+	}
+	p.sharesName = sharesName(p.name, maps.Keys(keys))
+	return p.addKeys(ctx, keys)
+}
+
+// missingRepeats returns an empty part for each repeat that only earlier downloads had a sheet for.
+func (j *sourceImport) missingRepeats(sheets []string) (parts []*part) {
+	for _, name := range slices.Sorted(maps.Keys(j.pasts)) {
+		switch {
+		case name == "" || slices.Contains(sheets, name):
+		case j.hasAnswer(answerRetired(name)) || slices.Contains(j.pasts[""].last.Retired, name):
+			j.retired = append(j.retired, name)
+		default:
+			file := &grid.File{Names: []string{parentHeading, keyHeading}, Scan: func(context.Context, func() grid.Visitor) error { return nil }}
+			parts = append(parts, &part{name: name, file: file, format: XLSX, isMissing: true})
+		}
+	}
+	return parts
+}
+
+// askMissingRepeat returns a Question if such a repeat would lose several rows, since it may have left the form or the export.
+func (im *importer) askMissingRepeat(_ context.Context, d *draft) error {
+	f := im.feed
+	if f == nil || !f.isMissing || d.Deleted < 2 || f.source.hasAnswer(answerEmptied(f.name)) {
+		return nil
+	}
+	return &Question{
+		Kind: AskRepeat,
+		Why:  fmt.Sprintf("the workbook has no sheet %s any more, which had %d rows", f.name, d.Deleted),
+		Choices: []Choice{
+			f.source.choice("The repeat has left the form or the export, and its rows stay", answerRetired(f.name)),
+			f.source.choice("Those rows were deleted", answerEmptied(f.name)),
+		},
+	}
+}
+
+// addKeys gives a repeat two more columns, with keys such as ODK's. It adds its rows' own to keys.
+func (p *part) addKeys(ctx context.Context, keys map[string]map[string]string) error {
 	added := map[int64][]grid.Cell{}
 	siblings := map[string]int{}
 	var orphan int64
-	err := eachText(ctx, p.file, []string{koboIndex, koboParentSheet, koboParentIndex}, func(line int64, texts []string) { // a workbook is read in order
-		sheet := form // whose name is cut short
-		if parents[texts[1]] != nil {
-			sheet = texts[1]
+	var parentSheet string
+	headings := []string{koboIndex, koboParentSheet, koboParentIndex, koboSubmission}
+	err := eachText(ctx, p.file, headings, func(line int64, texts []string) { // a workbook is read in order
+		parentSheet = koboSheetName(texts[1])
+		parents, isNested := keys[parentSheet]
+		if !isNested {
+			parents = keys[""]
 		}
-		parent, found := parents[sheet][texts[2]]
-		if !found {
+		parent, found := parents[texts[2]]
+		if submission, _, _ := strings.Cut(parent, "/"); !found || texts[3] != "" && texts[3] != submission {
 			orphan = cmp.Or(orphan, line)
 		}
 		siblings[parent]++
-		own[texts[0]] = fmt.Sprintf("%s/%s[%d]", parent, p.name, siblings[parent])
-		added[line] = []grid.Cell{{Value: value.Text(parent)}, {Value: value.Text(own[texts[0]])}}
+		key := fmt.Sprintf("%s/%s[%d]", parent, p.name, siblings[parent])
+		keys[p.name][texts[0]] = key
+		added[line] = []grid.Cell{{Value: value.Text(parent)}, {Value: value.Text(key)}}
 	})
+	if sharesName(parentSheet, maps.Keys(keys)) {
+		return errors.New("its parent is one of two repeats whose names were cut to one: give those shorter names in the form")
+	}
 	if orphan > 0 {
-		return nil, fmt.Errorf("row %d has a %s that no row has", orphan, koboParentIndex)
+		return fmt.Errorf("row %d has a %s that no row of its submission has", orphan, koboParentIndex)
 	}
 	sheet := p.file
 	p.file = &grid.File{Names: slices.Concat(sheet.Names, []string{parentHeading, keyHeading}), Unit: sheet.Unit, Notes: sheet.Notes}
@@ -94,5 +191,5 @@ func (p *part) addKeys(ctx context.Context, parents map[string]map[string]string
 			return func(line int64, cells []grid.Cell) error { return visit(line, slices.Concat(cells, added[line])) }
 		})
 	}
-	return own, err
+	return err
 }

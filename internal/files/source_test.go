@@ -302,3 +302,25 @@ func TestACodeNeverTakesTheRowOfANumber(t *testing.T) {
 		d.expect("SELECT tag FROM people ORDER BY bird", "'"+first+"' '"+later+"'")
 	}
 }
+
+func TestARepeatThatKobosWorkbookLacks(t *testing.T) {
+	const form = "Survey village,_id,_index Oak,70,1 Elm,71,2"
+	for choice, want := range map[string]string{"rows stay": "2", "were deleted": "0"} {
+		d := newDB(t, "SELECT 1")
+		d.load("", d.workbook(form, "member name,_index,_parent_table_name,_parent_index Ana,1,Survey,1 Ben,2,Survey,2"), fromServer)
+		d.commit()
+		d.answer("", d.workbook(form), fromServer, AskRepeat, choice)
+		d.commit()
+		d.load("", d.workbook(form+" Ash,72,3"), fromServer)
+		d.expect("SELECT count(*) FROM people_member", want)
+	}
+}
+
+func TestASubmissionThatIsNotDecryptedStays(t *testing.T) {
+	d := newDB(t, "SELECT 1")
+	d.download("Status,KEY,Status wed,a, single,b,", fromServer)
+	later := d.write("later.csv", "Status,KEY,Status\n,a,not decrypted\nwed,b,\n,c,missing encrypted form data\n")
+	d.refuse("", later, ImportOptions{Source: "people", Mode: Replace}, "passphrase")
+	d.load("", later, fromServer)
+	d.expect("SELECT KEY, Status_answer, Status FROM people", "'a','wed',NULL 'b','wed',NULL")
+}

@@ -1,0 +1,75 @@
+package files
+
+import (
+	"context"
+	"slices"
+
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/files/grid"
+	"tabletrail/internal/files/setting"
+)
+
+// centralHeadings are those that ODK Central writes after a form's KEY.
+var centralHeadings = []string{"SubmitterID", "SubmitterName", "AttachmentsPresent", "AttachmentsExpected", "Status", "ReviewState", "DeviceID", "Edits", "FormVersion"}
+
+// withheldStatuses are those of a submission whose answers Central can't give. Its row is there, but empty.
+var withheldStatuses = []string{"not decrypted", "missing encrypted form data"}
+
+// centralPlace returns the place of one of Central's own headings, or -1. A question of the same name comes before KEY.
+func centralPlace(headings []string, heading string) int {
+	key := slices.Index(headings, keyHeading)
+	if at := slices.Index(headings[key+1:], heading); key >= 0 && at >= 0 {
+		return key + 1 + at
+	}
+	return -1
+}
+
+// passOverWithheld takes such submissions out of a download, so that their rows and their repeats stay as they are.
+func (im *importer) passOverWithheld(ctx context.Context) error {
+	s, f := im.sheet, im.feed
+	status, key := centralPlace(f.headings, "Status"), slices.Index(f.headings, keyHeading)
+	if f.name != "" || status < 0 {
+		return nil
+	}
+	isWithheld := func(cells []grid.Cell) bool { return slices.Contains(withheldStatuses, string(cells[status].Bytes())) }
+	count := 0
+	err := eachText(ctx, onlyRows(s.File, isWithheld), s.Names[key:key+1], func(_ int64, texts []string) {
+		delete(f.submissions, texts[0])
+		count++
+	})
+	switch {
+	case err != nil || count == 0:
+		return err
+	case im.deletes():
+		return setting.Errorf("the server has not decrypted some submissions (%d), which %v would delete: download them with the passphrase, or use %v",
+			count, setting.Replace, setting.Update)
+	}
+	s.Scan = onlyRows(s.File, func(cells []grid.Cell) bool { return !isWithheld(cells) }).Scan
+	s.Notes = append(s.Notes, setting.Messagef("passed over the submissions that the server has not decrypted (%d): a download with the form's passphrase has their answers", count))
+	return nil
+}
+
+// renameNamesakes gives another name to a question, such as deviceid, that is called as one of Central's own columns is.
+func (im *importer) renameNamesakes() {
+	s, f := im.sheet, im.feed
+	for _, heading := range centralHeadings {
+		own := centralPlace(s.Names, heading)
+		at := slices.IndexFunc(s.Names, func(name string) bool { return table.Fold(name) == table.Fold(heading) })
+		if own < 0 || at == own || s.places[at] < 0 {
+			continue
+		}
+		question, name := s.Names[at], s.Names[at]+"_answer"
+		wasRenamed := f.past != nil && f.past.headings[name] != ""
+		if s.places[own] < 0 && !wasRenamed {
+			continue
+		}
+		if declared, isGiven := im.Types[question]; isGiven {
+			im.Types[name] = declared
+			delete(im.Types, question)
+		}
+		s.Names[at] = name
+		if !wasRenamed {
+			s.Notes = append(s.Notes, setting.Messagef("the question %s goes into %s, since the server has a %s of its own", question, name, heading))
+		}
+	}
+}
