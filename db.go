@@ -166,13 +166,21 @@ type CloneOptions struct {
 }
 
 // Clone copies the database at url, which is s3://BUCKET/PREFIX, gs://, az:// or a folder, into dir, and opens it.
-// If it is cut short, the same call goes on from where it was.
+// If it is cut short, the same call goes on from where it was. If the survey has moved away from url, the copy is made
+// all the same, and the error wraps ErrClosed.
 func Clone(ctx context.Context, url, dir string, o CloneOptions) (*DB, error) {
 	stored, err := dial.Address(ctx, url, o.Endpoint, Key{}, dir)
 	if err != nil {
 		return nil, err
 	}
-	return opened(hosts.Clone(ctx, stored, dir, o.Seed, hosts.Newcomer{}, repoOptions()))
+	r, err := hosts.Clone(ctx, stored, dir, o.Seed, hosts.Newcomer{}, repoOptions())
+	if err != nil {
+		return nil, err
+	}
+	if err := hosts.RequireCurrentClone(r); err != nil {
+		return nil, errors.Join(err, r.Close())
+	}
+	return opened(r, nil)
 }
 
 // UpgradeNote says what opening the database has changed that its user must know, or is empty. It is among the News too.

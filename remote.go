@@ -142,7 +142,7 @@ func (s *State) HomeAddress() (string, error) {
 // Fetch downloads all that was saved on a remote before the call, and changes no table. It returns the hash of each
 // of the remote's branches.
 func (db *DB) Fetch(ctx context.Context, remote string) (map[string]string, error) {
-	branches, err := db.laptop.Fetch(ctx, cmp.Or(remote, db.UsualRemote()))
+	branches, err := db.laptop.FetchNewest(ctx, cmp.Or(remote, db.UsualRemote()))
 	if err != nil {
 		return nil, err
 	}

@@ -17,11 +17,11 @@ func (a *app) remoteRecoverCommand() *cobra.Command {
 		Short: "Let everyone go on after a host was restored, emptied or damaged",
 		Long: `Read all that the host holds, and mend from this laptop what is damaged. If more is missing, give the host a new
 identity: each laptop's next sync then puts back what it has, merged with what the host has. The commits that the host
-can't give any more are listed. A sound host is left as it is.`,
+can't give any more are listed. A sound host keeps all that it has.`,
 		Example: "  tabletrail remote recover origin && tabletrail sync",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: a.inDB(func(ctx context.Context, db *tabletrail.DB, args []string) error {
-			name := argOr(args, 0, tabletrail.Origin)
+			name := argOr(args, 0, db.UsualRemote())
 			recovered, err := db.RecoverRemote(ctx, name)
 			if err != nil {
 				return err
@@ -91,6 +91,8 @@ func recoveryAdvice(name string, r *tabletrail.Recovery) (lines []string) {
 		lines = append(lines, fmt.Sprintf("rescued %s of FILE cells, which this laptop's next sync sends", plural(r.RescuedFiles, "file")))
 	}
 	switch {
+	case r.Closed != nil:
+		lines = append(lines, r.Closed.Error(), "To make it the home, a curator runs 'tabletrail remote home "+name+" --force'")
 	case r.Renewed:
 		lines = append(lines, name+" has a new identity. Run sync here and on each laptop, to put back what it lost")
 	case len(r.Repaired) > 0:

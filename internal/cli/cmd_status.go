@@ -54,6 +54,9 @@ func (p page) status(s *tabletrail.Status, links []tabletrail.Link) error {
 	if line := safetyLine(s); line != "" {
 		p.line("%s", line)
 	}
+	if s.MovedTo != "" {
+		p.line("the survey's home has moved to %s, so later work is missing here: give that address to 'tabletrail remote set origin'", oneLine(s.MovedTo))
+	}
 	p.carrying(s)
 	p.unsentFiles(s)
 	if len(s.UnsharedTags) > 0 {

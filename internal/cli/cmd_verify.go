@@ -35,7 +35,7 @@ repairs the host, as far as it has the data. It exits 1 if damage remains, or if
 				return usageError{errors.New("--file-sizes goes with --remote")}
 			}
 			if repair && !onHost { // the database may not open until it is repaired
-				return a.repairLaptop(cmd.Context(), argOr(args, 0, tabletrail.Origin))
+				return a.repairLaptop(cmd.Context(), argOr(args, 0, ""))
 			}
 			return a.inDB(func(ctx context.Context, db *tabletrail.DB, _ []string) error {
 				if onHost {

@@ -1,6 +1,7 @@
 package laptop
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -16,12 +17,26 @@ import (
 
 // Fetch downloads what a remote has gained, checks the names on it, and returns its branches.
 func (l *Laptop) Fetch(ctx context.Context, name string) (history.Refs, error) {
+	return l.fetch(ctx, name, func(*remote.Client) error { return nil })
+}
+
+// FetchNewest is Fetch for somebody who wants the survey as it now is. It fails if the laptop has yet to follow a move.
+func (l *Laptop) FetchNewest(ctx context.Context, name string) (history.Refs, error) {
+	return l.fetch(ctx, name, (*remote.Client).RequireCurrent)
+}
+
+func (l *Laptop) fetch(ctx context.Context, name string, require func(*remote.Client) error) (history.Refs, error) {
+	var refusal error
 	before, err := l.Repo.View()
 	if err == nil {
-		err = l.OnRemote(ctx, name, func(client *remote.Client) error { return client.Fetch(ctx) })
+		err = l.OnRemote(ctx, name, func(client *remote.Client) error {
+			err := client.Fetch(ctx)
+			refusal = require(client)
+			return err
+		})
 	}
 	if err == nil {
-		err = l.CheckArrivals(ctx, before)
+		err = cmp.Or(l.CheckArrivals(ctx, before), refusal)
 	}
 	if err != nil {
 		return nil, err

@@ -59,6 +59,42 @@ func (client *Client) RequireOpen(ctx context.Context) error {
 	return client.errClosed(found)
 }
 
+// Refusal returns the error that wraps ErrClosed, if the host has been found to be closed. It makes no request.
+func (client *Client) Refusal() error {
+	if found := client.role.Load(); found != nil && found.isClosed() {
+		return client.errClosed(found)
+	}
+	return nil
+}
+
+// RequireCurrent is Refusal for a reader. It refuses only a former home that the laptop's commands still go to, since
+// what they read there would pass for the newest work.
+func (client *Client) RequireCurrent() error {
+	found := client.role.Load()
+	if found == nil || !isFormerHome(found.identity, found.home) || client.Name != Usual(client.Repo) {
+		return nil
+	}
+	return client.Refusal()
+}
+
+func isFormerHome(identity format.ID, home format.Home) bool {
+	return wasHome(identity, home) && !identity.IsAlike(home.Host)
+}
+
+// MovedTo returns the home's address, if the usual remote was a former home when it was last read.
+func MovedTo(r *repo.Repo, notes *repo.Metadata) string {
+	stored := notes.Remotes[Usual(r)]
+	if stored.Role == repo.Home {
+		return ""
+	}
+	home, errHome := format.DecodeHome(notes.Home)
+	identity, errIdentity := KnownIdentity(r, stored)
+	if errHome != nil || errIdentity != nil || !isFormerHome(identity, home) { // a sync tells of any error
+		return ""
+	}
+	return home.Address
+}
+
 func (client *Client) errClosed(found *role) error {
 	name, address := client.Name, found.home.Address
 	switch {

@@ -145,7 +145,7 @@ func (client *Client) NewIndexFile(ctx context.Context, epoch uint64, s format.S
 // PutIndex uploads an index file. One with a roll is never cut, so that a single request finds a place in it.
 func (client *Client) PutIndex(ctx context.Context, s format.Span, data []byte) error {
 	if s.HasRoll() || !client.Link.MayCut(int64(len(data))) {
-		return client.Bucket.Put(ctx, s.String(), data)
+		return client.putWhole(ctx, s.String(), data)
 	}
 	return client.putNew(ctx, s.File, data)
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -247,6 +248,7 @@ func (p *packer) goOn(ctx context.Context, d *draft) error {
 	p.task.Skip(d.found.Size)
 	p.answers.Add(1)
 	if data == nil {
+		p.client.unlogged.add(d.File.String(), d.File.Size, nil, time.Time{})
 		return nil
 	}
 	return p.client.putDurably(ctx, *d.found, data, p.noteSent)

@@ -53,6 +53,9 @@ func (client *Client) VerdictOn(ctx context.Context, q *Request, v *View) (found
 		}
 		if q.SavedAt == 0 {
 			q.SavedAt = savedAt(records, q.ID)
+			if err := client.ConfirmSaved(ctx, q); err != nil {
+				return err
+			}
 		}
 		q.notePlaces(records)
 		found = findVerdict(records, q.ID)
@@ -77,11 +80,23 @@ func (q *Request) notePlaces(records []*format.Record) {
 }
 
 // GlanceAt notes whether the tail of v shows that the request is saved. It makes no request, and leaves work that was
-// set aside to VerdictOn.
+// set aside to VerdictOn. ConfirmSaved must follow.
 func (q *Request) GlanceAt(v *View) {
 	if found := findVerdict(v.Tail, q.ID); found == nil || found.Outcome != format.SetAside {
 		q.SavedAt = cmp.Or(q.SavedAt, savedAt(v.Tail, q.ID))
 	}
+}
+
+// ConfirmSaved takes back a SavedAt that has just been set, unless the host still has the request's files.
+func (client *Client) ConfirmSaved(ctx context.Context, q *Request) error {
+	if q.SavedAt == 0 {
+		return nil
+	}
+	err := client.confirmUploads(ctx, client.Freshness())
+	if err != nil {
+		q.SavedAt = 0
+	}
+	return err
 }
 
 // savedAt returns the generation of the first of the records that queues or decides a request, or else 0.

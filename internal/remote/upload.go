@@ -104,7 +104,22 @@ func (client *Client) Send(ctx context.Context, p Parcel, epoch uint64) (Parcel,
 
 // putDurably returns only once the host has all of a file for good. No swap may name it before then.
 func (client *Client) putDurably(ctx context.Context, begun transfer.File, data []byte, sent func(int64)) error {
-	return client.Link.Put(ctx, begun, data, sent)
+	began := time.Now()
+	err := client.Link.Put(ctx, begun, data, sent)
+	if err == nil {
+		client.unlogged.add(begun.Name, int64(len(data)), data, began)
+	}
+	return err
+}
+
+// putWhole is putDurably in one request.
+func (client *Client) putWhole(ctx context.Context, name string, data []byte) error {
+	began := time.Now()
+	err := client.Bucket.Put(ctx, name, data)
+	if err == nil {
+		client.unlogged.add(name, int64(len(data)), data, began)
+	}
+	return err
 }
 
 func (client *Client) putNew(ctx context.Context, f format.File, data []byte) error {
@@ -121,7 +136,7 @@ func (client *Client) Ship(ctx context.Context, commits []*history.Commit, epoch
 func (client *Client) PostPack(ctx context.Context, q *Request, v *View, base format.Mark, pack []byte) (format.Ticket, error) {
 	posting := format.Posting{Folder: v.Inbox.Folder, Searched: q.Searched, Base: base, Size: int64(len(pack)), Sum: format.Checksum(pack)}
 	t := format.PackTicket(q.ID, v.Epoch, posting)
-	err := client.Bucket.Put(ctx, t.Entry.File.String(), pack)
+	err := client.putWhole(ctx, t.Entry.File.String(), pack)
 	client.Options.Trace("posted %s: %v", t.Entry.File, err)
 	if mayBeStored(err) {
 		q.PostedAt = time.Now()

@@ -69,7 +69,7 @@ func Pull(ctx context.Context, l *laptop.Laptop, remote, branch string) (Merged,
 	}
 	remote = cmp.Or(remote, l.UsualRemote())
 	branch = cmp.Or(branch, before.Branch)
-	branches, err := l.Fetch(ctx, remote)
+	branches, err := l.FetchNewest(ctx, remote)
 	if err != nil {
 		return Merged{}, err
 	}

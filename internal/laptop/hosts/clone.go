@@ -55,6 +55,19 @@ func Clone(ctx context.Context, stored repo.Remote, dir, seed string, newcomer N
 	return r, nil
 }
 
+// RequireCurrentClone returns an error if a new copy was made from a former home.
+func RequireCurrentClone(r *repo.Repo) error {
+	notes, err := r.Metadata()
+	if err != nil {
+		return err
+	}
+	if address := remote.MovedTo(r, notes); address != "" {
+		return fmt.Errorf("%s %w, since the survey's home has moved to %s. The copy in %s has only the work from before the move: give its remote origin that address",
+			notes.Remotes[repo.Origin].URL, remote.ErrClosed, address, r.Dir)
+	}
+	return nil
+}
+
 // forgetHost has an unfinished clone read the log from its start. It keeps its chunks, and so downloads only what it lacks.
 func forgetHost(n *repo.Metadata) error {
 	earlier := n.Remotes[repo.Origin]

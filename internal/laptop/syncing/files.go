@@ -10,6 +10,7 @@ import (
 	"tabletrail/internal/laptop"
 	"tabletrail/internal/laptop/attached"
 	"tabletrail/internal/remote"
+	"tabletrail/internal/remote/dial"
 	"tabletrail/internal/remote/land"
 	"tabletrail/internal/remote/ship"
 	"tabletrail/internal/repo"
@@ -65,7 +66,7 @@ func (f *fileSync) endsHearsay() bool {
 	return hadReceipts && f.host.AtHome() && !f.host.Repo.Files.IsUnused()
 }
 
-// send sends the files, unless the link has ended. The error wraps ErrFilesUnsent.
+// send sends the files, unless the link has ended. The error wraps ErrFilesUnsent or ErrNoLongerSaved.
 func (f *fileSync) send(ctx context.Context, o Options, rows land.Report) error {
 	w := f.watch
 	sent := ship.Sent{Left: ship.Tally(w.unsent)}
@@ -86,6 +87,9 @@ func (f *fileSync) send(ctx context.Context, o Options, rows land.Report) error 
 	}
 	w.filesSent, w.unsent = ship.Tally(sent.Saved), ship.Tally(sent.Left)
 	f.metLosses = sent.MetLosses
+	if remote.IsLoss(err) {
+		return errors.Join(land.NoLongerSaved(err), f.host.NoteLoss())
+	}
 	switch {
 	case f.told:
 	case err != nil:
@@ -133,7 +137,9 @@ func fetchFilesLeft(ctx context.Context, l *laptop.Laptop, f *fileSync, report *
 			continue
 		}
 		left, err := ship.AnyLeftOn(l.Repo, notes, name)
-		if left {
+		if left && dial.IsRedirected(ctx, notes.Remotes[name]) {
+			err = errors.New("the environment now points it at another host")
+		} else if left {
 			err = copyFiles(ctx, l, name, f)
 		}
 		if err != nil {

@@ -59,6 +59,7 @@ const (
 	// ForHome is that of a carrier's, whose laptops take the files along.
 	ForHome
 	// Lost says that the survey once had these files, and that this host lacks them unless another shipment has them.
+	// If an earlier entry has the same list, the files are gone from that shipment.
 	Lost
 	shipmentKinds
 )

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"tabletrail/internal/base/progress"
@@ -211,12 +212,32 @@ func Copy(ctx context.Context, from, to *remote.Client) (copied Tally, err error
 	if err := from.Fetch(ctx); err != nil {
 		return copied, err
 	}
+	damage, err := eachTakenOn(ctx, from, to, func(map[format.FileKey]bool) error {
+		sent, err := Send(ctx, to, chunk.Hash{}, nil)
+		copied.Files += sent.Saved.Files
+		copied.Bytes += sent.Saved.Bytes
+		return err
+	})
+	return copied, cmp.Or(err, damage)
+}
+
+// CopyAhead is Copy from a home, which must have been fetched, to the host that is about to take its place. Send would
+// give that nothing, since the home has it all. It leaves damaged files to Copy.
+func CopyAhead(ctx context.Context, from, to *remote.Client) error {
+	_, err := eachTakenOn(ctx, from, to, func(lacking map[format.FileKey]bool) error {
+		_, err := repair(ctx, to, nil, maps.Clone(lacking))
+		return err
+	})
+	return err
+}
+
+// eachTakenOn has the laptop take on the files that one host has and another lacks, and calls send after each shipment.
+func eachTakenOn(ctx context.Context, from, to *remote.Client, send func(lacking map[format.FileKey]bool) error) (damage, err error) {
 	r := from.Repo
 	n, err := r.Metadata()
 	if err != nil {
-		return copied, err
+		return nil, err
 	}
-	var damage error
 	all := distinct(ledgerOf(r, n, from.Name), anyShipment)
 	err = eachWithLacking(all, ledgerOf(r, n, to.Name), func(s format.Shipment, lacking map[format.FileKey]bool) error {
 		if len(lacking) == 0 {
@@ -234,10 +255,7 @@ func Copy(ctx context.Context, from, to *remote.Client) (copied Tally, err error
 		if err != nil {
 			return err
 		}
-		sent, err := Send(ctx, to, chunk.Hash{}, nil)
-		copied.Files += sent.Saved.Files
-		copied.Bytes += sent.Saved.Bytes
-		return err
+		return send(lacking)
 	})
-	return copied, cmp.Or(err, damage)
+	return damage, err
 }

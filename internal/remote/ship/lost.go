@@ -30,7 +30,30 @@ func lostError(f value.File, host string) error {
 // IsOnNoHost reports whether an error says that no host has a file.
 func IsOnNoHost(err error) bool { return errors.Is(err, ErrNotSent) || errors.Is(err, ErrLost) }
 
-func withoutLosses(entries remote.Ledger) remote.Ledger { return byLoss(entries, false) }
+// withoutLosses yields a log's shipments, each without the files that a later entry says are gone from it.
+func withoutLosses(entries remote.Ledger) remote.Ledger {
+	return func(yield func(format.Shipment, error) bool) {
+		gone := map[format.File][]format.FileKey{}
+		for s, err := range entries {
+			if s.Kind == format.Lost {
+				gone[s.List] = append(gone[s.List], s.Keys...)
+				continue
+			}
+			if keys := gone[s.List]; keys != nil && !s.IsReceipt() {
+				s.Keys = slices.DeleteFunc(slices.Clone(s.Keys), func(key format.FileKey) bool { return slices.Contains(keys, key) })
+				if len(s.Keys) == 0 {
+					continue
+				}
+			}
+			if !yield(s, err) {
+				return
+			}
+		}
+	}
+}
+
+// asShipped yields a log's shipments whole. It is for reading them, since what was gone may have been copied back.
+func asShipped(entries remote.Ledger) remote.Ledger { return byLoss(entries, false) }
 
 func onlyLosses(entries remote.Ledger) remote.Ledger { return byLoss(entries, true) }
 
@@ -100,10 +123,17 @@ func recordLosses(ctx context.Context, client *remote.Client, n *repo.Metadata) 
 // writeLosses has the log call lost each file of a ledger that it doesn't speak of.
 func writeLosses(ctx context.Context, client *remote.Client, n *repo.Metadata, saved remote.Ledger) error {
 	losses, err := lossesBetween(saved, entriesOf(client.Repo, n, client.Name))
-	if len(losses) == 0 || err != nil {
+	if err != nil {
 		return err
 	}
-	_, err = client.Amend(ctx, func(v *remote.View, _ history.Refs) (*format.Manifest, error) {
+	return addToLog(ctx, client, losses)
+}
+
+func addToLog(ctx context.Context, client *remote.Client, losses []format.Shipment) error {
+	if len(losses) == 0 {
+		return nil
+	}
+	_, err := client.Amend(ctx, func(v *remote.View, _ history.Refs) (*format.Manifest, error) {
 		return client.WithShipments(ctx, v.Manifest, losses)
 	})
 	if err != nil {

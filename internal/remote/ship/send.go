@@ -264,6 +264,9 @@ func (s *sender) complete(ctx context.Context, u *upload, begun bool) error {
 	if err == nil {
 		err = name(ctx, s.client, u.Shipment)
 	}
+	if err == nil {
+		err = u.confirm(ctx)
+	}
 	if errors.Is(err, errVoid) {
 		u.abandon(ctx)
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,6 +30,8 @@ type upload struct {
 	files  []value.File
 	list   []byte
 	task   *progress.Task
+	// lookedAt is when its last listing began, by the wall clock.
+	lookedAt time.Time
 }
 
 func (s *sender) newUpload(name format.FileName, files []value.File) *upload {
@@ -78,8 +81,27 @@ func (u *upload) run(ctx context.Context, begun bool) error {
 	}
 }
 
+// confirm sends again whatever a restore has taken between the last listing and the swap that named the shipment.
+func (u *upload) confirm(ctx context.Context) error {
+	if time.Since(u.lookedAt).Abs() < u.client.Freshness() {
+		return nil
+	}
+	found, err := listShipment(ctx, u.client.Bucket, u.Shipment)
+	if err != nil || found.isWhole(u.Shipment) {
+		return err
+	}
+	if _, err := u.client.ReadManifest(ctx); err != nil { // which fails if that swap is lost too
+		return err
+	}
+	if err := u.client.Bucket.Put(ctx, u.List.ListName(), u.list); err != nil {
+		return err
+	}
+	return u.putPieces(ctx, found)
+}
+
 // look reads the manifest, and lists the shipment.
 func (u *upload) look(ctx context.Context) (holdings, error) {
+	u.lookedAt = time.Now().Round(0)
 	reading := async.Start(func() (*remote.View, error) { return u.client.ReadManifest(ctx) })
 	found, listErr := listShipment(ctx, u.client.Bucket, u.Shipment)
 	v, err := reading.Wait()

@@ -9,6 +9,7 @@ import (
 
 	"tabletrail/internal/base/async"
 	"tabletrail/internal/bucket"
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/remote/ship"
@@ -38,6 +39,8 @@ type Recovered struct {
 	LostFiles int
 	// RescuedFiles counts those that were found whole though the log doesn't name them. This laptop's next sync sends them.
 	RescuedFiles int
+	// Closed is why a host that needed no new identity takes no work, if it doesn't.
+	Closed error
 }
 
 // A recovery is one call of Recover.
@@ -59,7 +62,7 @@ type recovery struct {
 
 // Recover lets everyone go on with a host that was restored from a backup, emptied or damaged. It reads all that the
 // manifest names, and mends what this laptop can. If more is missing it gives the host a new identity, and each
-// laptop's next sync then puts back what it has. A sound host is left as it is. It must be the Host's first call.
+// laptop's next sync then puts back what it has. A sound host only gets a higher floor. It must be the Host's first call.
 func Recover(ctx context.Context, client *remote.Client) (Recovered, error) {
 	if client.Identity == (format.ID{}) {
 		return Recovered{}, fmt.Errorf("this laptop has never seen %s, so it can't tell what that has lost: use one that has synced with it", client.Name)
@@ -154,7 +157,35 @@ func (r *recovery) tidy(ctx context.Context, stranger *remote.Client, v *remote.
 	if err != nil {
 		return err
 	}
-	return r.laptop.RenewStamps(ctx)
+	if r.result.LostFiles, err = ship.RecordGone(ctx, r.laptop, format.ShipmentsOf(records)); err != nil {
+		return err
+	}
+	if err := r.laptop.RenewStamps(ctx); err != nil {
+		return err
+	}
+	return r.voidUploads(ctx)
+}
+
+// voidUploads raises the floor over every upload so far. The host may have been restored to the very manifest that a
+// sleeping command last saw, and have lost what that had sent.
+func (r *recovery) voidUploads(ctx context.Context) error {
+	_, err := r.laptop.Amend(ctx, func(v *remote.View, _ history.Refs) (*format.Manifest, error) {
+		if v.Outdated { // a swap would upgrade it
+			return nil, nil
+		}
+		next, err := r.laptop.Successor(ctx, v, &format.Record{})
+		if err != nil {
+			return nil, err
+		}
+		next.Epoch++
+		next.Floor = next.Epoch
+		return next, nil
+	})
+	if errors.Is(err, remote.ErrClosed) {
+		r.result.Closed = err
+		return nil
+	}
+	return err
 }
 
 // checkPacks reads the packs of v that have not been read yet, and replaces those that are damaged if this laptop can.

@@ -130,6 +130,11 @@ func (r *recovery) accountForFiles(ctx context.Context, stranger *remote.Client,
 	if err != nil {
 		return nil, err
 	}
+	gone, err := ship.Gone(ctx, r.laptop, entries)
+	if err != nil {
+		return nil, err
+	}
+	losses = append(losses, gone...)
 	r.result.LostFiles = 0
 	for _, s := range losses {
 		r.result.LostFiles += len(s.Keys)

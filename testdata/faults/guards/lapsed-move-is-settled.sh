@@ -14,4 +14,6 @@ homes="True False"
 if trigger; then does ana remote home origin; else
   homes="False True"; must carla remote add mine "$W/mine"; does carla remote home mine
 fi
-for n in ana tom; do want "whether $n's two hosts are the home" "$(json 'j["home"]' $n sync origin) $(json 'j["home"]' $n sync mine)" "$homes"; done
+# is_home NAME REMOTE: what a sync says of that. One with a former home that the laptop still goes to is refused.
+is_home() { if [[ $(on "$1" sync "$2" 2>&1) == *"home has moved to $W/mine"* ]]; then echo False; else json 'j["home"]' "$1" sync "$2"; fi; }
+for n in ana tom; do want "whether $n's two hosts are the home" "$(is_home $n origin) $(is_home $n mine)" "$homes"; done

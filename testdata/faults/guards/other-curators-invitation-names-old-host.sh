@@ -4,7 +4,7 @@
 . "$(dirname "$0")/lib.sh"
 CURATORS=carla@example.org,tom@example.org survey tom
 must carla remote add new "$W/new"; must carla sync new; must carla remote home new
-must tom sync
+exits 1 on tom sync; [[ $said == *"has moved"* ]] || broke "$said"
 trigger || { must tom remote add new "$W/new"; must tom sync new; }
 REASON='home|carrier' may tom invite "$W/ben.invitation" --name "ben <ben@example.org>" || exit 0
 grep -qE 'carrier|home' <<<"${said//$W/}" && exit 0

@@ -13,7 +13,8 @@ sleep 2; edit mal "INSERT INTO t VALUES (4, 'thief')"; runs mal sync; ! triggere
 if [ "${CASE:-}" = stick ]; then
   for n in mal office; do must on $n remote add stick "$W/stick"; works $n sync stick; done
 else
-  must on ana sync; works ana remote set origin "$W/second"; mend ana
+  if triggered; then must on ana sync; else [[ $(on ana sync 2>&1) == *"has moved"* ]] || broke "she is not told of the move"; fi
+  works ana remote set origin "$W/second"; mend ana
 fi
 works office sync second
 look "$W/second"; want "Mal's later rows on main" "$(ask new "SELECT count(*) FROM t WHERE id > 2")" 0

@@ -6,7 +6,7 @@ survey "CREATE TABLE counts (id INTEGER PRIMARY KEY, note TEXT)"
 cloned ana
 must on office remote add new "$W/second"; must on office sync new; must on office remote home new
 must on office sql "INSERT INTO counts VALUES (1, hex(randomblob(30000)))"; must on office sync new -m work
-must on ana sync
+[[ $(on ana sync 2>&1) == *"has moved"* ]] || { echo "set-up broke: her sync doesn't tell of the move"; exit 2; }
 control && must on ana remote set origin "$W/second"
 flip "$(ls -S second/packs/*-* | head -1)" 20000
 said=$(on ana verify --remote 2>&1); code=$?; echo "$said"
