@@ -152,15 +152,15 @@ func TestRevertingRejectedWorkTakesNoCountAwayTwice(t *testing.T) {
 }
 
 func TestRowsThatComeBackUnderNewKeysWaitWithTheirDeletions(t *testing.T) {
-	for take, want := range map[string]string{"ours": "1,a / 2,b / 3,c / 13,x / 14,d", "theirs": "11,a / 12,b / 13,x / 14,d"} {
+	for take, want := range map[string]string{"ours": "1,a / 2,b / 3,c", "theirs": "11,a / 12,b / 13,x / 14,d"} {
 		fleet := newFleet(t, "CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO t VALUES (1, 'a'), (2, 'b'), (3, 'c')", "ana")
 		curator := fleet["curator"]
 		curator.ok(curator.db.Configure(map[string]string{"user.email": "curator@example.org"}))
 		curator.ok(curator.db.SetRules(t.Context(), map[string]string{"most-rows": "2", "curators": "curator@example.org"}))
 		curator.finish()
 		fleet["ana"].sync("DELETE FROM t; INSERT INTO t VALUES (11, 'a'), (12, 'b'), (13, 'x'), (14, 'd')", "in-review")
-		fleet["ana"].want("SELECT * FROM t", "1,a / 2,b / 3,c / 13,x / 14,d")
-		curator.review(1, curator.waiting(1)[0].Branch).want("SELECT theirs LIKE '%the same rows under new keys go with that' FROM trail_conflicts", "1")
+		fleet["ana"].want("SELECT * FROM t", "1,a / 2,b / 3,c")
+		curator.review(1, curator.waiting(1)[0].Branch).want("SELECT theirs LIKE '%4 new rows of t go with that' FROM trail_conflicts", "1")
 		curator.sync("UPDATE trail_conflicts SET take = '"+take+"'", "landed")
 		wantEverywhere(fleet, want)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"tabletrail/internal/data/history"
@@ -177,8 +178,10 @@ func (b *backlog) count(ctx context.Context, h *Hold) error {
 		if p.redefined() && h.Rule != rules.Curators {
 			h.Along = append(h.Along, "the definition of "+h.Name)
 		}
-		if p.returns {
-			h.Along = append(h.Along, "the same rows under new keys")
+		if p.returning == 1 {
+			h.Along = append(h.Along, "1 new row of "+h.Name)
+		} else if p.returning > 1 {
+			h.Along = append(h.Along, fmt.Sprintf("%d new rows of %s", p.returning, h.Name))
 		}
 		rows, err := table.CountChanges(ctx, p.heldChanges())
 		if err != nil {
