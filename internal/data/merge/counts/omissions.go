@@ -92,6 +92,9 @@ func (b *Book) readDecisions(c *history.Commit) error {
 		if !won.theirs && take != record.Ours.String() || r.Get("row_key").IsNull() {
 			continue
 		}
+		if won.theirs && onlyAddsToOurs(r) {
+			continue
+		}
 		if losers[won] == nil {
 			losers[won] = sync.OnceValues(func() ([]*history.Commit, error) { return b.losersIn(c, won) })
 		}
@@ -99,6 +102,12 @@ func (b *Book) readDecisions(c *history.Commit) error {
 		b.omit(r.RowPlace(), omission{by: c, column: column, decided: true, left: losers[won], turn: won.turn, final: won.theirs})
 	}
 	return nil
+}
+
+// onlyAddsToOurs reports whether their side of a settled conflict row began with our number, and so leaves nothing out.
+// A review of several branches asks in that way about an addition to a count that an earlier answer has settled.
+func onlyAddsToOurs(r record.Resolution) bool {
+	return isNumber(r.Get("base")) && r.Get("base").Equal(r.Get("ours"))
 }
 
 func (b *Book) omit(place []byte, o omission) {
