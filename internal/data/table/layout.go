@@ -218,6 +218,16 @@ func (l *Layout) collation(i int) Collation {
 	return l.Columns[i].Collate
 }
 
+// MayCount reports whether column i is a COUNTER, or an INTEGER that is in neither the key nor a reference.
+func (l *Layout) MayCount(i int) bool {
+	column := l.Columns[i]
+	refers := func(fk ForeignKey) bool { return slices.Contains(fk.Columns, column.Name) }
+	if column.Type.Kind == value.KindInteger {
+		return !l.InKey(i) && !slices.ContainsFunc(l.ForeignKeys, refers)
+	}
+	return column.Type.Kind == value.KindCounter
+}
+
 // HasCounter reports whether any column is a COUNTER.
 func (l *Layout) HasCounter() bool {
 	return slices.ContainsFunc(l.Columns, func(c Column) bool { return c.Type.Kind == value.KindCounter })

@@ -60,11 +60,13 @@ type addition struct {
 	amount int64
 	// sets says that the commit set the cell as well, and so tells no amount.
 	sets bool
+	// toInteger says that the column was no COUNTER then.
+	toInteger bool
 }
 
 // additionIn reads a value of a commit's tree of amounts.
-func additionIn(stored []byte, by int) addition {
-	return addition{by, amountIn(stored), isSet(stored)}
+func (c *column) additionIn(stored []byte, by int) addition {
+	return addition{by, amountIn(stored), isSet(stored), !isCounter(c.table, c.position)}
 }
 
 // A largeAddition is what the commit with one number added to many cells.
@@ -172,7 +174,7 @@ func (c *column) enter(number int, amounts tree.Tree) error {
 	cursor := amounts.Cursor()
 	for cursor.Next() {
 		name := nameIn(cursor.Key(), cursor.Value())
-		c.listed[name] = append(c.listed[name], additionIn(cursor.Value(), number))
+		c.listed[name] = append(c.listed[name], c.additionIn(cursor.Value(), number))
 		if name.first != string(cursor.Key()) && !slices.Contains(c.keys[name], string(cursor.Key())) {
 			c.keys[name] = append(c.keys[name], string(cursor.Key()))
 		}
@@ -197,7 +199,7 @@ func (c *column) addTo(past *cellHistory, names []rowName, keys [][]byte) error 
 				return err
 			}
 			if found && slices.Contains(names, nameIn(key, amount)) {
-				past.single = append(past.single, additionIn(amount, large.by))
+				past.single = append(past.single, c.additionIn(amount, large.by))
 			}
 		}
 	}

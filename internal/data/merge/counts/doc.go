@@ -4,6 +4,8 @@
 // side has only added to a count if the count has changed, since the base, by exactly the sum of its additions that
 // still stand. Whatever else changed it, known to this package or not, leaves a difference, and then the side has set it.
 //
+// Additions to an INTEGER are recorded too. They only make equal numbers clash, and allow the answer add.
+//
 // An addition no longer stands if a later commit of that side left it out: by holding its row back, by rejecting or
 // reverting it, or by taking the other side of a conflict. If the base has the addition, nothing accounts for its loss, and so that sets
 // the count. held.go and held_twice.go have the exceptions.

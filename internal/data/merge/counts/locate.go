@@ -91,7 +91,7 @@ func (c *Comparison) findWorking(cell Cell, side record.Side, column *column, to
 	}
 	amount, found, err := column.working[number].Get(key)
 	if found {
-		c.locator.past.single = append(c.locator.past.single, additionIn(amount, number))
+		c.locator.past.single = append(c.locator.past.single, column.additionIn(amount, number))
 	}
 	return err
 }

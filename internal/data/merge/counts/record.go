@@ -93,10 +93,10 @@ func amountsIn(env *table.Env, fields history.Fields, l *table.Layout, i int) tr
 	return env.Trees.Open(fields[at].Trees[0])
 }
 
-// AddedTo reports whether some fields record an addition to column i of a row.
+// AddedTo reports whether some fields record an addition to column i of a row, and that is a COUNTER.
 func AddedTo(env *table.Env, fields history.Fields, l *table.Layout, i int, key []byte) (bool, error) {
 	_, added, err := amountsIn(env, fields, l, i).Get(key)
-	return added, err
+	return added && isCounter(l, i), err
 }
 
 // AmountAdded returns what some fields record as added to column i of a row that has had these keys.
@@ -115,7 +115,7 @@ func AmountAdded(env *table.Env, fields history.Fields, l *table.Layout, i int, 
 // OnlyAddedTo is AddedTo for a count that was not set as well.
 func OnlyAddedTo(env *table.Env, fields history.Fields, l *table.Layout, i int, key []byte) (bool, error) {
 	amount, added, err := amountsIn(env, fields, l, i).Get(key)
-	return added && !isSet(amount), err
+	return added && isCounter(l, i) && !isSet(amount), err
 }
 
 // amountIn reads a value of a tree of amounts. Nil is zero.
@@ -186,6 +186,8 @@ func columnOf(f history.Field, catalog *table.Catalog) (*table.Layout, int) {
 	}
 	return nil, -1
 }
+
+func isCounter(l *table.Layout, i int) bool { return l.Columns[i].Type.Kind == value.KindCounter }
 
 func isNumber(v value.Value) bool { return v.Class() == value.ClassInt }
 

@@ -75,6 +75,8 @@ type tally struct {
 	sum int64
 	// some says that any stands, and sets that one of those commits set the cell as well.
 	some, sets bool
+	// toInteger says that one of them was made to an INTEGER. It may have been a correction, so it is never added up unasked.
+	toInteger bool
 	// omissions are those of the commits' own that stand.
 	omissions []omission
 }
@@ -83,6 +85,7 @@ func (t *tally) add(other tally) {
 	t.sum += other.sum
 	t.some = t.some || other.some
 	t.sets = t.sets || other.sets
+	t.toInteger = t.toInteger || other.toInteger
 }
 
 // explains reports whether the additions are all that has led from one value to another.
@@ -119,7 +122,7 @@ func (s span) added(cell cellHistory) (total tally, err error) {
 func (s span) addUp(total *tally, list []addition) {
 	for _, a := range list {
 		if a.by < len(s.has) && s.has[a.by] {
-			total.add(tally{sum: a.amount, some: true, sets: a.sets})
+			total.add(tally{sum: a.amount, some: true, sets: a.sets, toInteger: a.toInteger})
 		}
 	}
 }

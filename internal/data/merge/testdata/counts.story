@@ -738,3 +738,30 @@ ours: REPLACE INTO t VALUES (1, 'ford', 3); CREATE TABLE new (id INTEGER PRIMARY
   INSERT INTO new SELECT * FROM t; DROP TABLE t; ALTER TABLE new RENAME TO t
 theirs: UPDATE t SET n = n + 100
 conflicts: tangle,t,[1],-
+
+== equal additions to an INTEGER may be two
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER); INSERT INTO t VALUES (1, 10), (2, 10), (3, 10), (4, 10), (5, 10)
+ours: UPDATE t SET n = n + 1 WHERE id <> 4; UPDATE t SET n = 11 WHERE id = 4
+theirs: UPDATE t SET n = n + 1 WHERE id = 1; UPDATE t SET n = n + 2 WHERE id = 2; UPDATE t SET n = 11 WHERE id IN (3, 4)
+conflicts: cell,t,[1],n / cell,t,[2],n / cell,t,[3],n
+do: UPDATE trail_conflicts SET take = iif(row_key = '[3]', 'ours', 'add')
+done:
+want: SELECT n FROM t => 12 / 13 / 11 / 11 / 11
+
+== two upserts that start an INTEGER may be two
+main: CREATE TABLE t (species TEXT PRIMARY KEY, n INTEGER)
+ours: INSERT INTO t VALUES ('heron', 1) ON CONFLICT DO UPDATE SET n = n + 1
+theirs: INSERT INTO t VALUES ('heron', 1) ON CONFLICT DO UPDATE SET n = n + 1
+conflicts: cell,t,["heron"],n
+do: UPDATE trail_conflicts SET take = 'add'
+want: SELECT n FROM t => 2
+
+== equal inserts clash in their counts, but not in a species, a reference or a zero
+main: CREATE TABLE species (id INTEGER PRIMARY KEY, legs INTEGER);
+  CREATE TABLE counts (trap TEXT PRIMARY KEY, species INTEGER REFERENCES species, n INTEGER)
+ours: INSERT INTO species VALUES (7, 2); INSERT INTO counts VALUES ('a', 7, 1), ('b', 7, 0), ('c', 7, NULL)
+theirs: INSERT INTO species VALUES (7, 2); INSERT INTO counts VALUES ('a', 7, 1), ('b', 7, 0), ('c', 7, NULL), ('d', 7, 4)
+conflicts: cell,counts,["a"],n
+do: UPDATE trail_conflicts SET take = 'add'
+done:
+want: SELECT n FROM counts => 2 / 0 / - / 4

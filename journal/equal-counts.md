@@ -1,0 +1,13 @@
+# Equal counts
+
+Two equal whole numbers may be one fact or two. A lost count is worse than a question, so the merge asks in the two cases where they are likely to be counts: one side added (A8), or both inserted them in a table of observations (A9). It never adds them up by itself, but `resolve --add` does.
+
+## Tried
+
+- Two inserts under one key always ask. Two crews who add one new species would wait, and so would all their counts of it.
+- Ask where the two rows' children differ. The outcome would depend on how the work was cut into syncs.
+- Go by the column's type at the merge. Additions to a `COUNTER` that later became an `INTEGER` then clashed, and those to an `INTEGER` that the other side had made a `COUNTER` added up. Each addition now goes by the type that its own commit has.
+
+## What is left
+
+Equal typed rows are one row in a table without a foreign key, or with children. Nothing tells them from one list that was entered twice.
