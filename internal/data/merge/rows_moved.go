@@ -15,6 +15,7 @@ import (
 // mergeMoves hands the rows that can't be merged by key to package moves.
 func (s *step) mergeMoves(ctx context.Context, mergers []*rowMerger) (err error) {
 	in := moves.Input{Graph: s.graph, Merged: s.merged, Commits: s.commitsOf, Past: s.pastOf, Bore: s.bore, Clash: s.clash, Trying: s.trying}
+	in.KnowsBirths = s.knowsBirths()
 	in.Undoes = s.base.Commit != nil && s.theirs.Commit != nil && s.theirs.Commit.Height < s.base.Commit.Height
 	for _, p := range s.plans {
 		if p.moves, err = s.movesTable(ctx, p); err != nil {

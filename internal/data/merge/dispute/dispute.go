@@ -10,6 +10,8 @@
 //   - Theirs has taken out work that ours has, and the merge is guarded (rejections.go, lost_hold.go).
 //   - One side writes held rows again, and the other went on with them before it heard of the hold (held.go), or has
 //     their author's later word on them (later.go).
+//
+// A revert and a review also ask wherever other work has written: see [Rewritten].
 package dispute
 
 import (

@@ -1,0 +1,111 @@
+package dispute
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/tree"
+)
+
+// Only work that has landed counts as having rewritten a place: not what is held, was turned down or has been reverted.
+
+type rowChanges = iter.Seq2[table.RowChange, error]
+
+// rowsByID yields what became of each row in a table's change, in other terms. It leaves out the keys that don't convert.
+func rowsByID(to *table.Converter, t table.TableDelta) rowChanges {
+	return table.DiffByID(func(yield func(tree.Change, error) bool) {
+		for c, err := range rowops.ConvertChanges(to, t.Rows) {
+			if !errors.Is(err, table.ErrRekey) && !yield(c, err) {
+				return
+			}
+		}
+	})
+}
+
+// landedChanges yields what such work of ours did to the table, at least in the commits that pass a filter.
+func (s *rewriteSearch) landedChanges(ctx context.Context, filter history.Filter) rowChanges {
+	return func(yield func(table.RowChange, error) bool) {
+		work, holds, err := s.findWork(filter)
+		for i := 0; i < len(work) && err == nil; i++ {
+			var delta table.Delta
+			delta, err = s.graph.OwnDelta(ctx, work[i])
+			for _, t := range delta.Tables {
+				if !s.yieldUnheld(t, holds[work[i].Hash], yield) {
+					return
+				}
+			}
+		}
+		if err != nil {
+			yield(table.RowChange{}, err)
+		}
+	}
+}
+
+// yieldUnheld yields a commit's changes if they are to the table, but for the rows that the reasons of some splits name.
+func (s *rewriteSearch) yieldUnheld(t table.TableDelta, reasons []tree.Tree, yield func(table.RowChange, error) bool) (more bool) {
+	to := s.toOurs.From(t.To)
+	if to == nil || to.To != s.ours.Layout || !to.SameKeyColumns() {
+		return true
+	}
+	for c, err := range rowsByID(to, t) {
+		held := false
+		for i := 0; i < len(reasons) && !held && err == nil; i++ {
+			held, err = record.IsHeld(reasons[i], t.To.Name, keyInBase(c))
+		}
+		if !held && !yield(c, err) {
+			return false
+		}
+	}
+	return true
+}
+
+// findWork returns our edits that pass a filter and stand, and for each the reasons of the splits that still hold rows of it.
+func (s *rewriteSearch) findWork(filter history.Filter) (work []*history.Commit, holds map[chunk.Hash][]tree.Tree, err error) {
+	work, err = s.common.MissingOf(filter, s.heads...)
+	if len(work) == 0 || err != nil {
+		return nil, nil, err
+	}
+	judges, err := s.common.MissingOf(history.Judging(work...).Or(history.Tagged(history.TagWentBack)), s.heads...)
+	if err == nil {
+		work, err = s.graph.Standing(history.Union(work, judges), s.heads...)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	holds = map[chunk.Hash][]tree.Tree{}
+	for _, first := range history.OpenSplits(work) {
+		behind, err := s.graph.WorkBehind(first)
+		if err != nil {
+			return nil, nil, err
+		}
+		for _, c := range behind {
+			holds[c.Hash] = append(holds[c.Hash], s.graph.Env.Trees.Open(first.Holding().Reasons))
+		}
+	}
+	return withoutReverted(work), holds, nil
+}
+
+// withoutReverted returns the edits among some commits, which are given oldest first. An edit and its revert cancel out.
+func withoutReverted(commits []*history.Commit) (edits []*history.Commit) {
+	listed := map[chunk.Hash]bool{}
+	for _, c := range commits {
+		listed[c.Hash] = true
+	}
+	for _, c := range slices.Backward(commits) {
+		switch {
+		case !listed[c.Hash]:
+		case listed[c.Reverted()]:
+			listed[c.Reverted()] = false
+		case len(c.Parents) == 1 && c.Holding() == nil:
+			edits = append(edits, c)
+		}
+	}
+	return edits
+}
