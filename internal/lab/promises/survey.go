@@ -87,7 +87,11 @@ func (l *laptop) setRules(curators []*laptop) {
 	l.ask(nil, "rule", "curators", strings.Join(addresses, ","))
 	l.ask(nil, "rule", "locked", "species")
 	l.ask(nil, "rule", "most-rows", strconv.Itoa(mostRows))
-	l.note(func(r *judge.Record) { r.Rules = ledger.Rules{Locked: "species", MostRows: mostRows} })
+	rules := ledger.Rules{Locked: "species", MostRows: mostRows, NewRows: ledger.Must}
+	if l.From != "" {
+		rules.NewRows = ledger.May
+	}
+	l.note(func(r *judge.Record) { r.Rules = rules })
 }
 
 // upTo is a subquery whose column i counts from 1 to n.

@@ -115,7 +115,7 @@ func (c Config) rules() ledger.Rules {
 	if !c.Rules {
 		return ledger.Rules{}
 	}
-	return ledger.Rules{Locked: speciesTable, MostRows: mostRows}
+	return ledger.Rules{Locked: speciesTable, MostRows: mostRows, NewRows: ledger.Must}
 }
 
 // placeOf returns the place of a row, or of one of its cells.

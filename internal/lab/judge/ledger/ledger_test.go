@@ -24,7 +24,7 @@ type tale struct {
 }
 
 func newTale(t *testing.T) tale {
-	s := tale{New(Rules{Locked: "species", MostRows: 5}), t}
+	s := tale{New(Rules{Locked: "species", MostRows: 5, NewRows: Must}), t}
 	s.Add("base", Commit{})
 	return s
 }
@@ -92,10 +92,10 @@ func (s tale) clash(bobs ...Place) {
 	s.split("main", "ann", "bob", append(bobs, note)...)
 }
 
-// breach has Cy add a species, delete a block and add to the stock. The first two are held, as "main".
+// breach has Cy add a species, delete a block and add to the stock. All three are held, as "main".
 func (s tale) breach() {
 	s.work("cy", "base", writes{species: {Value: "cy"}, block: {Value: "gone", Deletes: 6}, fresh: {Value: "cy"}})
-	s.split("main", "base", "cy", species, block)
+	s.split("main", "base", "cy", species, block, fresh)
 }
 
 func (s tale) wantValues(commit string, want Values) {
@@ -203,10 +203,10 @@ var trueTales = map[string]func(tale){
 	},
 	"a curator turns down a mass delete, and keeps the locked table's row": func(s tale) {
 		s.breach()
-		s.wantValues("main", Values{fresh: "cy"})
+		s.wantValues("main", Values{})
 		answers := []Answer{{Source: "R cy", Place: Place{Table: "stock"}, Take: Ours}, {Source: "R cy", Place: Place{Table: "species"}, Take: Theirs}}
 		s.Add("done", Commit{Parents: []string{"main", "R cy"}, Deed: Deed{Curator: true, Reviews: true, Answers: answers}})
-		s.wantValues("done", Values{fresh: "cy", species: "cy"})
+		s.wantValues("done", Values{species: "cy"})
 		s.CheckGuarded("main", "base", "done")
 		s.CheckKept("main", "done")
 	},
@@ -341,9 +341,13 @@ var wrongTales = []struct {
 		s.review("tom", "main", "R bob", Ours, note)
 		s.review("again", "ines", "tom", Ours, note)
 	}},
-	{"most-rows holds the new rows too", "clashes with nothing", func(s tale) {
+	{"a lock holds the new rows of another table", "clashes with nothing", func(s tale) {
+		s.work("cy", "base", writes{species: {Value: "cy"}, block: {Value: "gone", Deletes: 5}, fresh: {Value: "cy"}})
+		s.split("main", "base", "cy", species, fresh)
+	}},
+	{"most-rows lets the new rows land", "which a rule holds", func(s tale) {
 		s.work("cy", "base", writes{block: {Value: "gone", Deletes: 6}, fresh: {Value: "cy"}})
-		s.split("main", "base", "cy", block, fresh)
+		s.split("main", "base", "cy", block)
 	}},
 	{"most-rows holds a small deletion", "clashes with nothing", func(s tale) {
 		s.work("cy", "base", writes{block: {Value: "gone", Deletes: 5}})

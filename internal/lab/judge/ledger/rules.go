@@ -11,6 +11,8 @@ type Rules struct {
 	Locked string `json:",omitempty"`
 	// MostRows is how many rows of one table a sync may delete. No survey of the lab's overwrites that many.
 	MostRows int `json:",omitempty"`
+	// NewRows says whether a table's new rows wait with its deletions. They must since 0.6.0, and so only may in an upgrade.
+	NewRows Clash `json:",omitempty"`
 }
 
 func (r Rules) namesCurators() bool { return r != Rules{} }
@@ -59,7 +61,28 @@ func (m meeting) heldByRules(inReview bool) map[*story]Clash {
 			delete(held, s)
 		}
 	}
+	m.holdNewRows(held)
 	return held
+}
+
+// holdNewRows adds the new rows of each table in which deletions are held. They must wait if those must.
+func (m meeting) holdNewRows(held map[*story]Clash) {
+	deletions := map[string]Clash{}
+	for s, clash := range held {
+		deletions[s.Table] = max(deletions[s.Table], min(clash, m.rules.NewRows))
+	}
+	for _, s := range m.brought() {
+		_, theirs := m.sides(s)
+		fresh := theirs.standing().minus(s.at(m.base).in)
+		switch {
+		case s.Table == m.rules.Locked || deletions[s.Table] == Never || held[s] != Never:
+		case s.Column != "" || fresh.isEmpty():
+		case fresh.minus(s.at(m.ours).in).isEmpty(): // it has landed by another way
+			held[s] = May
+		default:
+			held[s] = deletions[s.Table]
+		}
+	}
 }
 
 // countFor adds to a tally what theirs does at a place, and says whether that waits if a rule holds the table.

@@ -40,8 +40,10 @@ func (l *Ledger) hold(hash string, c Commit) *node {
 		}
 	}
 	l.want(OnlyClashesWait, len(sp.rows) > 0, "%.12s splits work, and holds nothing that clashes", hash)
+	byRules := m.heldByRules(false)
 	for _, s := range stories {
 		if !sp.rows[s.row()] {
+			l.want(RulesHold, byRules[s] != Must, "%.12s lets %v land, which a rule holds", hash, s.Place)
 			continue
 		}
 		l.want(OnlyClashesWait, waits[s.row()] != Never, "%.12s holds %v, whose row clashes with nothing", hash, s.Place)
