@@ -9,6 +9,8 @@ A three-way merge sees only what differs from the base. An equal insert, an equa
 ## Tried
 
 - Marking every place that others wrote. A clash that showed its base before then showed NULL, so only the places in which ours equals the base are marked.
+- Counting a revert or a restore as a write. A commit that was reverted and brought back could then not be reverted again.
+- Counting the earlier branches of the same review. The answer `base` then lost its value.
 - Leaving out all of a commit if any of it was held. Its landed rows would have been passed over.
 - Recording the clashing cells in each hold. That would have mended A18 alone, and not for the holds that exist.
 

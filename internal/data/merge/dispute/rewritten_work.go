@@ -68,13 +68,13 @@ func (s *rewriteSearch) yieldUnheld(t table.TableDelta, reasons []tree.Tree, yie
 
 // findWork returns our edits that pass a filter and stand, and for each the reasons of the splits that still hold rows of it.
 func (s *rewriteSearch) findWork(filter history.Filter) (work []*history.Commit, holds map[chunk.Hash][]tree.Tree, err error) {
-	work, err = s.common.MissingOf(filter, s.heads...)
+	work, err = s.common.MissingOf(filter, s.head)
 	if len(work) == 0 || err != nil {
 		return nil, nil, err
 	}
-	judges, err := s.common.MissingOf(history.Judging(work...).Or(history.Tagged(history.TagWentBack)), s.heads...)
+	judges, err := s.common.MissingOf(history.Judging(work...).Or(history.Tagged(history.TagWentBack)), s.head)
 	if err == nil {
-		work, err = s.graph.Standing(history.Union(work, judges), s.heads...)
+		work, err = s.graph.Standing(history.Union(work, judges), s.head)
 	}
 	if err != nil {
 		return nil, nil, err
@@ -92,17 +92,15 @@ func (s *rewriteSearch) findWork(filter history.Filter) (work []*history.Commit,
 	return withoutReverted(work), holds, nil
 }
 
-// withoutReverted returns the edits among some commits, which are given oldest first. An edit and its revert cancel out.
+// withoutReverted returns the edits among some commits, which are given oldest first, but for those that are reverted.
+// A revert or a restore is no edit: it only brings back what somebody else wrote.
 func withoutReverted(commits []*history.Commit) (edits []*history.Commit) {
-	listed := map[chunk.Hash]bool{}
-	for _, c := range commits {
-		listed[c.Hash] = true
-	}
+	reverted := map[chunk.Hash]bool{}
 	for _, c := range slices.Backward(commits) {
 		switch {
-		case !listed[c.Hash]:
-		case listed[c.Reverted()]:
-			listed[c.Reverted()] = false
+		case reverted[c.Hash]:
+		case c.Fields.WentBack():
+			reverted[c.Reverted()] = true
 		case len(c.Parents) == 1 && c.Holding() == nil:
 			edits = append(edits, c)
 		}

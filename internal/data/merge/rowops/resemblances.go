@@ -49,3 +49,16 @@ func KeyResemblances(l *table.Layout, row *table.Row) (digests []uint64) {
 func HasMadeUpKey(l *table.Layout) bool {
 	return l.Keyless() || l.MadeUpKey() >= 0 || len(l.KeyColumns) == 1 && l.Columns[l.KeyColumns[0]].Default != ""
 }
+
+// Substance returns a digest of the cells in which a row and a copy of it can be equal: those that are neither unique
+// nor given by a made-up default.
+func Substance(l *table.Layout, row *table.Row) (digest uint64) {
+	digest = 1
+	for i := range l.Columns {
+		isUnique := func(p *table.Path) bool { return p.Unique && slices.Equal(p.Columns, []int{i}) }
+		if !l.InKey(i) && !l.Columns[i].HasLateDefault() && !slices.ContainsFunc(l.Paths, isUnique) {
+			digest += xxh3.HashSeed(row.Raw(i), uint64(i))
+		}
+	}
+	return digest
+}
