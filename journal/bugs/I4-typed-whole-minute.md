@@ -1,0 +1,11 @@
+# I4: a typed whole minute was no edit
+
+**Found by** the project's own list of known issues, and repeated as Cav27 by the tester of import and export, a model. An edit from `10:30:45` to `10:30:00` was left out with a note, and so was a small real that had been rounded.
+
+**Cause.** Each cell was judged alone, and a spreadsheet could have done that.
+
+**Fix.** The import asks if another cell of the column has kept as many digits. See [the rule](../export-forms.md).
+
+**Test.** `typed-whole-minute-is-no-edit.sh` and `small-real-that-is-rounded-by-hand-is-no-edit.sh`.
+
+**Cost.** Such an edit takes `--verbatim`, and a file with shortened cells is read once more.
