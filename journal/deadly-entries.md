@@ -42,5 +42,5 @@ That test showed that the owner died again at each later sync, since a request o
 ## What it doesn't do
 
 - Laptops that were already syncing when the entry arrived can each die of it once. Their next sync is safe.
-- A merge that never ends is not timed out, since a closed lid would look the same.
+- A merge that never ends was not timed out, since a closed lid would look the same. [I35](bugs/I35-endless-merge-stops-every-sync.md) has since bounded it.
 - A Go program has no second process unless it calls `RehearseWith`.

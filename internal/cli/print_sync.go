@@ -27,7 +27,7 @@ func (a *app) tellMerged(report tabletrail.SyncReport, remote string) {
 	}
 	switch {
 	case report.Untried:
-		a.tell("%s for review on %s, unmerged, since merging it failed, crashed a laptop or took all its memory", kept, report.ReviewBranch)
+		a.tell("%s for review on %s, unmerged, since merging it failed, took too long, crashed a laptop or took all its memory", kept, report.ReviewBranch)
 	case report.Outcome == tabletrail.InReview && report.Home:
 		a.tell("%s for review on %s, %s: %s", kept, report.ReviewBranch, whyItWaits(report), plural(report.HeldRows, "row"))
 	case report.Outcome == tabletrail.InReview:

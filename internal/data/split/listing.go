@@ -124,7 +124,7 @@ type listing struct {
 }
 
 // UntriedReason says of a branch why it waits, if that is for Outcome.Untried.
-const UntriedReason = "was set aside unmerged, since merging it failed, crashed a laptop or took all its memory"
+const UntriedReason = "was set aside unmerged, since merging it failed, took too long, crashed a laptop or took all its memory"
 
 var errEnough = errors.New("no more rows are wanted")
 

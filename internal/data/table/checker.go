@@ -92,6 +92,9 @@ func (e *Editor) Checker(name string) (*Checker, error) {
 // All checks a change against every constraint. It and all other changes must have been made by now.
 // To check a row as a whole, give it as newly inserted.
 func (c *Checker) All(ctx context.Context, change tree.Change, report Report) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
 	if err := c.Row(change, report); err != nil {
 		return err
 	}

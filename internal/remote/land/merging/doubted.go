@@ -53,6 +53,10 @@ func (r *rehearsals) listen() {
 	ended := r.running != nil && !r.running.Running()
 	for len(r.told) > 0 {
 		made := <-r.told
+		if !made.TooSlow.IsZero() {
+			r.killers = append(r.killers, made.TooSlow)
+			continue
+		}
 		for _, v := range made.Record.Verdicts {
 			r.done[v.Request] = true
 		}

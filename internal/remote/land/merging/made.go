@@ -17,6 +17,8 @@ type Made struct {
 	Lanes  []string
 	// Fresh are the commits that it has written, and Derived those of them that follow from their parents.
 	Fresh, Derived []chunk.Hash
+	// TooSlow, if it is set, stands alone. It is the tip of an entry whose merge was given up.
+	TooSlow chunk.Hash
 }
 
 // passOn saves a sealed batch, and tells of it.
