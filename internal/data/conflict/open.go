@@ -51,6 +51,8 @@ type Open struct {
 	lastAnswers map[location]*storedAnswer
 	// broad is nil, or has the running statement's broadConflicts.
 	broad []*record.Conflict
+	// keysInConflicts has what keysInConflictsOf has returned in the running statement.
+	keysInConflicts map[table.ID]map[string]bool
 	// lastChecked is nil, or what asChecked last returned.
 	lastChecked *Open
 	// newcomers is only for such a view. It has what newcomersTo has returned for each table.
@@ -174,6 +176,7 @@ func (o *Open) Clone() *Open {
 	clone.found = workingRows{}
 	clone.lastAnswers = nil
 	clone.broad = nil
+	clone.keysInConflicts = nil
 	clone.answers = o.answers.Clone()
 	clone.edits = o.edits.Clone()
 	clone.waiting = slices.Clip(o.waiting)

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
@@ -43,15 +42,32 @@ func (o *Open) requireFreeKey(c *record.Conflict, answer Answer) error {
 	if err != nil {
 		return err
 	}
-	for other, err := range o.conflicts.All(record.TablePlace(c.Table.Name)) {
+	taken, err := o.keysInConflictsOf(c.Table)
+	if taken[string(key)] {
+		return fmt.Errorf("a conflict row is about the row of %s with that key, which an answer may bring back: choose another", c.Table.Name)
+	}
+	return err
+}
+
+// keysInConflictsOf returns the keys that a table's conflicts were about when the running statement first asked.
+func (o *Open) keysInConflictsOf(l *table.Layout) (map[string]bool, error) {
+	if keys := o.keysInConflicts[l.ID]; keys != nil {
+		return keys, nil
+	}
+	keys := map[string]bool{}
+	for c, err := range o.conflicts.All(record.TablePlace(l.Name)) {
 		if err != nil {
-			return err
+			return nil, err
 		}
-		if slices.ContainsFunc(other.Keys(), func(own []byte) bool { return bytes.Equal(own, key) }) {
-			return fmt.Errorf("a conflict row is about the row of %s with that key, which an answer may bring back: choose another", c.Table.Name)
+		for _, key := range c.Keys() {
+			keys[string(key)] = true
 		}
 	}
-	return nil
+	if o.keysInConflicts == nil {
+		o.keysInConflicts = map[table.ID]map[string]bool{}
+	}
+	o.keysInConflicts[l.ID] = keys
+	return keys, nil
 }
 
 // A parting gathers the placements that make two rows of one.

@@ -51,12 +51,12 @@ func (o *Open) place(ctx context.Context, chosen []*placement, types func(*table
 			p.byRow[rowName{row.table.ID, string(row.Was.Key)}] = row
 		}
 	}
-	for queue := chosen; len(queue) > 0; queue = queue[1:] {
+	for queue := slices.Clone(chosen); len(queue) > 0; queue = queue[1:] {
 		changed, err := p.addChildren(ctx, queue[0])
 		if err != nil {
 			return nil, err
 		}
-		queue = append(queue[:len(queue):len(queue)], changed...)
+		queue = append(queue, changed...)
 	}
 	if err := p.vacate(); err != nil {
 		return nil, err

@@ -146,7 +146,7 @@ func (l *Ledger) All(prefix []byte) iter.Seq2[*Conflict, error] {
 // entries yields the stored conflicts whose IDs start with prefix.
 func (l *Ledger) entries(prefix []byte) tree.Changes {
 	return func(yield func(tree.Change, error) bool) {
-		cursor := l.rows.Cursor()
+		cursor := l.rows.Cursor().Within(prefix)
 		for ok := cursor.Seek(prefix); ok && bytes.HasPrefix(cursor.Key(), prefix) && cursor.Key()[0] != memberMark; ok = cursor.Next() {
 			if !yield(tree.Change{Key: cursor.Key(), New: cursor.Value()}, nil) {
 				return
