@@ -8,9 +8,9 @@ A rebuild gives rows new IDs, so the merge ties the old rows to the new ones, an
 | --- | --- |
 | A query filled the empty table (field 120), and not every row came through unchanged. | All that the side's queries made |
 | One of a commit's copies has the key of an ended row. | That commit's copies |
-| A copy was made with just the cells of an ended row, and the key is hidden or made up. Within one commit, unique columns may differ. More such copies than ended rows are no sign. | That copy |
+| A copy was made with just the cells of an ended row, and the key is hidden or made up, or the old key has gone to another row. Within one commit, unique columns may differ. More such copies than ended rows are no sign. | That copy |
 
-A commit of format 5 has no field 120. It counts as a filling if it left none of its parent's rows.
+A query that 0.5.0 ran left neither field 120 nor 121, even if a later release committed it. Its commit counts as a filling if it left none of its parent's rows.
 
 ## Tried
 
