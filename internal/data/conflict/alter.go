@@ -60,8 +60,9 @@ func yieldIndexNames(tables []table.Table, views []table.View) (err error) {
 	return nil
 }
 
-// reschema gives the table of that name another schema, which must lay its rows out alike.
+// reschema gives the table of that name another schema, which must lay its rows out alike. A rule on a private column is left out.
 func (o *Open) reschema(ctx context.Context, schema table.Schema) error {
+	schemaops.SetRules(&schema, slices.DeleteFunc(schemaops.RulesOf(schema), func(r schemaops.Rule) bool { return r.PrivateColumn(schema) != "" }))
 	return o.rearrange(ctx, func(tables *[]table.Table, _ *[]table.View) (err error) {
 		(*tables)[o.editor.Catalog().Position(schema.Name)].Layout, err = table.Compile(schema)
 		return err
@@ -313,11 +314,16 @@ func (o *Open) putTable(ctx context.Context, from *versionReader, name string, o
 	if err != nil {
 		return nil, err
 	}
-	name = schemaops.SpareName(t.ID)
+	return o.copyTable(ctx, from, t, old)
+}
+
+// copyTable is putTable for a table that may have unknown cells.
+func (o *Open) copyTable(ctx context.Context, from *versionReader, t table.Table, old *table.Layout) (*table.Layout, error) {
+	name := schemaops.SpareName(t.ID)
 	if old != nil {
 		name = old.Name
 	}
-	err = o.rearrange(ctx, func(tables *[]table.Table, _ *[]table.View) (err error) {
+	err := o.rearrange(ctx, func(tables *[]table.Table, _ *[]table.View) (err error) {
 		*tables = slices.DeleteFunc(*tables, func(t table.Table) bool { return t.Layout == old })
 		schemas := []table.Schema{t.Clone()}
 		schemas[0].Name = name

@@ -11,12 +11,32 @@ import (
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/merge/schemaops"
 	"tabletrail/internal/data/table"
-	"tabletrail/internal/data/value"
 	"tabletrail/internal/storage/tree"
 )
 
+// mostSteps is how often one row may break one constraint against one other row in an answer. Each step puts another thing
+// as the version has it: the row, a parent, a type or the constraint. The tables can't tell a circle, since a private
+// value is sealed to another cell each time.
+const mostSteps = 200
+
+// requireProgress refuses an answer whose steps keep coming back to one violation.
+func (e *enforcer) requireProgress(ctx context.Context, v *table.Violation) error {
+	c := record.ForViolation(v)
+	state := string(c.NewID()) + string(v.Other)
+	if e.met == nil {
+		e.met = map[string]int{}
+	}
+	if e.met[state]++; e.met[state] > mostSteps {
+		return fmt.Errorf("that side can't mend %s: change the row or drop the constraint with SQL", c)
+	}
+	return ctx.Err()
+}
+
 // step takes one step against a violation, if there is any left to take.
 func (e *enforcer) step(ctx context.Context, v *table.Violation) error {
+	if err := e.requireProgress(ctx, v); err != nil {
+		return err
+	}
 	if parent := e.parentByAnotherName(v); parent != "" {
 		return e.redirectLink(ctx, v, parent)
 	}
@@ -230,7 +250,7 @@ func (e *enforcer) putAlone(ctx context.Context, l *table.Layout, key []byte, th
 	if err != nil {
 		return nil, err
 	}
-	p := &placement{table: l, Change: change}
+	p := &placement{table: l, Change: change, restores: cellsAndKey.ifGone(change.Was)}
 	untouched := func(r reference) bool {
 		return p.Was.Data != nil && !seq.Overlap(r.link.ChildColumns, columns)
 	}
@@ -243,7 +263,7 @@ func (e *enforcer) putAlone(ctx context.Context, l *table.Layout, key []byte, th
 	if err := e.mindEdits(ctx, p); err != nil {
 		return nil, err
 	}
-	return e.place(ctx, []*placement{p}, func(*table.Layout, []value.Value) (*versionReader, error) { return e.from, nil })
+	return e.place(ctx, []*placement{p}, typesFrom(e.from))
 }
 
 // mindEdits makes a placement keep what was added to its counts by hand, unless it would then change nothing. Any other
@@ -329,7 +349,8 @@ func (e *enforcer) repairLink(ctx context.Context, v *table.Violation) error {
 	if rows, _ := e.from.table(parent); rows != nil {
 		own := schemaops.RulesOf(parent.Schema)
 		for _, r := range e.rulesIn(e.from, parent) {
-			if r.Index != nil && r.Index.Unique && !slices.ContainsFunc(own, func(had schemaops.Rule) bool { return had.Meaning() == r.Meaning() }) {
+			isUsable := r.Index != nil && r.Index.Unique && r.PrivateColumn(parent.Schema) == ""
+			if isUsable && !slices.ContainsFunc(own, func(had schemaops.Rule) bool { return had.Meaning() == r.Meaning() }) {
 				e.steps++
 				schema := parent.Clone()
 				schemaops.SetRules(&schema, append(own, r))

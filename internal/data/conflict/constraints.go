@@ -15,7 +15,8 @@ import (
 
 // An enforcer mends broken constraints by putting what they involve as one version has it: the cells that the
 // constraint reads, a row that only one of them has, or else the constraint itself. It goes on with whatever that
-// breaks in turn. Each step brings the tables nearer to that version, which is valid, so it comes to an end.
+// breaks in turn. Each step brings the tables nearer to that version, which is valid, so it should come to an end.
+// If it goes round in a circle all the same, the answer is refused.
 type enforcer struct {
 	*Open
 	from *versionReader
@@ -25,6 +26,8 @@ type enforcer struct {
 	pending []pendingChange
 	// steps counts the changes that were made, which tells whether there is progress.
 	steps int
+	// met counts how often each violation has had a step, by the ID of its conflict.
+	met map[string]int
 }
 
 type pendingChange struct {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"iter"
@@ -145,11 +146,17 @@ func publicID(c *record.Conflict) []byte {
 
 // list is show for a conflict that is still open. If its table clashes whole, each side says that its rows go with it.
 func (o *Open) list(ctx context.Context, c *record.Conflict) (Row, error) {
-	c, overtaken, err := o.asItStands(ctx, c)
-	if err != nil {
+	stands, overtaken, errStands := o.asItStands(ctx, c)
+	kept, err := o.asChecked().asKept(ctx, c)
+	if err := errors.Join(errStands, err); err != nil {
 		return Row{}, err
 	}
-	row, err := o.show(c)
+	if overtaken {
+		stands.Sides[Theirs] = kept.Sides[Theirs]
+	} else if kept != c {
+		stands = kept
+	}
+	row, err := o.show(stands)
 	row.Overtaken = overtaken
 	for side, own := range c.Sides {
 		if count, known := c.RowsAtStake(Side(side)); known && err == nil {

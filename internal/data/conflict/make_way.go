@@ -9,7 +9,6 @@ import (
 
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
-	"tabletrail/internal/data/value"
 )
 
 // Taking ours is never refused. If one of our rows can't come back because another has its key, or the values by which its
@@ -51,7 +50,7 @@ func (w *wayMaker) put(ctx context.Context, from *versionReader, l *table.Layout
 	if err != nil {
 		return nil, err
 	}
-	return w.place(ctx, w.all, func(*table.Layout, []value.Value) (*versionReader, error) { return from, nil })
+	return w.place(ctx, w.all, typesFrom(from))
 }
 
 // add enters a row, unless it is there already. Only its key and its references change, and the values that others refer to.
@@ -81,7 +80,7 @@ func (w *wayMaker) add(ctx context.Context, l *table.Layout, key []byte, there b
 		}
 	}
 	c.Now, err = withColumnsOf(l, c, columns)
-	w.all = append(w.all, &placement{table: l, Change: c})
+	w.all = append(w.all, &placement{table: l, Change: c, restores: onlyCells.ifGone(c.Was)})
 	return err
 }
 

@@ -59,9 +59,9 @@ type Open struct {
 	newcomers map[table.ID][]rowops.Row
 	// unseen is set while the turns are played with fresh answers that are Unseen.
 	unseen bool
-	// cascades is nil until an answer has needed them.
-	cascades *sideCascades
-	// rescued says that an answer has brought back children since the merge was loaded.
+	// pasts has them by source, once they are needed.
+	pasts map[int]*sidePasts
+	// rescued says that an answer has brought back children or cells since the merge was loaded.
 	rescued bool
 	// answering is the conflict whose answer is being carried out.
 	answering *record.Conflict

@@ -28,6 +28,25 @@ type placement struct {
 	lacking [3]bool
 	// parted says that Was is two rows, of which Now is only one.
 	parted bool
+	// restores says what the row gets back, if a side has deleted it.
+	restores restoring
+}
+
+// A restoring says how much of the work that a deletion removed is merged into a row: see kept_row.go.
+type restoring int
+
+const (
+	nothing restoring = iota
+	onlyCells
+	cellsAndKey
+)
+
+// ifGone is for a placement that changes only some cells of a row that is there.
+func (r restoring) ifGone(row rowops.Row) restoring {
+	if row.Data != nil {
+		return nothing
+	}
+	return r
 }
 
 // A placer carries out placements all at once, so that rows can take each other's keys.
@@ -42,9 +61,30 @@ type placer struct {
 // errInTheWay refuses an answer that would replace a row, or give a child to another parent.
 var errInTheWay = errors.New("take another answer, or change that row first")
 
-// place puts the chosen rows, and returns their placements with those of the children that followed. types returns
-// the version whose types a row needs, or nil.
-func (o *Open) place(ctx context.Context, chosen []*placement, types func(*table.Layout, []value.Value) (*versionReader, error)) ([]*placement, error) {
+// A typeSource returns the version whose types a row needs, or nil.
+type typeSource func(*table.Layout, []value.Value) (*versionReader, error)
+
+func typesFrom(from *versionReader) typeSource {
+	return func(*table.Layout, []value.Value) (*versionReader, error) { return from, nil }
+}
+
+// place is placeAlone, and then brings back what went with the chosen rows.
+func (o *Open) place(ctx context.Context, chosen []*placement, types typeSource) ([]*placement, error) {
+	all, err := o.placeAlone(ctx, chosen, types)
+	all = slices.Clip(all)
+	for i := 0; i < len(chosen) && err == nil; i++ {
+		var rescued []*placement
+		rescued, err = o.giveBack(ctx, chosen[i])
+		all = append(all, rescued...)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return all, nil
+}
+
+// placeAlone puts the chosen rows, and returns their placements with those of the children that followed.
+func (o *Open) placeAlone(ctx context.Context, chosen []*placement, types typeSource) ([]*placement, error) {
 	p := &placer{Open: o, all: chosen, byRow: map[rowName]*placement{}}
 	for _, row := range chosen {
 		if row.Was.Data != nil {
@@ -71,20 +111,7 @@ func (o *Open) place(ctx context.Context, chosen []*placement, types func(*table
 			return nil, err
 		}
 	}
-	return p.withRescued(ctx, chosen)
-}
-
-// withRescued brings back what went with the chosen rows, and returns all placements.
-func (p *placer) withRescued(ctx context.Context, chosen []*placement) ([]*placement, error) {
-	all := slices.Clip(p.all)
-	for _, row := range chosen {
-		rescued, err := p.rescueChildren(ctx, p.currentTable(row.table), row.Now, row.lacking)
-		if err != nil {
-			return nil, err
-		}
-		all = append(all, rescued...)
-	}
-	return all, nil
+	return p.all, nil
 }
 
 // addChildren makes the children of a row follow it, and returns those that this changed.
@@ -158,7 +185,7 @@ func (p *placer) vacate() error {
 }
 
 // put writes one row.
-func (p *placer) put(ctx context.Context, row *placement, types func(*table.Layout, []value.Value) (*versionReader, error)) error {
+func (p *placer) put(ctx context.Context, row *placement, types typeSource) error {
 	l := p.toCurrent.From(row.table).To // an earlier row may have changed a type
 	values, err := rowops.Decode(l, row.Now.Key, row.Now.Data)
 	if values == nil {

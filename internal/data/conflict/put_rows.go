@@ -77,6 +77,7 @@ func (o *Open) placementsOf(ctx context.Context, c *record.Conflict, members []r
 	for _, m := range members {
 		p := &placement{table: m.Table, Change: rowops.Change{Now: m.Sides[chosen.side]}}
 		p.lacking = sidesLacking(m)
+		p.restores = restoredBy(c, m, chosen)
 		if p.Was, err = o.ourRow(ctx, m); err != nil {
 			return nil, err
 		}
@@ -104,6 +105,20 @@ func (o *Open) placementsOf(ctx context.Context, c *record.Conflict, members []r
 		}
 		return nil
 	})
+}
+
+// restoredBy says what a choice gives back to a row. The base and a typed row are meant as they are, and so are a tangle's keys.
+func restoredBy(c *record.Conflict, m record.Member, chosen choice) restoring {
+	switch {
+	case chosen.side == Base || chosen.how == record.ByValue:
+		return nothing
+	case m.Sides[Ours].Data != nil && m.Sides[Theirs].Data != nil: // the row that was typed in its place was shown, and lost
+		return nothing
+	case c.Kind == record.Tangle:
+		return onlyCells
+	default:
+		return cellsAndKey
+	}
 }
 
 // followParents gives some of a conflict's rows the references that they must have by now. among returns a parent that
@@ -201,7 +216,7 @@ func (o *Open) leaveRows(ctx context.Context, stored *record.Conflict) error {
 	for _, m := range c.Rows() {
 		row, err := o.ourRow(ctx, m)
 		if err == nil {
-			_, err = o.rescueChildren(ctx, o.currentTable(m.Table), row, sidesLacking(m))
+			_, err = o.giveBack(ctx, &placement{table: m.Table, Change: rowops.Change{Now: row}, lacking: sidesLacking(m), restores: onlyCells})
 		}
 		if err != nil {
 			return err
@@ -237,7 +252,7 @@ func (o *Open) targetsAmong(members []record.Member, side Side) (map[target]int,
 }
 
 // typesOf returns a function that returns a reader of a side if a row of its needs that side's types, and otherwise nil.
-func (o *Open) typesOf(ctx context.Context, side Side) func(*table.Layout, []value.Value) (*versionReader, error) {
+func (o *Open) typesOf(ctx context.Context, side Side) typeSource {
 	return func(l *table.Layout, row []value.Value) (*versionReader, error) {
 		if needsOtherTypes(l, row) {
 			return o.side(ctx, side)

@@ -50,11 +50,11 @@ func (o *Open) redirected(l *table.Layout, row rowops.Row, to func(reference) ([
 
 // parentNow returns the values that the working set has for the parent of a reference, or nil if they need no change.
 func (o *Open) parentNow(ctx context.Context, from *versionReader, r reference) ([]value.Value, error) {
-	key, err := from.parentOf(ctx, r)
-	if key == nil {
+	then, err := from.parentRow(ctx, r)
+	if then.Data == nil {
 		return nil, err
 	}
-	parent, err := o.keyNow(ctx, from, r.link.Target, key)
+	parent, err := o.rowNow(ctx, from, r.link.Target, then)
 	if err != nil {
 		return nil, err
 	}
@@ -72,13 +72,19 @@ func (o *Open) parentNow(ctx context.Context, from *versionReader, r reference) 
 
 // parentOf returns the key of the version's parent for a reference, or nil.
 func (r *versionReader) parentOf(ctx context.Context, to reference) ([]byte, error) {
+	parent, err := r.parentRow(ctx, to)
+	return parent.Key, err
+}
+
+// parentRow returns the version's parent for a reference, or nothing.
+func (r *versionReader) parentRow(ctx context.Context, to reference) (rowops.Row, error) {
 	parents, back := r.table(to.link.Target)
 	if parents == nil {
-		return nil, nil
+		return rowops.Row{}, nil
 	}
 	columns := rowops.Pick(back.Sources, to.link.TargetColumns)
 	if slices.Contains(columns, -1) || parents.PathOn(columns) == nil {
-		return nil, nil
+		return rowops.Row{}, nil
 	}
 	for key, err := range parents.Find(ctx, columns, to.values) {
 		parent := rowops.Row{Key: bytes.Clone(key)}
@@ -89,11 +95,11 @@ func (r *versionReader) parentOf(ctx context.Context, to reference) ([]byte, err
 			parent, err = rowops.ConvertRow(back, parent)
 		}
 		if errors.Is(err, table.ErrRekey) {
-			return nil, nil
+			return rowops.Row{}, nil
 		}
-		return parent.Key, err
+		return parent, err
 	}
-	return nil, nil
+	return rowops.Row{}, nil
 }
 
 // childrenOf returns the version's rows that have a reference, in the layout of its link.

@@ -45,7 +45,7 @@ func (f fit) staysInPlace() bool {
 
 // mayRescue reports whether an answer may keep a parent, and so bring back its children.
 func (f fit) mayRescue(catalog *table.Catalog) bool {
-	return f.mayKeepRow() && takesChildrenAlong(catalog, f.conflict.Table)
+	return f.mayKeepRow() && hasChildren(catalog, f.conflict.Table)
 }
 
 // mayKeepRow reports whether an answer may keep a row that a side has deleted.

@@ -26,7 +26,7 @@ func (o *Open) previewed(ctx context.Context, answered []fit) (*Open, error) {
 	if o.Footprints.IsZero() || len(answered) >= o.Count() || slices.ContainsFunc(answered, reaches) {
 		return nil, errNoPreview
 	}
-	if err := o.requireNoFormerCascade(answered); err != nil {
+	if err := o.requireNothingComesBack(ctx, answered); err != nil {
 		return nil, err
 	}
 	played, err := o.played()
@@ -59,23 +59,26 @@ func (o *Open) previewed(ctx context.Context, answered []fit) (*Open, error) {
 	return next, next.requireNoneBrokenSince(o.conflicts)
 }
 
-// requireNoFormerCascade returns errNoPreview if an answer may keep a row whose children went by a foreign key that has gone.
-func (o *Open) requireNoFormerCascade(answered []fit) error {
-	read := map[int]*sideCascades{}
+// requireNothingComesBack returns errNoPreview if an answer may keep a row that was edited before it was deleted, or whose
+// children went by a foreign key that has gone.
+func (o *Open) requireNothingComesBack(ctx context.Context, answered []fit) error {
 	for _, f := range answered {
 		if !f.mayKeepRow() {
 			continue
 		}
 		c := f.conflict
-		if read[c.Source] == nil {
-			cascades, err := o.cascadesAgainst(c.Source)
-			if err != nil {
-				return err
-			}
-			read[c.Source] = cascades
+		r, err := o.asChecked().newRescue(ctx, c.Source)
+		if err != nil {
+			return err
 		}
-		if read[c.Source].startAt(o.checked.Catalog, o.checked.Catalog.Table(c.Table.Name)) {
+		if !r.hasLayout(c.Table) || r.past.startAt(o.checked.Catalog, r.currentTable(c.Table)) {
 			return errNoPreview
+		}
+		for _, side := range [...]Side{Ours, Theirs} {
+			kept, err := r.keptSide(ctx, c, c.Rows()[0], side)
+			if err != nil || len(kept.clashes) > 0 || !kept.Equal(c.Sides[side]) {
+				return cmp.Or(err, errNoPreview)
+			}
 		}
 	}
 	return nil

@@ -70,10 +70,42 @@ func (t *trace) writers(i int, earlier [][]*history.Commit) ([]*history.Commit, 
 			}
 		}
 	}
+	return list, t.nameTheRest(s, list, earlier)
+}
+
+// nameTheRest names a writer for each cell that no parent has. That is the commit itself, unless it is a decision that has
+// given back what a deletion removed.
+func (t *trace) nameTheRest(s *stage, list []*history.Commit, earlier [][]*history.Commit) (err error) {
 	for column := range list {
+		if newest := slices.Index(s.sources, column); list[column] == nil && newest >= 0 && !s.Resolutions.IsZero() {
+			if list[column], err = t.writerOfRemoved(s, newest, earlier); err != nil {
+				return err
+			}
+		}
 		list[column] = cmp.Or(list[column], s.Commit)
 	}
-	return list, nil
+	return nil
+}
+
+// writerOfRemoved returns who had written a stage's value when its row or its column was removed, or nil. The column is
+// the newest layout's.
+func (t *trace) writerOfRemoved(s *stage, column int, earlier [][]*history.Commit) (*history.Commit, error) {
+	now, err := t.present(s.era, t.keys[s.era], t.states[s.place].cells)
+	seen := map[*stage]bool{}
+	for queue := slices.Clone(t.sourcesOf(s)); len(queue) > 0 && err == nil; queue = queue[1:] {
+		from := queue[0]
+		var then []value.Value
+		then, err = t.present(from.era, t.keys[from.era], t.states[from.place].cells)
+		switch {
+		case seen[from]:
+		case then == nil || from.sources[column] < 0:
+			queue = append(queue, t.sourcesOf(from)...)
+		case then[column].Equal(now[column]):
+			return earlier[from.place][from.sources[column]], nil
+		}
+		seen[from] = true
+	}
+	return nil, err
 }
 
 // sourcesOf returns the stages from which one has its cells. Those are its parents, but a commit of a split only puts

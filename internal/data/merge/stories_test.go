@@ -138,9 +138,16 @@ func playMerge(l *lab, steps []string, into string, others ...string) {
 func finishWith(l *lab, side merge.Side) {
 	l.Helper()
 	if !l.view().Merge.IsZero() {
+		const cells = "SELECT table_name, row_key, column_name FROM trail_conflicts WHERE kind = 'cell'"
+		asked := l.rows(cells)
+		deletions := l.rows("SELECT 1 FROM trail_conflicts WHERE kind IN ('delete', 'schema') AND ours IS NULL")
 		left := l.resolve(side)
-		misfits := l.rows("SELECT 1 FROM trail_conflicts WHERE kind = 'schema' AND row_key IS NOT NULL")
-		if left > 0 && left == len(misfits) && side != merge.Ours { // values for which the chosen type has no room
+		// A second answer is needed for values for which the chosen type has no room, and for cells of what has come back.
+		arisen := l.rows("SELECT 1 FROM trail_conflicts WHERE kind = 'schema' AND row_key IS NOT NULL")
+		if len(deletions) > 0 {
+			arisen = append(arisen, slices.DeleteFunc(l.rows(cells), func(cell string) bool { return slices.Contains(asked, cell) })...)
+		}
+		if left > 0 && left == len(arisen) && side != merge.Ours {
 			left = l.resolve(side)
 		}
 		if left > 0 {

@@ -128,6 +128,11 @@ type Link struct {
 	Broken        error
 }
 
+// EmptiesOnUpdate reports whether the children lose their references when a parent gets other values.
+func (link *Link) EmptiesOnUpdate() bool {
+	return link.Broken == nil && (link.OnUpdate == "SET NULL" || link.OnUpdate == "SET DEFAULT")
+}
+
 // ActsOnDelete reports whether deleting a parent changes its children.
 func (link *Link) ActsOnDelete() bool {
 	return link.Broken == nil && slices.Contains([]string{"CASCADE", "SET NULL", "SET DEFAULT"}, link.OnDelete)

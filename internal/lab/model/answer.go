@@ -31,6 +31,9 @@ type Answer struct {
 	earlier, later []Answer
 	// Removes has the rows that it showed for one side only, if it took the other.
 	Removes []string
+	// Copies has the rows of a tangle that a query has copied, and those of a table that clashes whole. Turning one side's
+	// copy down ends what was written in it.
+	Copies []string
 	// Breaches has for a constraint the rows that it would refuse, as the side that was taken has them.
 	Breaches map[Fact][]string
 	// Both says that it asked for each side's row, under any key, and so for no loss.
@@ -71,7 +74,7 @@ func (m *Model) Decide(at Viewpoint, ours, got Version, answers []Answer) (decis
 		}
 		return asked
 	})
-	faults = append(faults, m.bereaved(at, got, answers, says)...)
+	faults = slices.Concat(faults, m.bereaved(at, got, answers, says), m.unreturned(at, got, answers, says))
 	for f, r := range m.records(at.Seen) {
 		if m.takesAStand(all, f, r, had[f], has[f]) {
 			rules[f] = has[f]
@@ -212,6 +215,8 @@ func (m *Model) rowAsks(seen Events, a Answer, f Fault, truth bool) bool {
 		return f.Fact.Column == Key || f.Harm == Back
 	case len(a.Took) == 0:
 		return f.Harm != Strayed && m.suitsBase(a, f.Fact, truth)
+	case f.Harm == Back && m.endedWithItsPlace(f.Fact, f.by) && m.tookPlaceOf(a, f):
+		return true
 	case f.Harm == Back && m.wasDropped(seen, f.Fact.Column) && m.isTakenWhole(a, f.Fact):
 		return true // though the side that had the row lacks this column
 	default:

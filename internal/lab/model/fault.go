@@ -19,6 +19,7 @@ const (
 	Picked     Harm = "picked"     // one person emptied a cell and another wrote in it, and the value simply stands
 	Overruled  Harm = "overruled"  // two decisions differ, and one of them was dropped
 	TakenBack  Harm = "taken back" // a rejection removed what the shared branch had
+	Unreturned Harm = "unreturned" // a deletion was overruled, and a value that it ended is still gone
 	Halved     Harm = "halved"     // the deletion of a parent waits or was overruled, and what a foreign key's action made of it stands
 )
 

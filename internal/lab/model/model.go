@@ -51,6 +51,10 @@ type event struct {
 
 // A Model is everything that people have done in one story.
 type Model struct {
+	// LacksIDs says that some of the work is by a release that gave rows no IDs. Nothing then tells what a deletion removed,
+	// and a row comes back as the side that was taken has it.
+	LacksIDs bool
+
 	events []event
 	// joined leads from a row to one that has been taken for the same.
 	joined map[string]string

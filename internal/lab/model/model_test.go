@@ -209,8 +209,8 @@ func TestACascadeWaitsWithItsCause(t *testing.T) {
 }
 
 // Ann deletes a site, and its sample goes by cascade. One answer takes the base and another the office's side, and the sample
-// stays deleted. That is right only if the base may lack it.
-func TestOnlyABaseWithoutTheChildExcusesItsLoss(t *testing.T) {
+// stays deleted. That is wrong even if the base lacks it.
+func TestNoBaseExcusesTheLossOfAChild(t *testing.T) {
 	child, dry := sample("C1", "S1"), site("S1", "1", "x", "1")
 	for _, officeHadIt := range []bool{true, false} {
 		m := tale{model.New()}
@@ -228,7 +228,7 @@ func TestOnlyABaseWithoutTheChildExcusesItsLoss(t *testing.T) {
 			{Rows: []string{"S1"}, Before: version(weir, marsh), Took: []model.Version{version(dry, marsh, child)}, Chosen: []string{"x"}},
 		}
 		_, faults := m.Decide(seeing(office|ann), version(marsh), version(dry, marsh), answers)
-		if slices.ContainsFunc(faults, func(f model.Fault) bool { return f.Harm == model.Halved }) != officeHadIt {
+		if !slices.ContainsFunc(faults, func(f model.Fault) bool { return f.Harm == model.Halved }) {
 			t.Errorf("the office had the sample: %v; the faults are %v", officeHadIt, faults)
 		}
 	}

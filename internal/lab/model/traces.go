@@ -76,8 +76,8 @@ func (m *Model) Halved(at Viewpoint, before Branch, after Version) (faults []Fau
 	return faults
 }
 
-// bereaved returns the children that a cascade alone has taken from a parent which some answers have kept, though the
-// side that they took has both. says is what they have decided. It is for the one rule to say whether their table may be gone.
+// bereaved returns the children that a cascade alone has taken from a parent which some answers have kept. says is what
+// they have decided. It is for the one rule to say whether their table may be gone.
 func (m *Model) bereaved(at Viewpoint, got Version, answers []Answer, says map[Fact]bool) (faults []Fault) {
 	records := m.records(at.Seen)
 	for _, e := range m.events {
@@ -85,9 +85,9 @@ func (m *Model) bereaved(at Viewpoint, got Version, answers []Answer, says map[F
 			child := cascaded.Fact
 			latest := records[m.plain(child)].latest
 			_, isDecided := says[m.plain(child)]
-			isKept := m.hasRow(got, cascaded.Table) && says[m.plain(exists(child.Value))] && m.wasTakenWith(answers, child)
+			isKept := m.hasRow(got, cascaded.Table) && says[m.plain(exists(child.Value))]
 			isLost := isKept && !isDecided && latest == (words{no: e.bit}) && !m.hasCell(got, child.Row, Parent)
-			if isLost && !m.isAskedAbout(answers, child) && !m.mayComeFromBase(at.Seen, answers, child) {
+			if isLost && !m.isAskedAbout(answers, child) && m.mustComeBack(answers, child) {
 				faults = append(faults, Fault{Harm: Halved, Fact: child, by: e.bit})
 			}
 		}
@@ -104,37 +104,19 @@ func (m *Model) hasCell(v Version, row, column string) bool {
 	return false
 }
 
-// wasTakenWith reports whether each answer that took a side with a child's parent has found that child there.
-func (m *Model) wasTakenWith(answers []Answer, child Fact) (found bool) {
+// mustComeBack reports whether a child comes back with its parent. It does, unless the parent is only there as the copy of
+// a side that never had the child.
+func (m *Model) mustComeBack(answers []Answer, child Fact) bool {
+	wasTaken := false
 	for _, a := range answers {
 		hasChild := slices.ContainsFunc(a.Took, func(side Version) bool { return m.Has(side, child) })
-		if !hasChild && m.tookRow(a, child.Value) {
+		tookCopy := m.isOneOf(a.Copies, child.Value) && (len(a.Took) == 0 || m.tookRow(a, child.Value))
+		if !hasChild && (tookCopy || m.LacksIDs && m.tookRow(a, child.Value)) {
 			return false
 		}
-		found = found || hasChild
+		wasTaken = wasTaken || hasChild
 	}
-	return found
-}
-
-// mayComeFromBase reports whether a child's parent has come back by an answer that took the base, which may lack the child.
-func (m *Model) mayComeFromBase(seen Events, answers []Answer, child Fact) bool {
-	for _, a := range slices.Backward(answers) {
-		if a.Column == "" && !m.hasRow(a.Before, child.Value) {
-			return len(a.Took) == 0 && !a.Both && !m.isCommonPast(seen, child)
-		}
-	}
-	return false
-}
-
-// isCommonPast reports whether each event that made a fact true comes before or after every other, and so is in any base.
-func (m *Model) isCommonPast(seen Events, f Fact) bool {
-	for _, maker := range m.events {
-		isBeside := func(e event) bool { return e.bit&seen&^(maker.past|maker.bit) != 0 && e.past&maker.bit == 0 }
-		if m.records(maker.bit & seen)[m.plain(f)].latest.yes != 0 && slices.ContainsFunc(m.events, isBeside) {
-			return false
-		}
-	}
-	return true
+	return wasTaken || !m.LacksIDs
 }
 
 func (m *Model) tookRow(a Answer, row string) bool {

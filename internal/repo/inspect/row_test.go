@@ -36,6 +36,7 @@ func (p player) step(n int) {
 			return
 		}
 		sql = "UPDATE trail_conflicts SET take = " + []string{"'ours'", "'theirs'"}[n%2]
+		sql += ";" + sql // a row that comes back may have a cell that both wrote
 	case choice == 5:
 		sql = fmt.Sprintf("ALTER TABLE %s RENAME TO t%d", l.Name, n)
 	case choice == 6:

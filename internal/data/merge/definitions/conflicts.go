@@ -37,9 +37,14 @@ func (p *Table) columnConflict(i int) *record.Conflict {
 	column := p.Columns[i]
 	c := &record.Conflict{Kind: record.Schema, Table: p.Layout, Column: i, Aspects: column.Clashes}
 	for side, own := range column.Sides {
-		if own != nil {
-			c.Sides[side] = record.Define(own, schemaops.DescribeColumn(own))
+		if own == nil {
+			continue
 		}
+		shown := *own
+		if slices.Contains(p.supplanted, own.ID) { // keeping it takes nothing from its namesake
+			shown.Name = column.Merged.Name
+		}
+		c.Sides[side] = record.Define(&shown, schemaops.DescribeColumn(&shown))
 	}
 	return c
 }
@@ -48,7 +53,9 @@ func (p *Table) columnConflict(i int) *record.Conflict {
 func ruleConflict(rivals [3]*placedRule) *record.Conflict {
 	theirs := cmp.Or(rivals[Theirs], rivals[Ours])
 	c := &record.Conflict{Kind: record.Schema, Table: theirs.plan.Layout, Column: -1, Aspects: record.OfRule, Subject: theirs.Name()}
-	if c.Subject == "" {
+	if c.Subject == "" && theirs.ForeignKey == nil {
+		c.Subject = theirs.plan.Layout.Name + " " + theirs.String()
+	} else if c.Subject == "" {
 		c.Subject = theirs.plan.Layout.Name + " (" + strings.Join(theirs.ForeignKey.Columns, ", ") + ")"
 	}
 	for side, r := range rivals {

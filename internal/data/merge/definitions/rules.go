@@ -51,7 +51,7 @@ func (m *merger) mergeRules(renamings [3]*schemaops.Renaming, views []table.View
 	for _, r := range all {
 		if pair, clashes := m.clashOf(r, all); clashes {
 			rivals = append(rivals, pair)
-			if !r.has[Ours] {
+			if !r.has[Ours] || r.PrivateColumn(r.plan.schema) != "" {
 				continue
 			}
 		}
@@ -73,6 +73,9 @@ func (m *merger) clashOf(r *placedRule, all []*placedRule) (pair [3]*placedRule,
 		own = Theirs
 	}
 	pair[own] = r
+	if r.plan.Only == Base && r.PrivateColumn(r.plan.schema) != "" {
+		return pair, true
+	}
 	for _, other := range all {
 		if !other.has[own] && r.sharesNameWith(other) {
 			pair[own.Other()] = other
@@ -166,8 +169,12 @@ func (m *merger) mergeRuleLists(p *Table, sides [3][]schemaops.Rule) (merged []*
 
 // describe returns the rule as SQL that also names the table of an index.
 func (r *placedRule) describe() string {
+	text := r.String()
 	if r.IsGlobal() {
-		return r.String() + " ON " + r.plan.Layout.Name
+		text += " ON " + r.plan.Layout.Name
 	}
-	return r.String()
+	if column := r.PrivateColumn(r.plan.schema); column != "" {
+		text += " -- goes with any answer while " + column + " is private"
+	}
+	return text
 }

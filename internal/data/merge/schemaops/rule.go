@@ -6,6 +6,7 @@ import (
 
 	"tabletrail/internal/data/sqltext"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
 )
 
 // A Rule is an index, a foreign key or a check: exactly one is set.
@@ -108,9 +109,19 @@ func (r Rule) Demand(parentKey []string) string {
 	return Rule{ForeignKey: &fk}.Meaning()
 }
 
-// Columns returns the columns of a table that the rule reads.
-func (r Rule) Columns(l *table.Layout) (columns []int) {
-	var names []string
+// PrivateColumn returns the name of a private column that the rule reads, or nothing. No table can have such a rule.
+func (r Rule) PrivateColumn(s table.Schema) string {
+	for _, c := range s.Columns {
+		isIt := func(name string) bool { return table.Fold(name) == table.Fold(c.Name) }
+		if c.Type.Kind == value.KindPrivate && slices.ContainsFunc(r.names(), isIt) {
+			return c.Name
+		}
+	}
+	return ""
+}
+
+// names returns the words of the rule that may name its table's columns.
+func (r Rule) names() (names []string) {
 	switch {
 	case r.Index != nil:
 		names = r.Index.Columns
@@ -121,7 +132,12 @@ func (r Rule) Columns(l *table.Layout) (columns []int) {
 			names = append(names, t.Unquoted())
 		}
 	}
-	for _, name := range names {
+	return names
+}
+
+// Columns returns the columns of a table that the rule reads.
+func (r Rule) Columns(l *table.Layout) (columns []int) {
+	for _, name := range r.names() {
 		if i := l.Position(name); i >= 0 && !slices.Contains(columns, i) {
 			columns = append(columns, i)
 		}

@@ -469,7 +469,7 @@ ours: DELETE FROM t WHERE id < 10
 theirs: UPDATE t SET note = 'deep' WHERE id = 1
 conflicts: tangle,t,[1],-
 do: UPDATE trail_conflicts SET take = '{theirs}'
-want: SELECT * FROM t => 1,weir,deep / 2,ford,- / 3,marsh,-
+want: SELECT * FROM t => 1,WEIR,deep / 2,FORD,- / 3,marsh,-
 
 == one commit copies a table's own row, and takes a deleted one from a copy
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL); CREATE TABLE backup AS SELECT * FROM t

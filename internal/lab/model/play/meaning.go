@@ -39,6 +39,7 @@ func (d desk) meaning(c tabletrail.Conflict, take string) model.Answer {
 		answer.Chosen = valuesShown(c.Sides[tabletrail.Base].Text())
 	}
 	answer.Disputed = d.disputed(c, answer.Rows, theirs)
+	answer.Copies = d.copies(c, answer.Rows)
 	if c.Kind == "rule" {
 		answer.Accepts = take == "theirs"
 		answer.TurnsDown = !answer.Accepts
@@ -48,6 +49,14 @@ func (d desk) meaning(c tabletrail.Conflict, take string) model.Answer {
 		d.forgetTallies(^model.Events(0))
 	}
 	return answer
+}
+
+// copies returns those of a conflict's rows of which each side may have its own.
+func (d desk) copies(c tabletrail.Conflict, rows []string) []string {
+	if isAboutWholeTable(c) && !c.Absent[tabletrail.Ours] && !c.Absent[tabletrail.Theirs] {
+		return rows
+	}
+	return slices.DeleteFunc(slices.Clone(rows), func(row string) bool { return c.Kind != "tangle" || !d.wasCopied(row) })
 }
 
 func versionsOf(sides []tables) (versions []model.Version) {

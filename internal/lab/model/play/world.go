@@ -280,6 +280,7 @@ func (w *world) start() {
 // found makes the office's copy, with the first tables and rules in its working set.
 func (w *world) found() *laptop {
 	if w.story.Release != "" {
+		w.model.LacksIDs = true
 		return w.foundOld()
 	}
 	office := w.open(people[0], must.Get(tabletrail.Init(w.ctx, w.path(people[0]))))

@@ -1,0 +1,83 @@
+package model
+
+import "slices"
+
+// An overruled deletion gives back all that it ended. The side that kept the row or the column may never have had that.
+
+// endedWithItsPlace reports whether some events made a fact false only by deleting its row or its parent, or by dropping its column.
+func (m *Model) endedWithItsPlace(f Fact, by Events) bool {
+	return by != 0 && !slices.ContainsFunc(m.events, func(e event) bool {
+		return e.bit&by != 0 && (e.kind != Edit || len(m.placesEnded(e, f)) == 0)
+	})
+}
+
+// placesEnded returns the facts that an event made false, and without which another can't be true.
+func (m *Model) placesEnded(e event, f Fact) (places []Fact) {
+	for place, truth := range m.plainAll(e.says) {
+		isColumn := place.Column == Definition+f.Column && !m.namesColumn(e, place)
+		if !truth && (place == m.plain(exists(f.Row)) || f.Column == Parent && place == m.plain(exists(f.Value)) || isColumn) {
+			places = append(places, place)
+		}
+	}
+	return places
+}
+
+// namesColumn reports whether an event has given a column a name, and so has not dropped it.
+func (m *Model) namesColumn(e event, column Fact) bool {
+	for f, truth := range e.says {
+		if truth && f.Row == column.Row && f.Column == column.Column {
+			return true
+		}
+	}
+	return false
+}
+
+// unreturned returns the values that are still gone, though some answers have overruled the deletion that ended them. says is
+// what they have decided.
+func (m *Model) unreturned(at Viewpoint, got Version, answers []Answer, says map[Fact]bool) (faults []Fault) {
+	records := m.records(at.Seen)
+	for _, f := range sortedFacts(records) {
+		latest := records[f].latest
+		if m.LacksIDs || !f.isValue() || latest.yes != 0 || m.Has(got, f) || !m.hasRow(got, f.Row) || !m.endedWithItsPlace(f, latest.no) {
+			continue
+		}
+		stands := func(e event) bool {
+			return e.bit&latest.no != 0 && slices.ContainsFunc(m.placesEnded(e, f), func(place Fact) bool { return !says[place] })
+		}
+		drops := func(a Answer) bool { return m.mayDrop(a, f) }
+		if !slices.ContainsFunc(m.events, stands) && !slices.ContainsFunc(answers, drops) {
+			faults = append(faults, Fault{Harm: Unreturned, Fact: f, by: latest.no})
+		}
+	}
+	return faults
+}
+
+func (f Fact) isValue() bool {
+	return !passes(f.Column) && f.Column != Name && f.Column != Keyed && !isDefinition(f) && !f.isTrait()
+}
+
+// mayDrop reports whether an answer is about a value's very cell, takes the base, or turns down the copy that had it.
+func (m *Model) mayDrop(a Answer, f Fact) bool {
+	tookBase := a.Column == "" && len(a.Took) == 0 && !a.Both
+	return a.Column == f.Column && m.isOneOf(a.Rows, f.Row) || tookBase && m.Tangle(a.Rows)[f.Row] || m.isOneOf(a.Copies, f.Row)
+}
+
+// tookPlaceOf reports whether an answer took a side that has something which went in one event with a fault's fact: its
+// row, its column, or an ancestor of its row.
+func (m *Model) tookPlaceOf(a Answer, f Fault) bool {
+	return slices.ContainsFunc(m.events, func(e event) bool { return e.bit&f.by != 0 && m.tookWhatEnded(a, e, f.Fact) })
+}
+
+func (m *Model) tookWhatEnded(a Answer, e event, f Fact) bool {
+	took := func(place Fact) bool {
+		return slices.ContainsFunc(a.Took, func(side Version) bool { return m.Has(side, place) })
+	}
+	for other, truth := range m.plainAll(e.says) {
+		isParent := other.Row == f.Row && other.Column == Parent
+		isTable := isDefinition(other) && m.isOneOf(a.Rows, other.Row) && m.isOneOf(a.Rows, f.Row)
+		if !truth && (isParent && m.tookWhatEnded(a, e, exists(other.Value)) || isTable && slices.ContainsFunc(m.placesEnded(e, exists(other.Row)), took)) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(m.placesEnded(e, f), took)
+}

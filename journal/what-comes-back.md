@@ -1,0 +1,25 @@
+# What comes back
+
+**The rule.** An overruled deletion gives back what the deleting commit removed. That is in the commit's parent, and is merged with what the keeper has. It holds for a row, its children, a column and a table. It ends A1, A2, A5 and A19.
+
+## What was tried
+
+| option | what came of it |
+| --- | --- |
+| Take the newest deleting commit, and compare its parent with the base of the merge. | That was the first trial. A deleter who was behind then takes back what she had not heard of, and of two deleters one is ignored. So each deletion that stands is merged in, against its own base. |
+| Take a held deletion as the one commit that writes it again. | `ours` then never brings in anything of the branch. But a count that was added and deleted in one sync was lost, and the stories' check that a split changes nothing for the curator failed. So the commits behind a hold are read. |
+| Merge the whole parent commit into the keeper. | Not built. A key that was corrected before the deletion would clash in that merge, and hide the cells. |
+| Give back earlier edits of a row that was typed in again. | `row-retyped-after-another-correction-is-doubled-by-ours` failed. That conflict row shows both rows, so the answer has turned the edits down. |
+| Bring back only the children in the deleting commit's parent. | A child of two parents is missing there if the other went first, and so are counts that were deleted one commit before their visit. Both are sought too. |
+
+`blame` names the writer of a value that came back, and not the merge. Counts go through package `counts`, so additions add up and a set count asks.
+
+## The model
+
+It now demands that a value which only an overruled deletion ended is back, and that a cascade's child is back whichever side was taken. The excuse for a parent that came from the base is gone.
+It no longer calls such a value a fault. It doesn't demand what was written in a query's copy that a tangle's answer turns down, or the children of an original of which only the copy is kept: those deletions stand.
+
+## What stays
+
+Rows from before format 5 may share IDs, so beside such work the keeper's rows come back, as they used to.
+In a review, `ours` for a held deletion also gives back what that laptop wrote in the row before it. The conflict row shows that, but no rule is asked about it.
