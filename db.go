@@ -18,6 +18,7 @@ import (
 	"tabletrail/internal/members"
 	"tabletrail/internal/query"
 	"tabletrail/internal/query/check"
+	"tabletrail/internal/query/guard"
 	"tabletrail/internal/query/lite"
 	"tabletrail/internal/remote/dial"
 	"tabletrail/internal/remote/format"
@@ -58,7 +59,7 @@ type DB struct {
 
 func repoOptions() repo.Options {
 	signer := members.Signer{Key: sync.OnceValues(members.UsersKey), Version: Version}
-	return repo.Options{Signer: signer, Checks: check.Compile, Views: query.BrokenViews, Renamer: query.RenameInView, Defaults: lite.Draw}
+	return repo.Options{Signer: signer, Checks: check.Compile, Views: query.BrokenViews, Renamer: query.RenameInView, Defaults: lite.Draw, Conditions: guard.Check}
 }
 
 func opened(r *repo.Repo, err error) (*DB, error) {

@@ -38,7 +38,7 @@ func (r Rules) notTakenBy(ctx context.Context, g *history.Graph, commits []*hist
 				landed[h] = true
 			}
 		case chosen[c.Hash] || names.passed[c.Hash]:
-		case !r.Trusts(c.Author) || c.WaitsForReview() && len(c.Holding().Rules) > 0:
+		case r.isSuspect(c):
 			suspects = append(suspects, c)
 		case counts(c):
 			brought, err := r.chosenBy(g, c)
@@ -51,6 +51,31 @@ func (r Rules) notTakenBy(ctx context.Context, g *history.Graph, commits []*hist
 		}
 	}
 	return suspects, nil
+}
+
+// isSuspect reports whether the rules apply to a commit that has not landed, and that no curator has merged in.
+func (r Rules) isSuspect(c *history.Commit) bool {
+	return !r.Trusts(c.Author) || r.adopted[c.Hash] || c.WaitsForReview() && len(c.Holding().Rules) > 0
+}
+
+// adoptedIn returns the commits that members' merges by hand bring into a backlog. A curator who made one of those did so
+// for a side branch, and it is the member who chose it for this one. So it is judged as the member's.
+func (r Rules) adoptedIn(g *history.Graph, commits []*history.Commit) (map[chunk.Hash]bool, error) {
+	const sinceFormat = 6
+	adopted := map[chunk.Hash]bool{}
+	for _, c := range commits {
+		if !c.IsChosen() || r.Trusts(c.Author) || c.Stamp() < sinceFormat {
+			continue
+		}
+		brought, err := g.BroughtBy(c)
+		if err != nil {
+			return nil, err
+		}
+		for _, other := range brought {
+			adopted[other.Hash] = true
+		}
+	}
+	return adopted, nil
 }
 
 // chosenBy returns what a curator's merge lets through. What her own main had got from a carrier, she has not chosen.

@@ -48,6 +48,8 @@ type Env struct {
 	CheckViews ViewChecker
 	// RenameInView must be set before first use, or else no view follows a rename in a merge.
 	RenameInView ViewRenamer
+	// VetCondition, if it is set, refuses a new Condition that would not mean what it says, as a query would.
+	VetCondition func(*Layout, string) error
 	// DrawDefault must be set before first use, or else no default can be drawn.
 	DrawDefault DefaultDrawer
 

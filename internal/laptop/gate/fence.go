@@ -58,24 +58,45 @@ func FrozenUnseen(ctx context.Context, l *laptop.Laptop, before, after *repo.Wor
 	if before.Branch != repo.MainBranch || len(inForce.Frozen) == 0 || !inForce.Guarded() || err != nil {
 		return nil, err
 	}
-	if who, err := l.Sign(before); !inForce.Trusts(who.Author) || err != nil {
+	who, err := l.Sign(before)
+	if !inForce.Trusts(who.Author) || err != nil {
 		return nil, err
 	}
-	parted, err := partedFrom(before, home)
-	if parted == nil || parted.Hash == before.Head.Hash {
+	parted, last, err := ownWork(before, home, who.Author)
+	if last == nil {
 		return nil, err
 	}
 	g := after.Repo.Graph
-	if change, err := g.Delta(ctx, parted, before.Head); err != nil || !inForce.Fence(g.Env, before.Data.Catalog).IsNear(change) {
+	if change, err := g.Delta(ctx, parted, last); err != nil || !inForce.Fence(g.Env, before.Data.Catalog).IsNear(change) {
 		return nil, err
 	}
 	base, errBase := g.Snapshot(ctx, parted)
-	own, errOwn := g.Snapshot(ctx, before.Head)
+	own, errOwn := g.Snapshot(ctx, last)
 	merged, err := g.Snapshot(ctx, after.Head)
 	if err := cmp.Or(errBase, errOwn, err); err != nil {
 		return nil, err
 	}
 	return inForce.FrozenUnseen(ctx, base, own, merged)
+}
+
+// ownWork returns where the head parted from a remote's main, and the last work of this copy's author since, or nil.
+// A carrier may have brought others' work on top of that.
+func ownWork(w *repo.Work, remote, author string) (parted, last *history.Commit, err error) {
+	if parted, err = partedFrom(w, remote); parted == nil {
+		return nil, nil, err
+	}
+	commits, err := w.Repo.Graph.Ancestry(parted).Missing(w.Head)
+	self := w.Metadata.Self(author)
+	for _, c := range slices.Backward(commits) {
+		bySync, err := w.Repo.Graph.MadeBySync(c)
+		if err != nil {
+			return nil, nil, err
+		}
+		if self.Is(c.Author) && !bySync {
+			return parted, c, nil
+		}
+	}
+	return parted, nil, err
 }
 
 // partedFrom returns the last commit that the head shares with a remote's main, or nil.

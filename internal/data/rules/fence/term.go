@@ -89,7 +89,9 @@ func (t Term) Checked(data table.Snapshot) (Term, error) {
 	t.Table = found.Name
 	switch at := found.Position(t.Column); {
 	case t.Condition != "":
-		_, err = data.Env.Condition(found.Layout, t.Condition)
+		if _, err = data.Env.Condition(found.Layout, t.Condition); err == nil && data.Env.VetCondition != nil {
+			err = data.Env.VetCondition(found.Layout, t.Condition)
+		}
 	case t.Column == "":
 	case at < 0:
 		err = fmt.Errorf("no such column: %s", t.Column)
