@@ -3,6 +3,7 @@ package linked
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/ncruces/go-sqlite3"
 
@@ -42,6 +43,31 @@ func (all objects) on(name string) (found []*object) {
 	}
 	slices.SortFunc(found, func(a, b *object) int { return int(a.serial - b.serial) })
 	return found
+}
+
+// carriedOff returns this program's triggers and indexes of a table, wherever they are. A script may have renamed the
+// table to keep it as a backup.
+func (all objects) carriedOff(l *table.Layout) []*object {
+	watcher := all.trigger(triggerName(l, afterUpdate))
+	if watcher == nil {
+		return nil
+	}
+	return slices.DeleteFunc(all.on(watcher.table), func(o *object) bool { return !o.isOwn() })
+}
+
+func (o *object) isOwn() bool { return strings.HasPrefix(o.name, "trail_") }
+
+// writesTo reports whether a trigger has a statement that writes to one of some tables.
+func (o *object) writesTo(tables []string) bool {
+	tokens := sqltext.Tokens(o.sql)
+	for i := 3; i < len(tokens); i++ {
+		isUpdated := tokens[i-1].Is("UPDATE") || tokens[i-3].Is("UPDATE") && tokens[i-2].Is("OR")
+		isTarget := isUpdated || tokens[i-1].Is("INTO") || tokens[i-2].Is("DELETE") && tokens[i-1].Is("FROM")
+		if isTarget && hasName(tables, tokens[i].Unquoted()) {
+			return true
+		}
+	}
+	return false
 }
 
 // A place is where the file has one of the database's tables now.

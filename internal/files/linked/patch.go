@@ -10,6 +10,7 @@ import (
 	"github.com/ncruces/go-sqlite3"
 
 	"tabletrail/internal/base/progress"
+	"tabletrail/internal/base/seq"
 	"tabletrail/internal/data/sqltext"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
@@ -39,6 +40,23 @@ type patcher struct {
 
 // A lateRow has the values of the layer's columns, and then those of the table's others if it has been there before.
 type lateRow []value.Value
+
+// withoutMeddling calls write while a table lacks the user's triggers that write to the survey's tables. The file must end up as
+// the commit is.
+func (r *refresher) withoutMeddling(s *sheet, write func() error) error {
+	tables := seq.Map(r.sheets, func(s *sheet) string { return s.name })
+	var drop, restore string
+	for _, o := range r.objects.on(s.name) {
+		if o.kind == "trigger" && !o.isOwn() && o.writesTo(tables) {
+			drop += "DROP TRIGGER " + sqltext.Quote(o.name) + ";"
+			restore += o.sql + ";"
+		}
+	}
+	if err := r.conn.Exec(drop); err != nil {
+		return err
+	}
+	return cmp.Or(write(), r.conn.Exec(restore))
+}
 
 func (r *refresher) patch(ctx context.Context, s *sheet, changes tree.Changes) error {
 	p := &patcher{

@@ -41,7 +41,7 @@ func (r *refresher) setAside(s *sheet) error {
 		return err
 	}
 	var statements []string
-	for _, o := range r.objects.on(s.name) {
+	for _, o := range append(r.objects.on(s.name), r.objects.carriedOff(s.Layout)...) {
 		statements = append(statements, "DROP "+o.kind+" IF EXISTS "+sqltext.Quote(o.name))
 	}
 	statements = append(statements, "ALTER TABLE "+sqltext.Quote(s.name)+" RENAME TO "+s.asideName())
@@ -102,7 +102,7 @@ func (r *refresher) skipUsedIDs(s *sheet, name string) error {
 // restoreObjects makes again the indexes and triggers that somebody had added to a table.
 func (r *refresher) restoreObjects(s *sheet) {
 	for _, o := range r.objects.on(s.name) {
-		if strings.HasPrefix(o.name, "trail_") || strings.HasPrefix(o.name, "rtree_") {
+		if o.isOwn() || strings.HasPrefix(o.name, "rtree_") {
 			continue
 		}
 		if err := sqlitefile.Run(r.conn, o.sql); err != nil {

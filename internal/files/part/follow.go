@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tabletrail/internal/base/seq"
 	"tabletrail/internal/data/sqltext"
 	"tabletrail/internal/data/table"
 )
@@ -16,7 +17,7 @@ func (s Spec) Follow(env *table.Env, from, to *table.Catalog) (Spec, error) {
 	names := table.LaterNames(from, to)
 	var followed Spec
 	followed.With, _ = presentIn(to, renamed(s.With, from, names))
-	followed.Without, followed.Dropped = presentIn(to, append(renamed(s.Without, from, names), s.Dropped...))
+	followed.Without, followed.Dropped = presentIn(to, seq.Distinct(slices.Concat(renamed(s.Without, from, names), s.Without, s.Dropped)))
 	for _, text := range s.Only {
 		sql, err := env.RenameInView(from, table.View{Name: "trail_part", SQL: "CREATE VIEW trail_part AS SELECT 1 FROM " + text}, names)
 		if err != nil {
@@ -26,7 +27,34 @@ func (s Spec) Follow(env *table.Env, from, to *table.Catalog) (Spec, error) {
 		at := slices.IndexFunc(tokens, func(t sqltext.Token) bool { return t.Is("FROM") })
 		followed.Only = append(followed.Only, sql[tokens[at+1].Pos:])
 	}
-	return followed, nil
+	return followed, followed.keepsNarrowing(to, s.narrowing(from))
+}
+
+// keepsNarrowing returns an error if a condition that used to narrow its table would now choose rows by itself.
+func (s Spec) keepsNarrowing(catalog *table.Catalog, narrowed []bool) error {
+	for i, narrows := range s.narrowing(catalog) {
+		if narrowed[i] && !narrows && tableOf(catalog, s.Only[i]) != nil {
+			return fmt.Errorf("no foreign key ties %q to the part's other rows any more, so it would bring in everybody's: put that back, or link a new part", s.Only[i])
+		}
+	}
+	return nil
+}
+
+// narrowing says for each condition whether it narrows.
+func (s Spec) narrowing(catalog *table.Catalog) []bool {
+	p := plan{only: map[*table.Layout]*condition{}}
+	for _, text := range s.Only {
+		if l := tableOf(catalog, text); l != nil {
+			p.only[l] = nil
+		}
+	}
+	return seq.Map(s.Only, func(text string) bool { return p.narrows(catalog, tableOf(catalog, text)) })
+}
+
+// tableOf returns a condition's table, or nil.
+func tableOf(catalog *table.Catalog, condition string) *table.Layout {
+	name, _, _ := splitCondition(condition) // Cut reports one that can't be read
+	return catalog.Table(name)
 }
 
 func presentIn(catalog *table.Catalog, tables []string) (present, gone []string) {

@@ -20,7 +20,7 @@ type Spec struct {
 	With []string `json:"with,omitempty"`
 	// Without names the tables that are left out.
 	Without []string `json:"without,omitempty"`
-	// Dropped names those that were, and no longer exist. They are left out again if they come back.
+	// Dropped has the names that such tables have had. A table that takes one is left out too.
 	Dropped []string `json:"dropped,omitempty"`
 }
 

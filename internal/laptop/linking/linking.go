@@ -56,6 +56,8 @@ type link struct {
 	Folder string `json:"folder,omitempty"`
 	// Stamp is the file's, as the last refresh left it.
 	Stamp string `json:"stamp,omitempty"`
+	// IsWhole says that the file is known to be no part.
+	IsWhole bool `json:"is_whole,omitempty"`
 }
 
 // stampOf returns a text that changes whenever a file, or the log beside it, is written.
@@ -110,7 +112,7 @@ func (ls Links) recall(path string) (known link, isLinked bool, err error) {
 
 func (ls Links) remember(path string, h linked.Header) error {
 	return ls.Repo.ChangeMetadata(func(notes *repo.Metadata) error {
-		return notes.Remember(ls.recordName(path), link{h.Link, h.Generation, ls.folderFor(path), stampOf(path)}, h.Commit, h.Data)
+		return notes.Remember(ls.recordName(path), link{h.Link, h.Generation, ls.folderFor(path), stampOf(path), h.Part.IsWhole()}, h.Commit, h.Data)
 	})
 }
 

@@ -16,6 +16,7 @@ import (
 	"tabletrail/internal/files/part"
 	"tabletrail/internal/files/setting"
 	"tabletrail/internal/files/sqlitefile"
+	"tabletrail/internal/repo"
 )
 
 // Options say what a new file holds, or how one that is there is refreshed.
@@ -45,7 +46,7 @@ func (ls Links) Link(ctx context.Context, name string, o Options) (report Report
 
 func (ls Links) create(ctx context.Context, path string, o Options) (report Report, err error) {
 	w, err := ls.Repo.View()
-	if err = cmp.Or(err, ls.Repo.Writable()); err != nil {
+	if err = cmp.Or(err, ls.Repo.Writable(), ls.refuseWidening(path, o.Part)); err != nil {
 		return report, err
 	}
 	report = Report{Path: path, IsCurrent: true, Header: linked.Header{Branch: w.Branch, Part: o.Part}}
@@ -70,6 +71,15 @@ func (ls Links) create(ctx context.Context, path string, o Options) (report Repo
 	report.Notes = o.Spell.Texts(notes)
 	defer ls.noteIfSettled(ctx, path)
 	return report, ls.remember(path, report.Header)
+}
+
+// refuseWidening keeps the command that refreshes a part from writing the whole survey in its place, once the file is gone.
+func (ls Links) refuseWidening(path string, wanted part.Spec) error {
+	known, isLinked, err := ls.recall(path)
+	if isLinked && !known.IsWhole && wanted.IsWhole() {
+		return errors.New("it is not there, and may have been a part: say again what it holds, or remove the link first to make it with the whole survey")
+	}
+	return err
 }
 
 // writeNew has a file written under another name, and gives it its own once it is whole.
@@ -125,11 +135,52 @@ func (ls Links) Copy(ctx context.Context, name, to string) error {
 	if err != nil {
 		return err
 	}
-	err = ls.with(ctx, path, func(f *linked.File) error {
-		return writeNew(to, func(draft string) error { return f.CopyTo(ctx, draft) })
-	})
+	if err = ls.catchUp(ctx, path); err == nil {
+		err = ls.with(ctx, path, func(f *linked.File) error {
+			if err := ls.keepBase(f.Header); err != nil {
+				return err
+			}
+			return writeNew(to, func(draft string) error { return f.CopyTo(ctx, draft) })
+		})
+	}
 	if err != nil {
 		return fmt.Errorf("can't copy %s to %s: %w", name, to, err)
 	}
 	return nil
+}
+
+// catchUp refreshes a file that is behind. A part must not be handed out like that, since rows may have left it.
+func (ls Links) catchUp(ctx context.Context, path string) error {
+	w, err := ls.Repo.View()
+	if err != nil {
+		return err
+	}
+	var h linked.Header
+	err = ls.with(ctx, path, func(f *linked.File) error {
+		h = f.Header
+		return nil
+	})
+	if err != nil || h.Commit == w.Head.Hash {
+		return err
+	}
+	behind := errors.New("a merge is open")
+	if w.Merge.IsZero() {
+		behind = ls.refresh(ctx, path, linked.RefreshOptions{}).Behind
+	}
+	if behind != nil && !h.Part.IsWhole() {
+		return fmt.Errorf("it is behind, and may have rows that have left the part: %w", behind)
+	}
+	if behind != nil {
+		ls.Tell(Report{Path: path, Header: h, Behind: behind})
+	}
+	return nil
+}
+
+// copyPrefix and a commit name the record that keeps it from cleanup. A copy may come back after its commit was undone.
+const copyPrefix = "copy-of-link:"
+
+func (ls Links) keepBase(h linked.Header) error {
+	return ls.Repo.ChangeMetadata(func(notes *repo.Metadata) error {
+		return notes.Remember(copyPrefix+h.Commit.String(), struct{}{}, h.Commit)
+	})
 }

@@ -1,0 +1,13 @@
+# J28: a file that had been through ogr2ogr forgot what was refreshed
+
+**Found by** the tester of linked files, a model.
+
+**How it showed.** A stale 6 in such a copy overwrote Ben's 7.
+
+**Cause.** A missing list was taken for an empty one.
+
+**Fix.** The header says that there was one. If it is gone, every edit or deletion of an old row is asked about.
+
+**Test.** `copy-by-ogr2ogr-forgets-what-was-refreshed`.
+
+**Cost.** Those questions, once. A copy that `link --copy` made has no list, and is not affected.
