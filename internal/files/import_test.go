@@ -27,7 +27,6 @@ func TestModes(t *testing.T) {
 		{Insert, "id,species\n3,NA\n", "1,'NA',5,'young' 2,'DM',6,'young' 3,'NA',NULL,'adult'", Counts{Rows: 1, Added: 1}},
 		{Insert, "id,species,stage\n3,NA,\n4,NA,\"\"", "1,'NA',5,'young' 2,'DM',6,'young' 3,'NA',NULL,NULL 4,'NA',NULL,''", Counts{Rows: 2, Added: 2}},
 		{Update, "n,id\n,1\n6,2\n", "1,'NA',NULL,'young' 2,'DM',6,'young'", Counts{Rows: 2, Changed: 1}},
-		{Replace, "id,species,n\n2,DM,6\n0,NA,1\n", "0,'NA',1,'adult' 2,'DM',6,'adult'", Counts{Rows: 2, Added: 1, Changed: 1, Deleted: 1}},
 		{Replace, "species,n\nDM,6\n", "2,'DM',6,'young'", Counts{Rows: 1, Deleted: 1}},
 		{Replace, "id,species\n", "", Counts{Deleted: 2}},
 	} {
@@ -41,6 +40,34 @@ func TestModes(t *testing.T) {
 	}
 }
 
+func TestReplaceAsksBeforeItResetsAColumn(t *testing.T) {
+	d := newDB(t, counts)
+	file := d.write("f.csv", "id,species,n\n2,DM,6\n0,NA,1\n")
+	o := d.choose(d.ask("counts", file, replace, AskBase, "stage", "--removed delete"), replace, "overwrites")
+	dryRun := o
+	dryRun.DryRun = true
+	dry := d.load("counts", file, dryRun)
+	d.expect("SELECT * FROM counts", "1,'NA',5,'young' 2,'DM',6,'young'")
+	if done := d.load("counts", file, o); done.Counts != (Counts{Rows: 2, Added: 1, Changed: 1, Deleted: 1}) || dry.Counts != done.Counts {
+		t.Errorf("counted %+v, and %+v in a dry run", done.Counts, dry.Counts)
+	}
+	d.expect("SELECT * FROM counts", "0,'NA',1,'adult' 2,'DM',6,'adult'")
+
+	d = newDB(t, counts)
+	d.load("counts", d.write("f.csv", "id,species,n\n2,DM,7\n"), ImportOptions{Mode: Update, Removed: DeleteRemoved})
+	d.expect("SELECT * FROM counts", "2,'DM',7,'young'")
+}
+
+func TestAFileWithoutKeysIsKnownAfterACorrectionAndWhenItHasGrown(t *testing.T) {
+	d := newDB(t, "CREATE TABLE log (bird TEXT, n INTEGER)")
+	d.load("log", d.write("day.csv", lines("bird,n|heron,3|coot,120|rail,1")), ImportOptions{})
+	d.commit()
+	d.colleague("UPDATE log SET n = 12 WHERE n = 120")
+	d.ask("log", d.write("copy.csv", lines("bird,n|heron,3|coot,120|rail,1|teal,2")), ImportOptions{}, AskRepeat, "heron")
+	d.load("log", d.write("day.csv", lines("bird,n|heron,3|coot,9|rail,2")), ImportOptions{})
+	d.expect("SELECT count(*) FROM log", "6")
+}
+
 func TestMadeUpKeys(t *testing.T) {
 	d := newDB(t, counts+"CREATE TABLE visits (id UUID PRIMARY KEY DEFAULT (uuid()), note TEXT); CREATE TABLE log (note TEXT)")
 	d.load("counts", d.write("c.csv", "id,species,n\n,NA,9\n7,NA,7\n,NA,8\n"), ImportOptions{})
@@ -48,7 +75,7 @@ func TestMadeUpKeys(t *testing.T) {
 	d.write("v.csv", "note\nsame\nsame\nfirst\n")
 	for _, name := range []string{"visits", "log"} {
 		d.load(name, "v.csv", ImportOptions{})
-		d.load(name, "v.csv", ImportOptions{})
+		d.answer(name, "v.csv", ImportOptions{}, AskRepeat, "separate")
 		d.expect("SELECT count(*) FROM "+name, "6")
 		if done := d.load(name, "v.csv", replace); done.Counts != (Counts{Rows: 3, Deleted: 3}) {
 			t.Errorf("%s: %+v", name, done.Counts)

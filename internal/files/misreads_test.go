@@ -103,6 +103,7 @@ func TestNoRowIsTakenForTheHeaderOrATitle(t *testing.T) {
 		{"new", "site,n|ford,1|site,n|mill,2", "line 3 repeats the header"},
 		{"known", "ford,net|mill,trap|site,gear|weir,net", "--header-line 3"},
 		{"known", "site,gear|ford,net|site,gear|mill,net", "--skip 3"},
+		{"new", "Counts,|site,gear|ford,net", "--header-line 2"},
 		{"list", "Ardea alba|species|Turdus merula", "--header-line 2"},
 		{"list", "species|Ardea alba|Ardea cinerea L., 1758", "--separator tab"},
 	} {
@@ -116,7 +117,7 @@ func TestHeadersThatAreClear(t *testing.T) {
 	d := newDB(t, "")
 	for text, want := range map[string]string{
 		"Counts|site,n|ford,3":            "site TEXT,n INTEGER",
-		"Counts,|site,gear|ford,net":      "site TEXT,gear TEXT",
+		"Counts,|,|site,gear|ford,net":    "site TEXT,gear TEXT",
 		"site,2023,2024|ford,3,4":         "site TEXT,2023 INTEGER,2024 INTEGER",
 		"site,1,2,3|ford,3,4,5":           "site TEXT,1 INTEGER,2 INTEGER,3 INTEGER",
 		"# From the lab|species|Ardea":    "species TEXT",

@@ -1,12 +1,15 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/origin"
+	"tabletrail/internal/files/setting"
+	"tabletrail/internal/storage/tree"
 )
 
 // mostShown is how many rows a message describes.
@@ -91,4 +94,35 @@ func (im *importer) refuseLostCells(_ context.Context, d *draft) error {
 		return err
 	}
 	return refusal
+}
+
+// askEmptiedColumns returns a Question if a Replace would take cells from rows that stay, since the file lacks their column.
+func (im *importer) askEmptiedColumns(_ context.Context, d *draft) error {
+	if d.overlay.keeps || im.Base != "" || len(d.given()) == len(d.layout.Columns) {
+		return nil
+	}
+	var count int64
+	var columns, losses []string
+	for change, err := range tree.Diff(d.base, d.rows) {
+		before, after, _, decodeErr := decodeChange(d.layout, change, d.rows)
+		if err := cmp.Or(err, decodeErr); err != nil {
+			return err
+		}
+		for i := range min(len(before), len(after)) {
+			if before[i].IsNull() || before[i].Equal(after[i]) || slices.Contains(d.places, i) {
+				continue
+			}
+			name := d.layout.Columns[i].Name
+			columns = joinLists(columns, []string{name})
+			if count++; count <= mostShown {
+				losses = append(losses, fmt.Sprintf("writes %s for %s in %s", origin.Show(after[i]), name, origin.Describe(d.layout, before)))
+			}
+		}
+	}
+	if count == 0 {
+		return nil
+	}
+	why := setting.Messagef("the file has no %s, so %v would empty that or set its default: to keep it, use %v and %v",
+		some(columns), setting.Replace, setting.Update, setting.Removed.To(DeleteRemoved))
+	return &Question{Kind: AskBase, Why: im.Spell.Text(why), Choices: []Choice{overwrite(count, losses)}}
 }
