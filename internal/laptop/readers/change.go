@@ -15,6 +15,7 @@ import (
 	"tabletrail/internal/laptop/gate"
 	"tabletrail/internal/laptop/roster"
 	"tabletrail/internal/members"
+	"tabletrail/internal/remote"
 	"tabletrail/internal/repo"
 )
 
@@ -39,11 +40,25 @@ func asCurator(ctx context.Context, l *laptop.Laptop, deed string, do func(*chan
 		}
 		own, errOwn := l.Repo.SigningKey()
 		vouched, errVouched := versionOf(roster.Vouched(ctx, w))
-		if err := errors.Join(errOwn, errVouched, roster.RequireNoWarnings(w)); err != nil {
+		past, errPast := pastGroups(ctx, w)
+		if err := errors.Join(errOwn, errVouched, errPast, roster.RequireNoWarnings(w), requireNothingLost(w)); err != nil {
 			return err
+		}
+		for _, g := range vouched.groups.List() {
+			g.Recall(past)
 		}
 		return do(&change{laptop: l, work: w, who: who, own: own, groups: vouched.groups})
 	})
+}
+
+// requireNothingLost refuses while the home lacks some of main that this laptop has seen there. The readers that it shows are
+// then not those to which a change would be made.
+func requireNothingLost(w *repo.Work) error {
+	isLost, err := remote.HasLostMain(w.Repo, w.Metadata.Remotes[w.Metadata.HomeRemote()])
+	if isLost {
+		return errors.New("the host has lost some of main, and so perhaps of its readers, which this laptop has yet to put back: sync first")
+	}
+	return err
 }
 
 // commit commits what has been done to the groups, if anything has.

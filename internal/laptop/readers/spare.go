@@ -31,7 +31,7 @@ func secretsOf(w *repo.Work, groups ...*sealed.Group) (sealed.Secrets, error) {
 func openedBy(key ed25519.PrivateKey, groups ...*sealed.Group) sealed.Secrets {
 	secrets := sealed.Secrets{}
 	for _, g := range groups {
-		secrets.Unwrap(g.Copies, key)
+		g.Unwrap(key, secrets)
 	}
 	return secrets
 }
