@@ -102,7 +102,11 @@ func wantPhotos(t *testing.T, db *tabletrail.DB, want string) {
 
 // wantSameHolds writes the head of each review branch again, as a host that has lost it does.
 func wantSameHolds(t *testing.T, dir string) {
-	f := (&apitest.Guild{T: t, Host: filepath.Join(dir, "host")}).Stranger("Reader").TurnsForger()
+	wantSameHoldsOn(t, (&apitest.Guild{T: t, Host: filepath.Join(dir, "host")}).Stranger("Reader"))
+}
+
+func wantSameHoldsOn(t *testing.T, l apitest.Laptop) {
+	f := l.TurnsForger()
 	holds := 0
 	for _, branch := range must.Get(must.Get(f.Repo.Metadata()).RemoteBranches("origin")).Names() {
 		second := f.Head(branch)

@@ -83,6 +83,10 @@ func TestWorkOfFormat5IsFinishedRightly(t *testing.T) {
 	dev.WantHeld(2)
 }
 
+func TestAHoldOfFormat5IsWrittenAgainAsItWas(t *testing.T) {
+	wantSameHoldsOn(t, openAsOwner(t, apitest.UnpackReleased(t, "5.zip"), "ana"))
+}
+
 func TestAStickOfFormat5GivesItsWork(t *testing.T) {
 	dir := apitest.UnpackReleased(t, "5.zip")
 	dev := openAsOwner(t, dir, "dev")
