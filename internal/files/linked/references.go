@@ -31,7 +31,7 @@ func (r *reading) version(ctx context.Context, at moment) (data table.Snapshot, 
 		}
 	}
 	for _, link := range r.base.Catalog.Links() {
-		if parent, child, ok := r.ends(link); ok && err == nil && written[parent.ID].parents != nil {
+		if parent, child, ok := r.ends(link); ok && err == nil && (written[parent.ID].parents != nil || parent.hasPassedKeys) {
 			moved = append(moved, link)
 			err = written[child.ID].addLogged(child, at(child).entries, link)
 		}
@@ -244,7 +244,7 @@ func inheritedKeys(link *table.Link, changes tree.Changes) (inherited [][]value.
 		if err := errors.Join(err, readErr); err != nil {
 			return nil, err
 		}
-		if c.Old == nil || !overlap(columns, link.TargetColumns) {
+		if c.Old == nil && !c.ID().ByQuery() || !overlap(columns, link.TargetColumns) {
 			continue
 		}
 		set := reached
