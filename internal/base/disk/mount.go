@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-// A MountError says that a folder is on a mount whose locks may not reach other machines, such as sshfs.
+// A MountError says that a folder is on a mount where each machine may have its own view of the files, such as sshfs.
 type MountError struct {
 	Dir, Kind string
 }
@@ -40,10 +40,11 @@ func checkShareable(dir string) error {
 // ownKinds are those of Linux that have no block device, and yet keep their files on this machine.
 var ownKinds = []string{"btrfs", "zfs", "bcachefs", "overlay", "fuse.fuse-overlayfs", "ecryptfs", "tmpfs", "ramfs"}
 
-// lockingKinds send locks to their server, unless they are mounted with one of localLocks.
+// lockingKinds work on their server's files, unless they are mounted with one of localLocks. Those are meant for a
+// single machine, and are how programs such as rclone present a cloud drive.
 var (
 	lockingKinds = []string{"nfs", "nfs4", "cifs", "smb3", "ceph"}
-	localLocks   = []string{"nolock", "local_lock=all", "local_lock=posix", "nobrl"}
+	localLocks   = []string{"nolock", "local_lock=all", "local_lock=posix", "nobrl", "nocto", "cache=loose", "cache=singleclient"}
 )
 
 // doubt describes a mount that can't be trusted, and is otherwise empty. An unknown kind is not trusted.

@@ -24,6 +24,7 @@ type sign struct{ text, service string }
 // markers are what services leave at the top of the folder that they keep.
 var markers = []sign{
 	{".dropbox.cache", "Dropbox"},
+	{".maestral.cache", "Dropbox"},
 	{".849C9593-D756-4E56-8D6E-42412F2A707B", "OneDrive"},
 	{".tmp.drivedownload", "Google Drive"},
 	{".tmp.driveupload", "Google Drive"},
@@ -59,9 +60,9 @@ func syncService(dir string) string {
 			return place.service
 		}
 	}
-	for _, variable := range []string{"OneDrive", "OneDriveCommercial", "OneDriveConsumer"} {
-		if top := os.Getenv(variable); top != "" && strings.HasPrefix(folded, foldPath(resolve(top))) {
-			return "OneDrive"
+	for _, top := range foldersOfClients() {
+		if strings.HasPrefix(folded, foldPath(resolve(top.text))) {
+			return top.service
 		}
 	}
 	for {

@@ -85,3 +85,18 @@ func TestLinksIntoSyncedFoldersAreFollowed(t *testing.T) {
 	must.Do(os.Symlink(filepath.Join(top, "Documents"), iCloud+"Documents"))
 	wantService(t, "Documents/survey", "iCloud Drive")
 }
+
+func TestClientsThatLeaveNoMarkAreKnownByTheirSettings(t *testing.T) {
+	home := t.TempDir()
+	t.Setenv("HOME", home)
+	t.Setenv("USERPROFILE", home)
+	wantService(t, filepath.Join(home, "OneDrive", "survey"), "")
+
+	lay(home, ".ccnet/")
+	lay(home, ".config/onedrive/")
+	lay(home, ".config/onedrive-work/")
+	must.Do(os.WriteFile(filepath.Join(home, ".config/onedrive-work/config"), []byte("# sync_dir = \"~/field\"\nsync_dir = \"~/work\"\n"), 0o666))
+	for dir, want := range map[string]string{"OneDrive": "OneDrive", "work": "OneDrive", "Seafile": "Seafile", "field": ""} {
+		wantService(t, filepath.Join(home, dir, "survey"), want)
+	}
+}

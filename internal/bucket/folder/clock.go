@@ -31,7 +31,7 @@ const seenPrefix = "seen-"
 // the clocks of the laptops that it meets, can show that one is behind. A folder that can't be written to notes nothing.
 func Advance(dir string, to int64) int64 {
 	b := &Bucket{dir: dir}
-	if b.refuseLinks(lockFile) != nil {
+	if b.refuseLinks(lockName) != nil {
 		return to
 	}
 	entries, _ := os.ReadDir(b.path(workDir))
@@ -57,7 +57,7 @@ func Advance(dir string, to int64) int64 {
 }
 
 func (b *Bucket) timeOfNewFile() (time.Time, error) {
-	if err := b.refuseLinks(lockFile); err != nil {
+	if err := b.refuseLinks(lockName); err != nil {
 		return time.Time{}, err
 	}
 	f, err := os.CreateTemp(b.path(workDir), tempPrefix)

@@ -1,9 +1,9 @@
 // Package folder is the back end for a folder: a USB stick, a network share or a
-// local disk. It needs only rename and a file lock, so no hard links, and a
+// local disk. It needs no hard links and no locks on files, and a
 // version is a hash of the content, since times and sizes can repeat.
 //
-// A file is written under .work/ and renamed into place. A swap compares and
-// renames while it holds the lock on .work/lock, which dies with its process.
+// A file is written under .work/ and renamed into place. A swap never renames
+// onto a file, since a share may do that in two steps: see swap.go.
 package folder
 
 import (
@@ -45,7 +45,8 @@ type Bucket struct {
 	stats    *bucket.Stats
 	existing atomic.Bool
 	swept    sync.Once
-	made     sync.Map // folders whose entries are known to be durable
+	made     sync.Map                  // folders whose entries are known to be durable
+	sawAside atomic.Pointer[time.Time] // when a file at the top was last read while a swap had it aside
 
 	checkSafe func() error
 }
@@ -102,7 +103,7 @@ func (b *Bucket) Get(ctx context.Context, name string, opt bucket.GetOptions) (b
 	if obj.Version = bucket.ContentVersion(data); obj.Version == opt.IfNot {
 		return obj, bucket.ErrNotModified
 	}
-	if !strings.Contains(name, "/") {
+	if isAtTop(name) {
 		// The manifest's writer may not have synced its rename yet, and nobody
 		// may act on a manifest that pulling the stick would take back.
 		_ = b.fs.SyncDir(b.dir) // a drive that can't be written has nothing pending
@@ -114,7 +115,47 @@ func (b *Bucket) Get(ctx context.Context, name string, opt bucket.GetOptions) (b
 	return obj, nil
 }
 
+func isAtTop(name string) bool { return !strings.Contains(name, "/") }
+
+// read returns a file's bytes, also while a swap has it aside.
 func (b *Bucket) read(name string) ([]byte, error) {
+	for looks := 0; ; looks++ {
+		data, err := b.readInPlace(name)
+		if !errors.Is(err, bucket.ErrNotFound) || !b.looksAgain(name, looks) {
+			return data, err
+		}
+		if data, err := b.readAside(name); !errors.Is(err, bucket.ErrNotFound) {
+			if isAtTop(name) {
+				b.sawAside.Store(new(time.Now()))
+			}
+			return data, err
+		}
+	}
+}
+
+const (
+	// mostLooks is how often the manifest is sought. Each look misses it only if one swap ends during it, and the next begins.
+	mostLooks = 8
+	// missMemory is a little longer than an SMB client remembers that a file was missing.
+	missMemory = 6 * time.Second
+)
+
+// looksAgain reports whether a file may be there though so many looks have missed it. It may pause first.
+func (b *Bucket) looksAgain(name string, looks int) bool {
+	if !isAtTop(name) {
+		return looks == 0
+	}
+	if looks < mostLooks {
+		return true
+	}
+	if at := b.sawAside.Load(); at == nil || time.Since(*at) > missMemory {
+		return false
+	}
+	time.Sleep(50 * time.Millisecond)
+	return true
+}
+
+func (b *Bucket) readInPlace(name string) ([]byte, error) {
 	if err := b.refuseLinks(name); err != nil {
 		return nil, err
 	}

@@ -163,7 +163,7 @@ func (s *stick) Create(path string) (disk.File, error) {
 func (f stickFile) Sync() error { return f.stick.step("sync bytes", "", f.File.Sync) }
 
 func TestWriteIsDurableAndFailsHonestly(t *testing.T) {
-	want := []string{"sync .", "sync remote", "sync remote", "sync bytes", "rename remote/packs/1", "sync remote/packs"}
+	want := []string{"sync .", "sync remote", "sync remote", "sync bytes", "rename remote/.work/lock", "rename remote/packs/1", "sync remote/packs"}
 	for failAt := range len(want) + 1 {
 		s := &stick{FS: disk.OS, root: t.TempDir(), failAt: failAt}
 		b := opened(t, filepath.Join(s.root, "remote"), Options{})

@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -17,101 +18,71 @@ import (
 )
 
 const (
-	workDir    = ".work"
-	lockFile   = workDir + "/lock"
-	tempPrefix = "tmp-"
-	// A swap holds the lock for a moment. Longer means that its process is paused.
-	lockPatience = 10 * time.Second
+	workDir = ".work"
+	// tempPrefix starts the name of an unfinished write in workDir. Releases before format 6 use olderTempPrefix.
+	tempPrefix      = "part-"
+	olderTempPrefix = "tmp-"
 )
 
 // Put implements bucket.Bucket.
 func (b *Bucket) Put(ctx context.Context, name string, data []byte) error {
-	temp, err := b.stage(ctx, name, data)
-	if err != nil {
+	if err := b.prepare(ctx, name, data); err != nil {
+		return err
+	}
+	if b.has(name, data) { // to replace it on a share could lose it
+		_ = b.fs.Touch(b.path(name)) // cleanup's grace goes by this time, but its safety doesn't
+		return b.fs.SyncDir(filepath.Dir(b.path(name)))
+	}
+	temp := b.tempPath()
+	if err := b.stage(temp, data); err != nil {
 		return err
 	}
 	defer b.discard(temp)
 	return b.publish(temp, name)
 }
 
-// Swap implements bucket.Bucket.
-func (b *Bucket) Swap(ctx context.Context, name string, expect bucket.Version, data []byte) (bucket.Version, error) {
-	temp, err := b.stage(ctx, name, data)
-	if err != nil {
-		return "", err
+// has reports whether a file is there with these bytes.
+func (b *Bucket) has(name string, data []byte) bool {
+	info, err := os.Stat(b.path(name))
+	if err != nil || info.Size() != int64(len(data)) {
+		return false
 	}
-	defer b.discard(temp)
-	unlock, err := b.lock(ctx)
-	if err != nil {
-		return "", err
-	}
-	defer unlock()
-	var current bucket.Version
-	if old, err := b.read(name); err == nil {
-		current = bucket.ContentVersion(old)
-	} else if !errors.Is(err, bucket.ErrNotFound) {
-		return "", err
-	}
-	if current != expect {
-		return "", fmt.Errorf("%s: %w", name, bucket.ErrConflict)
-	}
-	if err := b.publish(temp, name); err != nil {
-		return "", err
-	}
-	return bucket.ContentVersion(data), nil
+	stored, err := b.readInPlace(name)
+	return err == nil && bytes.Equal(stored, data)
 }
 
-// lock waits for the lock, until ctx is done or for lockPatience.
-func (b *Bucket) lock(ctx context.Context) (unlock func(), err error) {
-	patient, cancel := context.WithTimeout(ctx, lockPatience)
-	defer cancel()
-	file := b.path(lockFile)
-	unlock, err = b.fs.Lock(patient, file)
-	switch {
-	case err == nil:
-		return unlock, nil
-	case ctx.Err() != nil:
-		return nil, fmt.Errorf("%w (%w)", ctx.Err(), heldError{file})
-	case patient.Err() != nil:
-		return nil, heldError{file}
-	}
-	return nil, failure(err)
-}
-
-// A heldError is a swap that was not applied, because someone kept the lock.
-type heldError struct{ file string }
-
-func (e heldError) Error() string {
-	return fmt.Sprintf("another program keeps %s locked; it may be a sync that is paused, or on a machine that is asleep", e.file)
-}
-
-func (heldError) Unwrap() error { return bucket.ErrThrottled }
-
-// stage writes data durably under a temporary name, and makes name's folder.
-func (b *Bucket) stage(ctx context.Context, name string, data []byte) (temp string, err error) {
+// prepare checks that data may be written to name, and makes name's folder.
+func (b *Bucket) prepare(ctx context.Context, name string, data []byte) error {
 	if err := b.begin(ctx, bucket.CheckWrite(name, data)); err != nil {
-		return "", err
+		return err
 	}
 	if err := b.checkSafe(); err != nil {
-		return "", fmt.Errorf("%w: %w; use a bucket, an SMB share or a USB stick", bucket.ErrDenied, err)
+		return fmt.Errorf("%w: %w; use a bucket, an SMB share or a USB stick", bucket.ErrDenied, err)
 	}
 	if err := b.present(); err != nil {
-		return "", err
+		return err
 	}
-	if err := cmp.Or(b.refuseLinks(lockFile), b.refuseLinks(name)); err != nil {
-		return "", err
+	if err := cmp.Or(b.refuseLinks(lockName), b.refuseLinks(name)); err != nil {
+		return err
 	}
 	b.swept.Do(b.sweep)
-	temp = b.path(workDir + "/" + tempPrefix + rand.Text())
-	if err = errors.Join(b.makeFolders(workDir+"/"), b.makeFolders(name)); err == nil {
-		err = disk.WriteNew(b.fs, temp, disk.Bytes(data))
+	if err := errors.Join(b.makeFolders(workDir+"/"), b.makeFolders(name)); err != nil {
+		return failure(err)
 	}
-	if err != nil {
-		return "", failure(err)
+	return nil
+}
+
+func (b *Bucket) tempPath() string { return b.path(workDir + "/" + tempPrefix + rand.Text()) }
+
+// stage writes data durably to a temporary file.
+func (b *Bucket) stage(temp string, data []byte) error {
+	if err := disk.WriteNew(b.fs, temp, disk.Bytes(data)); err != nil {
+		return failure(err)
 	}
+	b.share(temp)
 	b.existing.Store(true)
 	b.stats.BytesUp.Add(int64(len(data)))
-	return temp, nil
+	return nil
 }
 
 // makeFolders makes the folders above name, and syncs each one's entry once, even
@@ -135,6 +106,9 @@ func (b *Bucket) makeFolder(dir string) error {
 		if err := b.fs.Mkdir(dir); err != nil && !isDir(dir) {
 			return err
 		}
+	}
+	if dir != b.dir {
+		b.share(dir)
 	}
 	if err := b.fs.SyncDir(filepath.Dir(dir)); !errors.Is(err, fs.ErrPermission) { // the parent may be private
 		return err
@@ -167,7 +141,8 @@ func (b *Bucket) publish(temp, name string) error {
 func (b *Bucket) sweep() {
 	entries, _ := os.ReadDir(b.path(workDir))
 	for _, e := range entries {
-		if info, err := e.Info(); err == nil && strings.HasPrefix(e.Name(), tempPrefix) && time.Since(info.ModTime()) > 24*time.Hour {
+		isTemp := strings.HasPrefix(e.Name(), tempPrefix) || strings.HasPrefix(e.Name(), olderTempPrefix)
+		if info, err := e.Info(); err == nil && isTemp && time.Since(info.ModTime()) > 24*time.Hour {
 			b.discard(b.path(workDir + "/" + e.Name()))
 		}
 	}
