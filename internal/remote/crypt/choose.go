@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/remote/format"
@@ -62,7 +63,40 @@ func (b *Bucket) choose(ctx context.Context) (*hostKey, error) {
 	case len(held.Newest) == 0:
 		return b.found(ctx, notes)
 	}
+	if g, err := b.joinWithHomes(ctx, held, notes); g != nil {
+		return &g.key, b.keep(g)
+	} else if err != nil {
+		return nil, err
+	}
 	return &held.Newest[0], nil
+}
+
+// joinWithHomes returns a new key if the laptop's own would let in somebody whom a curator has shut out of the home, as after
+// a restore with a revocation on each side. Neither of the two is safe then, so any member makes one that holds both.
+func (b *Bucket) joinWithHomes(ctx context.Context, held *ring, notes *repo.Metadata) (*grant, error) {
+	if len(held.Newest) == 1 {
+		return nil, nil
+	}
+	rivals, err := held.grants(notes)
+	at := slices.IndexFunc(rivals, func(g *grant) bool { return slices.ContainsFunc(g.keys(), isHomesKey(notes)) })
+	if at <= 0 || err != nil {
+		return nil, err
+	}
+	own, homes := rivals[0], rivals[at]
+	people, err := rollOf(ctx, b.repo)
+	isLetIn := func(s seat) bool { return s.isAmong(homes.shutOut) && !s.isAmong(own.shutOut) }
+	if err != nil || !people.curators[homes.maker] || !slices.ContainsFunc(people.seats, isLetIn) {
+		return nil, err
+	}
+	wanted, err := people.wish(ctx, []*grant{own, homes})
+	if err != nil {
+		return nil, err
+	}
+	g, err := b.newGrant(held.Survey, wanted)
+	if err != nil {
+		return nil, err
+	}
+	return g, nil
 }
 
 // found makes the survey's first key. Only a new host that was asked to be encrypted gets one: on any other, it would

@@ -9,7 +9,8 @@
 //  2. It writes with the key that holds the one with which it wrote before. A revoked laptop can make no such key, so
 //     nobody who has the new one goes back.
 //  3. If neither of two keys holds the other, it takes the home's, provided that this holds the last one that it saw there.
-//     After a race or a restore, a curator's next sync makes a key that holds both.
+//     After a race or a restore, a curator's next sync makes a key that holds both. So does any laptop whose own
+//     key would undo a revocation at the home.
 //  4. Once it knows of an encrypted home, it sends no work in the clear.
 package crypt
 
