@@ -50,10 +50,10 @@ func hasBytes(v tabletrail.Value) bool {
 	return v.Class() == tabletrail.ClassText || v.Class() == tabletrail.ClassBlob
 }
 
-// tooLong is false for a FILE cell, which the page must have whole to show its file.
+// tooLong is false for a FILE cell, which the page must have whole to show its file, and for a sealed one.
 func tooLong(v tabletrail.Value, limit int) bool {
 	const longestFileCell = 1000
-	if !hasBytes(v) || len(v.Bytes()) <= limit {
+	if !hasBytes(v) || len(v.Bytes()) <= limit || v.IsSealed() {
 		return false
 	}
 	if len(v.Bytes()) > longestFileCell {

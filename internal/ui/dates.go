@@ -55,7 +55,7 @@ func refuseSpan(c tabletrail.Column, text string) error {
 
 // wholeDay returns the filters that a filter stands for. In a column of moments, a day without a time means all of that day.
 func wholeDay(c tabletrail.Column, f tabletrail.Filter) ([]tabletrail.Filter, error) {
-	if c.Type != "TIMESTAMP" || strings.Contains(f.Value, ":") || !comparesValues(f) {
+	if c.Plain().Type != "TIMESTAMP" || strings.Contains(f.Value, ":") || !comparesValues(f) {
 		return []tabletrail.Filter{f}, nil
 	}
 	midnight, err := parseCell(c, &f.Value)

@@ -3,14 +3,14 @@ package ui
 import (
 	"context"
 	"encoding/json"
+	"slices"
+	"strings"
 
 	"tabletrail"
 )
 
-// typeAgain stands in a draft for a private value that could not be sealed. No column takes it.
-const typeAgain = "sealed: type it again"
-
-// A draftSealer keeps private values out of the drafts of somebody who may not read them. A draft is an Edit of calls.d.ts.
+// A draftSealer keeps private values out of the drafts of somebody who may not read them. One that must still be
+// corrected stays as it was typed, or it would be lost. A draft is an Edit of calls.d.ts.
 type draftSealer struct {
 	db    *tabletrail.DB
 	state *tabletrail.State
@@ -22,6 +22,9 @@ type draftOutline struct {
 	Columns seenColumns
 	Cells   []struct{ Position int }
 	Block   []draftOutline
+	// Problem says why it was refused, and Wrong names the columns that are to blame.
+	Problem string
+	Wrong   []string
 }
 
 type jsonObject = map[string]any
@@ -47,8 +50,13 @@ func (s draftSealer) edit(ctx context.Context, outline draftOutline, edit jsonOb
 	}
 	for at, c := range s.privateColumns(outline) {
 		for n, typed := range outline.Cells {
-			if typed.Position == at && s.typed(ctx, c, objectAt(edit["cells"], n)) && edit["problem"] != "" {
-				edit["problem"] = "This was not saved. Try again to see why." // the reason may quote the value
+			if typed.Position != at || slices.Contains(outline.Wrong, c.Name) {
+				continue
+			}
+			edited := objectAt(edit["cells"], n)
+			text, _ := edited["value"].(string)
+			if s.typed(ctx, c, edited) && strings.Contains(outline.Problem, quoted(text)) {
+				edit["problem"] = "This was not saved. Try again to see why."
 			}
 		}
 		row, _ := edit["row"].(jsonObject)
@@ -90,17 +98,14 @@ func (s draftSealer) seal(ctx context.Context, c tabletrail.Column, typed any) (
 		return typed, false
 	}
 	v, err := parseCell(c, &text)
-	if err != nil {
-		return typeAgain, true
-	}
-	switch cell, isReadable, err := s.db.Seal(ctx, c, v); {
-	case v.IsSealed() || isReadable:
+	if err != nil || v.IsSealed() {
 		return text, false
-	case err != nil:
-		return typeAgain, true
-	default:
-		return cell.Text(), true
 	}
+	cell, isReadable, err := s.db.Seal(ctx, c, v)
+	if err != nil || isReadable {
+		return text, false
+	}
+	return cell.Text(), true
 }
 
 // objectAt returns an item of a JSON array, or an empty object.

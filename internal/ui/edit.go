@@ -148,7 +148,7 @@ func (s *Server) readyForTyping(ctx context.Context, w *rowWriter, edits []rowEd
 	state := w.editor.State()
 	t := w.was
 	for _, c := range t.Columns {
-		if isDate(c) {
+		if isDate(c.Plain()) {
 			settleDateOrder(c, edits)
 		}
 	}

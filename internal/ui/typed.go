@@ -37,6 +37,9 @@ func parseCell(c tabletrail.Column, typed cell) (tabletrail.Value, error) {
 	if c.Group() != "" && strings.HasPrefix(text, "sealed:") {
 		return c.Parse(text)
 	}
+	if v, err := c.Parse(text); err == nil && v.IsSealed() {
+		return tabletrail.Value{}, wrongValue(c, "That is a private cell, which this laptop can't read, so it can't go in %s.", c.Name)
+	}
 	c = c.Plain()
 	if !isText(c) && c.Type != "JSON" {
 		text = strings.TrimSpace(text)
@@ -65,11 +68,15 @@ func parseCell(c tabletrail.Column, typed cell) (tabletrail.Value, error) {
 
 // refuseDoubtful refuses a value that would fit the column at a position, and is probably not what was meant.
 func refuseDoubtful(t *tabletrail.Table, i int, edit cellEdit) error {
-	c := t.Columns[i]
+	c := t.Columns[i].Plain()
 	trimmed := strings.TrimSpace(*edit.Value)
 	switch {
 	case c.Type == "INTEGER" && edit.Was != nil && strings.HasPrefix(trimmed, "+"):
-		return wrongValue(c, "%s would replace %s, since only a COUNTER can be added to. Type the new number itself.", quoted(trimmed), *edit.Was)
+		was := *edit.Was
+		if t.Columns[i].Group() != "" {
+			was = "the private number"
+		}
+		return wrongValue(c, "%s would replace %s, since only a COUNTER can be added to. Type the new number itself.", quoted(trimmed), was)
 	case c.Key && isText(c) && !refers(t.Schema, i) && trimmed != *edit.Value && !sameCell(edit.Was, edit.Value):
 		return wrongValue(c, "%s begins or ends with a space, so it would be another key than %s. Take the space out.", quoted(*edit.Value), quoted(trimmed))
 	default:

@@ -159,6 +159,11 @@ func shownTo(l apitest.Laptop) (shown []tabletrail.Value, found int) {
 		shown = append(shown, change.New[2])
 	}
 	search := tabletrail.Search{Text: "secret", Sort: "lat", Filters: []tabletrail.Filter{{Column: "lat", Op: "at-least", Value: "9"}}, Limit: 9}
+	_, err := nests.Find(l.Context(), search, time.Hour)
+	if row.Values[2].IsSealed() {
+		apitest.WantError(l.T, err, "can't read that private column")
+		search.Filters = nil
+	}
 	return shown, len(must.Get(nests.Find(l.Context(), search, time.Hour)).Rows)
 }
 

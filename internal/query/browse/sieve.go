@@ -3,6 +3,7 @@ package browse
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -134,6 +135,13 @@ func (s *sieve) plain(column int, v value.Value) value.Value {
 	return v
 }
 
+var errUnreadable = errors.New("this laptop can't read that private column, so it can only filter by whether a cell is empty")
+
+// isUnreadable is for a cell of which plain gave NULL.
+func (s *sieve) isUnreadable(cell value.Value) bool {
+	return !cell.IsNull() && !s.env.Keys.IsDamaged(cell)
+}
+
 func (s *sieve) passesAll() bool { return len(s.tests) == 0 && len(s.words) == 0 }
 
 func (s *sieve) passes(row *table.Row) (bool, error) {
@@ -142,6 +150,9 @@ func (s *sieve) passes(row *table.Row) (bool, error) {
 		v := row.Column(t.column)
 		if t.op != Empty && t.op != NotEmpty {
 			v = s.plain(t.column, v)
+		}
+		if v.IsNull() && s.isUnreadable(row.Column(t.column)) {
+			return false, errUnreadable
 		}
 		if !s.holds(t, v) {
 			return false, nil

@@ -1,5 +1,5 @@
 // Blocks of cells as spreadsheets exchange them: tabs between cells, a line for each row, and quotes around a cell that holds either.
-import { isNumber } from "./format.js";
+import { isNumber, plainType } from "./format.js";
 import { Refusal } from "./refusal.js";
 
 const quotedCell = /"((?:[^"]|"")*)"(?=\t|\r?\n|\r|$)/y;
@@ -103,7 +103,7 @@ function asTable(rows, types) {
    */
   function td(cell, i) {
     const text = (cell ?? "").replace(/[&<>"]/g, (c) => `&#${c.charCodeAt(0)};`).replace(/\r\n?|\n/g, '<br style="mso-data-placement:same-cell">');
-    const isPlain = (!types[i] || isNumber(types[i]) || /^(DATE|BOOLEAN)/.test(types[i])) && /^(-?(0|[1-9]\d{0,14})(\.\d+)?(e[+-]?\d+)?|\d{4}-\d\d-\d\d)?$/.test(text);
+    const isPlain = (!types[i] || isNumber(types[i]) || /^(DATE|BOOLEAN)/.test(plainType(types[i]))) && /^(-?(0|[1-9]\d{0,14})(\.\d+)?(e[+-]?\d+)?|\d{4}-\d\d-\d\d)?$/.test(text);
     const day = isPlain && types[i] === "DATE" ? (Date.parse(text) - Date.UTC(1899, 11, 30)) / 86_400_000 : 0;
     if (day > 0) return `<td sdval="${day}" sdnum="1033;1033;YYYY-MM-DD">${text}</td>`; // or LibreOffice takes it for text
     return isPlain ? `<td>${text}</td>` : `<td style='mso-number-format:"\\@";white-space:pre' sdnum="1033;0;@">${text}</td>`;

@@ -33,10 +33,16 @@ export const when = (date) => new Date(date).toLocaleString("en-GB", { dateStyle
 export const byline = (entry) => h("span", { className: "byline", title: entry.author }, `${person(entry.author)}${entry.unproved ? " (unproved)" : ""} · ${when(entry.date)}`);
 
 /** @param {string} type */
-export const isNumber = (type) => /^(INTEGER|COUNTER|REAL|DECIMAL)/.test(type);
+export const isNumber = (type) => /^(INTEGER|COUNTER|REAL|DECIMAL)/.test(plainType(type));
 
 /** @param {string} type */
-export const isText = (type) => /^(TEXT|VARCHAR)/.test(type);
+export const isText = (type) => /^(TEXT|VARCHAR)/.test(plainType(type));
+
+/**
+ * Returns the type of the values that a private column hides, and any other as it is.
+ * @param {string} type
+ */
+export const plainType = (type) => (/^PRIVATE/.test(type) ? /, (.+)\)$/.exec(type)?.[1] ?? "TEXT" : type);
 
 /**
  * Reports whether a cell is a private one that this laptop can't read.
@@ -62,7 +68,7 @@ export function showCell(cell, type) {
   if (cell === null) return h("span", { className: "null", title: "No value (NULL)", "aria-label": "no value" });
   if (cell === "") return h("span", { className: "blank", title: "Empty text", "aria-label": "empty text" });
   if (isSealed(cell)) return h("span", { className: "sealed", title: `Only the readers of ${cell.split(":")[1]} can see this`, "aria-label": "private" });
-  if (type === "BOOLEAN" && /^[01]$/.test(cell)) return cell === "1" ? "yes" : "no";
+  if (plainType(type) === "BOOLEAN" && /^[01]$/.test(cell)) return cell === "1" ? "yes" : "no";
   const file = type === "FILE" && fileOf(cell);
   if (file) return showFile(file);
   const text = visible(cell);

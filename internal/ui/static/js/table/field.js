@@ -2,7 +2,7 @@
 // a browser's date and number controls make another value of the keys, differently in each language.
 import { fileField } from "../attached/attach.js";
 import { h, select } from "../dom.js";
-import { isSealed, isText } from "../format.js";
+import { isSealed, isText, plainType } from "../format.js";
 import { undoWay } from "./keys.js";
 
 /**
@@ -74,7 +74,7 @@ export function textBox(type) {
 
   /** @param {Cell} cell */
   function set(cell) {
-    const isYesOrNo = type === "BOOLEAN" && (cell === "1" || cell === "0");
+    const isYesOrNo = plainType(type) === "BOOLEAN" && (cell === "1" || cell === "0");
     input.value = isYesOrNo ? ["no", "yes"][Number(cell)] : isSealed(cell) ? "" : cell ?? "";
     standFor(type, cell);
     empty.checked = cell === "";
