@@ -274,26 +274,37 @@ func TestAFileWhoseRowsWereAllCorrectedElsewhere(t *testing.T) {
 func TestAFileWhoseCountADecisionOverruledClashesWhenImportedAgain(t *testing.T) {
 	for _, c := range []struct {
 		reverts, decided, saved int
+		// isTaken says that the import is in effect again, and the file has no edit beyond it. If it has one, it asks.
+		isTaken, asks bool
 	}{
 		{reverts: 1, decided: 115, saved: 15},
 		{reverts: 1, decided: 115, saved: 17},
-		{reverts: 2, decided: 110, saved: 15},
-		{reverts: 2, decided: 110, saved: 17},
+		{reverts: 2, decided: 110, saved: 15, isTaken: true},
+		{reverts: 2, decided: 110, saved: 17, asks: true},
 	} {
 		ctx := t.Context()
 		db := apitest.NewDB(t, "CREATE TABLE t (k INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 10), (2, 20)")
 		path := filepath.Join(t.TempDir(), "t.csv")
 		base := must(db.Status(ctx)).Head.String()
-		importSave := func(n int) {
+		importSave := func(n int, asks bool) {
 			check(os.WriteFile(path, fmt.Appendf(nil, "k,n\n1,%d\n2,21\n", n), 0o600))
-			must(db.Import(ctx, "t", path, tabletrail.ImportOptions{Mode: tabletrail.Update, Base: base}))
+			o := tabletrail.ImportOptions{Mode: tabletrail.Update, Base: base}
+			if asks {
+				_, err := db.Import(ctx, "t", path, o)
+				question, isAsked := errors.AsType[*tabletrail.Question](err)
+				if !isAsked {
+					t.Fatalf("a later save gave %v", err)
+				}
+				o.Answer(question.Choices[0].Answer)
+			}
+			must(db.Import(ctx, "t", path, o))
 		}
 		commit := func(sql string) {
 			must(db.Exec(ctx, sql))
 			must(db.Commit(ctx, "Work"))
 		}
 		must(db.Export(ctx, "t", path, tabletrail.ExportOptions{}))
-		importSave(15)
+		importSave(15, false)
 		must(db.Commit(ctx, "Import"))
 		check(db.Switch(ctx, "undone", true))
 		for range c.reverts {
@@ -305,7 +316,11 @@ func TestAFileWhoseCountADecisionOverruledClashesWhenImportedAgain(t *testing.T)
 		must(db.Merge(ctx, "", "undone"))
 		commit(fmt.Sprint("UPDATE trail_conflicts SET value = ", c.decided))
 
-		importSave(c.saved)
+		importSave(c.saved, c.asks)
+		if c.isTaken {
+			apitest.WantAnswers(t, db, map[string]string{"SELECT count(*) FROM trail_conflicts": "0", "SELECT group_concat(n) FROM t": "110,21"})
+			continue
+		}
 		apitest.WantAnswers(t, db, map[string]string{
 			"SELECT ours || ' or ' || theirs FROM trail_conflicts": fmt.Sprint(c.decided, " or ", c.saved),
 			"SELECT n FROM t WHERE k = 2":                          "21",

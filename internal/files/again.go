@@ -15,11 +15,11 @@ import (
 // that each import added. So a file is recognised by those, on any laptop, and even if it has grown.
 
 // askAddedAgain returns a Question if a file without a base begins with the rows that an earlier import began with.
-func (im *importer) askAddedAgain(_ context.Context, d *draft) error {
+func (im *importer) askAddedAgain(ctx context.Context, d *draft) error {
 	if d.madeUp == 0 || im.hasBase() || d.deletes || d.fresh || slices.Contains(splitSaves(im.SameAs), SameAsNone) {
 		return nil
 	}
-	imports, err := im.work.ImportsInto(im.table.Layout, nil)
+	imports, err := im.work.ImportsInto(ctx, im.table.Layout, nil)
 	if err != nil {
 		return err
 	}

@@ -158,10 +158,12 @@ func TestALaterSaveKnowsTheKeysThatItChanged(t *testing.T) {
 		d.load("t", d.save("t.csv", "t.csv", "1,5,a", "9,6,a"), update)
 		d.commit()
 		d.colleague("UPDATE t SET n = n + 10 WHERE id = 9")
-		if isElsewhere {
+		later, o := d.save("t.csv", "t.csv", "9,6,a", "9,6,a", ",b", ",x"), update
+		if isElsewhere { // where the equal count may be another crew's
 			d.forgetFiles()
+			o = d.choose(d.ask("t", later, o, AskRepeat), o, "later save")
 		}
-		d.load("t", d.save("t.csv", "t.csv", "9,6,a", "9,6,a", ",b", ",x"), update)
+		d.load("t", later, o)
 		d.expect(sheetRows, "2,5,'x' 3,5,'c' 9,16,'a'")
 	}
 	d := exported(t, tallies)

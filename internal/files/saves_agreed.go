@@ -24,7 +24,7 @@ func (im *importer) askAgreed(ctx context.Context, d *draft) error {
 	if im.base.export == "" || d.edits() == 0 || slices.Contains(splitSaves(im.SameAs), SameAsNone) {
 		return nil
 	}
-	saves, err := im.savesOfBase()
+	saves, err := im.savesOfBase(ctx)
 	if err != nil {
 		return err
 	}

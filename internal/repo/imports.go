@@ -1,9 +1,11 @@
 package repo
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
+	"tabletrail/internal/base/seq"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
@@ -15,19 +17,21 @@ type Import struct {
 	history.Import
 	// Commit is nil if it is uncommitted.
 	Commit *history.Commit
-	// Undone says that a revert or a restore has taken it back since, or that a curator has turned it down, whole or in part.
+	// Undone says that a revert or a restore has taken it back since, or that a curator has turned it down.
 	Undone bool
+	// Declined are the changes to its table that a curator has turned down, if the rest has landed.
+	Declined []table.TableDelta
 }
 
 // Imports returns the imports into any table, oldest first. It reads only the history that since lacks, or all of it if
 // since is nil.
-func (w *Work) Imports(since *history.Commit) ([]Import, error) {
+func (w *Work) Imports(ctx context.Context, since *history.Commit) ([]Import, error) {
 	commits, err := w.taggedSince(since, history.TagImport, history.TagFileAct, history.TagImportUndone)
 	if err != nil {
 		return nil, err
 	}
 	var all []Import
-	seen, undone := map[string]bool{}, map[string]bool{}
+	seen := map[string]bool{}
 	for _, c := range append(commits, nil) {
 		fields := w.Facts
 		if c != nil {
@@ -43,19 +47,73 @@ func (w *Work) Imports(since *history.Commit) ([]Import, error) {
 			}
 			seen[string(i.Table)+i.ID] = true
 		}
-		for _, f := range fields.Tagged(history.TagImportUndone) {
-			undone[string(f.Bytes)] = true
-		}
 	}
-	if len(all) > 0 {
-		if err := w.noteRejectedImports(since, undone); err != nil {
-			return nil, err
-		}
-	}
+	undone := w.takenBackIn(commits)
 	for at := range all {
 		all[at].Undone = undone[all[at].ID]
 	}
-	return all, nil
+	return all, w.noteRejections(ctx, all, since)
+}
+
+// TakenBack returns the IDs of the imports that a revert or a restore has taken back.
+func (w *Work) TakenBack() (map[string]bool, error) {
+	commits, err := w.taggedSince(nil, history.TagImportUndone)
+	return w.takenBackIn(commits), err
+}
+
+// takenBackIn returns the IDs of the imports that some commits and the working set take back. A commit's marks don't count
+// once it has been taken back itself.
+func (w *Work) takenBackIn(commits []*history.Commit) map[string]bool {
+	marks := w.Facts.Tagged(history.TagImportUndone)
+	for _, c := range slices.Backward(commits) {
+		for _, f := range c.Fields.Tagged(history.TagImportUndone) {
+			if !slices.ContainsFunc(marks, func(later history.Field) bool { return later.Table == f.Table && bytes.Equal(later.Bytes, c.Hash[:]) }) {
+				marks = append(marks, f)
+			}
+		}
+	}
+	ids := map[string]bool{}
+	for _, f := range marks {
+		ids[string(f.Bytes)] = true
+	}
+	return ids
+}
+
+// noteRejections sets Undone or Declined in those of some imports whose work a curator has turned down since a commit.
+func (w *Work) noteRejections(ctx context.Context, imports []Import, since *history.Commit) error {
+	if len(imports) == 0 {
+		return nil
+	}
+	rejected := map[string]bool{}
+	if err := w.noteRejectedImports(since, rejected); err != nil || len(rejected) == 0 {
+		return err
+	}
+	declined, err := w.declinedSince(ctx, since)
+	for at := range imports {
+		if i := &imports[at]; rejected[i.ID] {
+			i.Declined = slices.DeleteFunc(slices.Clone(declined[i.ID]), func(t table.TableDelta) bool { return t.Layout().ID != i.Table })
+			i.Undone = i.Undone || declined[i.ID] == nil || slices.ContainsFunc(i.Declined, IsRedefined)
+		}
+	}
+	return err
+}
+
+// declinedSince returns, by import, the changes that were held from its sync and turned down.
+func (w *Work) declinedSince(ctx context.Context, since *history.Commit) (map[string][]table.TableDelta, error) {
+	decisions, err := w.taggedSince(since, history.TagTurnsDown)
+	if err == nil {
+		decisions, err = w.Repo.Graph.Standing(decisions, w.Head)
+	}
+	declined := map[string][]table.TableDelta{}
+	for i := 0; i < len(decisions) && err == nil; i++ {
+		err = w.noteDeclined(ctx, decisions[i], declined)
+	}
+	return declined, err
+}
+
+// IsRedefined reports whether some changes alter a table's definition. If those are held, so are all its rows.
+func IsRedefined(t table.TableDelta) bool {
+	return t.From == nil || t.To == nil || !table.SameSchema(t.From, t.To)
 }
 
 // noteRejectedImports adds the IDs of the imports in the work that has been turned down since a commit, which may be nil.
@@ -92,8 +150,8 @@ func (w *Work) taggedSince(since *history.Commit, tags ...history.Tag) ([]*histo
 }
 
 // ImportsInto is Imports for one table of the working set. That may have been made again since, under the same name.
-func (w *Work) ImportsInto(l *table.Layout, since *history.Commit) ([]Import, error) {
-	imports, err := w.Imports(since)
+func (w *Work) ImportsInto(ctx context.Context, l *table.Layout, since *history.Commit) ([]Import, error) {
+	imports, err := w.Imports(ctx, since)
 	return slices.DeleteFunc(imports, func(i Import) bool {
 		if i.Table == l.ID || i.Commit == nil || err != nil {
 			return i.Table != l.ID
@@ -133,9 +191,9 @@ func (w *Work) deltaOf(ctx context.Context, c *history.Commit) (table.Delta, err
 }
 
 // takeBackImports records that the working set has lost the imports which from has and to lacks, so that their files
-// can be imported again. If tables are named, it is only about those.
+// can be imported again. It regains those that such a commit took back. If tables are named, it is only about those.
 func (w *Work) takeBackImports(from, to *history.Commit, tables ...table.ID) error {
-	commits, err := w.Repo.Graph.Ancestry(to).MissingOf(history.Tagged(history.TagImport, history.TagFileAct), from)
+	commits, err := w.Repo.Graph.Ancestry(to).MissingOf(history.Tagged(history.TagImport, history.TagFileAct, history.TagImportUndone), from)
 	if err != nil {
 		return err
 	}
@@ -144,11 +202,11 @@ func (w *Work) takeBackImports(from, to *history.Commit, tables ...table.ID) err
 		if err != nil {
 			return err
 		}
-		for _, i := range imports {
-			if len(tables) == 0 || slices.Contains(tables, i.Table) {
-				w.Facts = w.Facts.With(i.Undone())
-			}
+		marks := history.Fields(seq.Map(imports, history.Import.Undone))
+		for _, f := range c.Fields.Tagged(history.TagImportUndone) {
+			marks = append(marks, history.Field{Tag: f.Tag, Table: f.Table, Bytes: c.Hash[:]})
 		}
+		w.Facts = w.Facts.With(marks.Without(func(f history.Field) bool { return len(tables) > 0 && !slices.Contains(tables, f.Table) })...)
 	}
 	return nil
 }

@@ -24,6 +24,8 @@ type SavedEdits struct {
 	Schema        table.Schema
 	// Whole, unless it is zero, names a version of the table's rows that has them all.
 	Whole chunk.Hash
+	// Onto names the table's rows just before the import.
+	Onto chunk.Hash
 }
 
 // KeepSavedEdits keeps some edits of a table until the next commit.
@@ -48,8 +50,11 @@ func (w *Work) keepSavedEditsOf(ctx context.Context, c, parent *history.Commit) 
 		}
 		t := data.At(at)
 		if before, unfit := w.rowsAt(ctx, parent, t.Layout); unfit == nil {
-			after := t.Rows.Root()
-			err = w.KeepSavedEdits(t.ID, SavedEdits{Import: saves[i].Import, Before: before.Root(), After: after, Schema: t.Schema, Whole: after})
+			e := SavedEdits{Import: saves[i].Import, Before: before.Root(), After: t.Rows.Root(), Schema: t.Schema, Onto: before.Root()}
+			if !saves[i].HasOtherWork {
+				e.Whole = e.After
+			}
+			err = w.KeepSavedEdits(t.ID, e)
 		}
 	}
 	return err
@@ -64,13 +69,13 @@ func (w *Work) rowsAt(ctx context.Context, c *history.Commit, l *table.Layout) (
 	return w.Repo.Env.Carry(ctx, data.At(data.Catalog.PositionOf(l.ID)), l)
 }
 
-// withSavesChecked returns a commit's fields, in which each save says whether it hides edits.
+// withSavesChecked returns a commit's fields, in which each save says whether it hides edits, and has other work.
 func (w *Work) withSavesChecked(ctx context.Context, fields history.Fields) (history.Fields, error) {
 	saves, err := fields.Saves()
 	if len(saves) == 0 {
 		return fields, err
 	}
-	isShown := map[string]bool{}
+	isShown, isAlone := map[string]bool{}, map[string]bool{}
 	for _, f := range w.Facts.Tagged(history.TagSavedEdits) {
 		var e SavedEdits
 		if err := json.Unmarshal(f.Bytes, &e); err != nil {
@@ -79,13 +84,26 @@ func (w *Work) withSavesChecked(ctx context.Context, fields history.Fields) (his
 		if isShown[e.Import], err = w.shows(ctx, f.Table, e); err != nil {
 			return nil, err
 		}
+		isAlone[e.Import] = w.hasOnly(ctx, f.Table, e)
 	}
 	fields = fields.Without(func(f history.Field) bool { return f.Tag == history.TagSave })
 	for _, s := range saves {
 		s.HidesEdits = !isShown[s.Import]
+		s.HasOtherWork = !isAlone[s.Import]
 		fields = fields.With(s.Field())
 	}
 	return fields, nil
+}
+
+// hasOnly reports whether some edits are sure to be all the uncommitted work in a table.
+func (w *Work) hasOnly(ctx context.Context, id table.ID, e SavedEdits) bool {
+	at := w.Data.Catalog.PositionOf(id)
+	if at < 0 {
+		return false
+	}
+	now := w.Data.At(at)
+	committed, err := w.rowsAt(ctx, w.Head, now.Layout)
+	return err == nil && committed.Root() == e.Onto && now.Rows.Root() == e.Whole
 }
 
 // shows reports whether the working set is sure to have each of some edits, or a correction of it that its diff shows.

@@ -70,3 +70,34 @@ func TestACorrectedKeyIsNoDeletionBesideARowThatWaits(t *testing.T) {
 		o.want(o.ana, "id, n", "plots", "2 2, 3 3, 9 1")
 	})
 }
+
+// A script reads the plots once. Ben edits one and swaps two numbers, and the script then writes each cell in turn.
+func TestAStaleWriterNeverWinsUnasked(t *testing.T) {
+	const rows = 4
+	for seed := range uint64(10) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 1))
+			o := newOffice(t, []string{"survey.gpkg", "survey.sqlite"}[seed%2], tabletrail.LinkOptions{})
+			o.ana.Commit("CREATE TABLE plots (id INTEGER PRIMARY KEY, c0 INTEGER, c1 INTEGER); INSERT INTO plots SELECT value, value, value FROM generate_series(0, 3)")
+			o.share()
+			ids := random.Perm(rows)
+			o.ben.Commit(fmt.Sprintf(`UPDATE plots SET c0 = 50 WHERE id = %d; UPDATE plots SET id = 9 WHERE id = %[2]d;
+				UPDATE plots SET id = %[2]d WHERE id = %[3]d; UPDATE plots SET id = %[3]d WHERE id = 9`, ids[0], ids[1], ids[2]))
+			o.share()
+			for _, cell := range random.Perm(2 * rows) {
+				id, column := cell%rows, cell/rows
+				o.edit(fmt.Sprintf("UPDATE plots SET c%d = %d WHERE id = %d", column, 100+cell, id))
+				_, err := o.ana.DB.Commit(t.Context(), "Work")
+				isStale := id == ids[1] || id == ids[2] || id == ids[0] && column == 0
+				if isStale != errors.Is(err, tabletrail.ErrConflicts) {
+					t.Fatalf("after Ben's work on %v, a write to c%d of %d gave %v", ids[:3], column, id, err)
+				}
+				if isStale {
+					must.Get(o.ana.DB.Resolve(t.Context(), tabletrail.ResolveOptions{Take: "ours"}))
+					o.ana.Commit("")
+				}
+			}
+		})
+	}
+}
