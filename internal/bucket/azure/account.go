@@ -57,9 +57,6 @@ func KeyInEnvironment() (key rest.Key, endpoint string) {
 	return key, fields["blobendpoint"]
 }
 
-// HasOwnEndpoint reports whether the variables name an endpoint that wins over a place's. A suffix doesn't.
-func HasOwnEndpoint() bool { return settings()["blobendpoint"] != "" }
-
 func findAccount(p rest.Place) (account, []*url.URL, error) {
 	fields := settings()
 	hint := "check " + credentialSources
@@ -76,7 +73,7 @@ func findAccount(p rest.Place) (account, []*url.URL, error) {
 	a.key, keyErr = base64.StdEncoding.DecodeString(fields["accountkey"])
 	sas, sasErr := url.ParseQuery(strings.TrimPrefix(fields["sharedaccesssignature"], "?"))
 	a.sas = sas.Encode()
-	endpoint := cmp.Or(fields["blobendpoint"], p.Endpoint)
+	endpoint := cmp.Or(p.Endpoint, fields["blobendpoint"])
 	switch {
 	case keyErr != nil || sasErr != nil || strings.Trim(a.name, "abcdefghijklmnopqrstuvwxyz0123456789") != "":
 		return a, nil, fmt.Errorf("%w: the Azure account's name, key or token is malformed; %s", bucket.ErrDenied, hint)

@@ -16,7 +16,7 @@ import (
 const apiVersion = "2021-12-02"
 
 // Open reads the variables that Azure's tools use, and sends no request. The
-// place's bucket is the container. An endpoint in the environment wins over the place's.
+// place's bucket is the container. Its endpoint wins over one in the environment.
 func Open(p rest.Place) (*rest.Client, error) {
 	a, addresses, err := findAccount(p)
 	if err != nil {

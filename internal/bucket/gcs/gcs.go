@@ -19,14 +19,19 @@ import (
 	"tabletrail/internal/bucket/rest"
 )
 
-// Open reads the credentials that Google's tools use, and sends no request.
-// STORAGE_EMULATOR_HOST wins over the place's endpoint.
-func Open(p rest.Place) (*rest.Client, error) {
+// configuredEndpoint returns the endpoint that the environment gives, if any.
+func configuredEndpoint() string {
 	emulator := os.Getenv("STORAGE_EMULATOR_HOST")
-	endpoint := cmp.Or(emulator, p.Endpoint)
 	if emulator != "" && !strings.Contains(emulator, "://") {
-		endpoint = "http://" + emulator
+		return "http://" + emulator
 	}
+	return emulator
+}
+
+// Open reads the credentials that Google's tools use, and sends no request.
+// The place's endpoint wins over one in the environment.
+func Open(p rest.Place) (*rest.Client, error) {
+	endpoint := cmp.Or(p.Endpoint, configuredEndpoint())
 	addresses, err := rest.ParseEndpoints(cmp.Or(endpoint, "storage.googleapis.com"))
 	if err != nil {
 		return nil, err

@@ -39,9 +39,12 @@ func KeyInEnvironment(url string) (Key, error) {
 	return Key{ID: os.Getenv("AWS_ACCESS_KEY_ID"), Secret: os.Getenv("AWS_SECRET_ACCESS_KEY"), Region: region}, nil
 }
 
-// ConfiguredEndpoint returns the endpoint that the user's variables or files put in the place of a remote's own, or
-// of the vendor's. It is empty if they leave that as it is.
+// ConfiguredEndpoint returns the endpoint that the user's variables or files put in the place of the vendor's. It is
+// empty if they give none, or if the remote has its own.
 func ConfiguredEndpoint(ctx context.Context, url string, o Options) string {
+	if o.Endpoint != "" {
+		return ""
+	}
 	p, _ := parse(url)
 	switch p.Scheme {
 	case "gs":
@@ -50,23 +53,25 @@ func ConfiguredEndpoint(ctx context.Context, url string, o Options) string {
 		_, endpoint := azure.KeyInEnvironment()
 		return endpoint
 	case "s3":
-		return s3.ConfiguredEndpoint(ctx, o.Endpoint, o.Key)
+		return s3.ConfiguredEndpoint(ctx, o.Key)
 	}
 	return ""
 }
 
-// WouldShowToken returns the variable that would replace a remote's own endpoint, if that is unset while the environment has credentials
-// which a host could use for itself. It is otherwise empty. A signature for S3 is good only at the host that it was made for.
+// WouldShowToken returns the variable in which a user can vouch for a remote's own endpoint, if that lacks it while the environment has
+// credentials which a host could use for itself. It is otherwise empty. A signature for S3 is good only at the host that it was made for.
 func WouldShowToken(ctx context.Context, url, own string) (variable string) {
+	if IsAmong(own, ConfiguredEndpoint(ctx, url, Options{})) {
+		return ""
+	}
 	key, _ := KeyInEnvironment(url) // what can't be read is not sent
-	endpoint := ConfiguredEndpoint(ctx, url, Options{Endpoint: own})
 	p, _ := parse(url)
 	switch {
-	case p.Scheme == "gs" && endpoint == "" && key.Secret+os.Getenv("GOOGLE_OAUTH_ACCESS_TOKEN") != "":
+	case p.Scheme == "gs" && key.Secret+os.Getenv("GOOGLE_OAUTH_ACCESS_TOKEN") != "":
 		return "STORAGE_EMULATOR_HOST"
-	case p.Scheme == "az" && !azure.HasOwnEndpoint() && key.Secret != "":
+	case p.Scheme == "az" && key.Secret != "":
 		return "AZURE_STORAGE_SERVICE_ENDPOINT"
-	case p.Scheme == "s3" && endpoint == "" && s3.MaySendToken(ctx):
+	case p.Scheme == "s3" && s3.MaySendToken(ctx):
 		return "AWS_ENDPOINT_URL"
 	}
 	return ""

@@ -15,13 +15,14 @@ func TestWouldShowToken(t *testing.T) {
 		toS3    = "AWS_ENDPOINT_URL"
 	)
 	for name, c := range map[string]struct{ url, connection, profile, want string }{
-		"a signature":                 {"az://made-up", sas, "", toAzure},
-		"a signature and a suffix":    {"az://made-up", sas + ";EndpointSuffix=example.invalid", "", toAzure},
-		"a signature and an endpoint": {"az://made-up", sas + ";BlobEndpoint=https://example.invalid", "", ""},
-		"no credentials":              {"s3://made-up", "", "", ""},
-		"a lasting key":               {"s3://made-up", "", keys, ""},
-		"a profile's token":           {"s3://made-up", "", keys + "aws_session_token=own\n", toS3},
-		"a program's credentials":     {"s3://made-up", "", "credential_process=never-run\n", toS3},
+		"a signature":                   {"az://made-up", sas, "", toAzure},
+		"a signature and a suffix":      {"az://made-up", sas + ";EndpointSuffix=example.invalid", "", toAzure},
+		"a signature and an endpoint":   {"az://made-up", sas + ";BlobEndpoint=https://example.invalid", "", toAzure},
+		"a signature and that endpoint": {"az://made-up", sas + ";BlobEndpoint=https://other.example", "", ""},
+		"no credentials":                {"s3://made-up", "", "", ""},
+		"a lasting key":                 {"s3://made-up", "", keys, ""},
+		"a profile's token":             {"s3://made-up", "", keys + "aws_session_token=own\n", toS3},
+		"a program's credentials":       {"s3://made-up", "", "credential_process=never-run\n", toS3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for _, variable := range os.Environ() {
@@ -47,8 +48,9 @@ func TestConfiguredEndpoint(t *testing.T) {
 	const inProfile, ignoring = "endpoint_url=https://profile.invalid\n", "ignore_configured_endpoint_urls=true\n"
 	for name, c := range map[string]struct{ variable, ignore, profile, own, want string }{
 		"nothing":                      {},
-		"a variable wins":              {"https://variable.invalid", "", inProfile, "own.invalid", "https://variable.invalid"},
-		"the remote's own comes next":  {"", "", inProfile, "own.invalid", ""},
+		"the remote's own wins":        {"https://variable.invalid", "", inProfile, "own.invalid", ""},
+		"a variable comes next":        {"https://variable.invalid", "", inProfile, "", "https://variable.invalid"},
+		"the profile doesn't win":      {"", "", inProfile, "own.invalid", ""},
 		"the profile comes last":       {"", "", inProfile, "", "https://profile.invalid"},
 		"a variable says to use none":  {"https://variable.invalid", "true", inProfile, "", ""},
 		"the profile says to use none": {"https://variable.invalid", "", inProfile + ignoring, "", ""},

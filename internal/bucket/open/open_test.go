@@ -81,7 +81,8 @@ func TestWhereAWSSettingsComeFrom(t *testing.T) {
 		env                     []string
 	}{
 		{server + "/given", "/given/b/a ", "", nil},
-		{server + "/given", "/env/b/a ", "", []string{"AWS_ENDPOINT_URL", server + "/env"}},
+		{server + "/given", "/given/b/a ", "", []string{"AWS_ENDPOINT_URL", server + "/env", "AWS_ENDPOINT_URL_S3", server + "/s3/"}},
+		{"", "/env/b/a ", "", []string{"AWS_ENDPOINT_URL", server + "/env"}},
 		{"", "/s3/b/a ", "", []string{"AWS_ENDPOINT_URL", server + "/env", "AWS_ENDPOINT_URL_S3", server + "/s3/"}},
 		{"", "/profile/b/a AWS4-HMAC-SHA256 Credential=FIELD/", "/eu-north-1/", []string{"AWS_PROFILE", "field"}},
 		{server, "/b/a AWS4-HMAC-SHA256 Credential=ENV/", "/auto/", []string{"AWS_PROFILE", "field", "AWS_REGION", "auto", "AWS_ACCESS_KEY_ID", "ENV", "AWS_SECRET_ACCESS_KEY", "x"}},

@@ -279,7 +279,7 @@ func TestMovesOnToAnAddressThatWorks(t *testing.T) {
 	var wg sync.WaitGroup
 	for client := range 12 {
 		wg.Go(func() {
-			b := must.Get(open.Open(t.Context(), "s3://survey", open.Options{Endpoint: closed.URL}))
+			b := must.Get(open.Open(t.Context(), "s3://survey", open.Options{}))
 			for i := range 20 {
 				if err := b.Put(t.Context(), fmt.Sprint(client, "-", i), []byte("x")); err != nil {
 					t.Error(err)

@@ -25,8 +25,8 @@ type Bucket struct {
 	seen    sync.Map // when a file that may be swapped was last known to exist, by name
 }
 
-// Open reads the usual AWS variables and files, and sends no request. An endpoint
-// in the environment wins over the place's, which wins over the profile's.
+// Open reads the usual AWS variables and files, and sends no request. The place's
+// endpoint wins over one in the environment, which wins over the profile's.
 func Open(ctx context.Context, p rest.Place) (*Bucket, error) {
 	s, err := loadSettings(ctx, &p)
 	if err != nil {

@@ -48,7 +48,7 @@ func loadSettings(ctx context.Context, p *rest.Place) (settings, error) {
 	if s.credentials, err = findCredentials(ctx, env); err != nil {
 		return s, fmt.Errorf("reading the AWS settings: %w", err)
 	}
-	endpoint := cmp.Or(configuredEndpoint(ctx, env, profile, p.Endpoint), p.Endpoint)
+	endpoint := cmp.Or(p.Endpoint, configuredEndpoint(ctx, env, profile))
 	if s.amazon = endpoint == ""; s.amazon {
 		if s.credentials == nil {
 			return s, fmt.Errorf("%w: no AWS credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE, "+
@@ -72,24 +72,20 @@ func loadSettings(ctx context.Context, p *rest.Place) (settings, error) {
 	return s, nil
 }
 
-// ConfiguredEndpoint returns the endpoint that the AWS variables or profile give a remote which has this endpoint and key
-// of its own. It is empty if they give none, or can't be read.
-func ConfiguredEndpoint(ctx context.Context, own string, key rest.Key) string {
+// ConfiguredEndpoint returns the endpoint that the AWS variables or profile give a remote which has this key and no
+// endpoint of its own. It is empty if they give none, or can't be read.
+func ConfiguredEndpoint(ctx context.Context, key rest.Key) string {
 	env, profile, _ := readConfig(ctx, key) // Open tells of an error
-	return configuredEndpoint(ctx, env, profile, own)
+	return configuredEndpoint(ctx, env, profile)
 }
 
-// configuredEndpoint puts the variables before the remote's own endpoint, and the profile after it.
-func configuredEndpoint(ctx context.Context, env config.EnvConfig, profile config.SharedConfig, own string) string {
+// configuredEndpoint puts the variables before the profile.
+func configuredEndpoint(ctx context.Context, env config.EnvConfig, profile config.SharedConfig) string {
 	if aws.ToBool(cmp.Or(env.IgnoreConfiguredEndpoints, profile.IgnoreConfiguredEndpoints)) {
 		return ""
 	}
-	inVariables := cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"))
-	if inVariables != "" || own != "" {
-		return inVariables
-	}
 	inProfile, _, _ := profile.GetServiceBaseEndpoint(ctx, "S3") // a map look-up, which can't fail
-	return cmp.Or(inProfile, profile.BaseEndpoint)
+	return cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), inProfile, profile.BaseEndpoint)
 }
 
 // readConfig puts a key that is given in place of the environment's, and then reads no profile.

@@ -129,6 +129,9 @@ func placeOf(ctx context.Context, stored repo.Remote) remote.Options {
 		account = cmp.Or(kept.ID, key.ID)
 	}
 	o := remote.Options{Address: stored.URL, Environment: strings.TrimSpace(endpoint + " " + account)}
+	if stored.Environment == strings.TrimSpace(stored.Endpoint+" "+account) && endpoint == "" {
+		o.Environment = stored.Environment // before format 6, a variable that repeated the endpoint was noted too
+	}
 	if server := strings.TrimSpace(cmp.Or(endpoint, stored.Endpoint) + " " + account); server != "" {
 		o.Address += remote.ServerMark + server
 	}

@@ -4,8 +4,6 @@
 . "$(dirname "$0")/lib.sh"
 on_bucket "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT)" ana tom
 save office "INSERT INTO t VALUES (0, $BIG)"; must on tom sync
-edit ana "WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < 300) INSERT INTO t SELECT i, $BIG FROM s"
-rule ana drop 'GET .*/(packs|joined)/'; begin ana sync; within 20 grep -q '^saved' ana.said || broke "Ana never saved"; stop $pid
 python3 - "${url##*:}" >slow.url 2>slow.errors <<'END' &
 import socket, sys, threading, time
 listener, turn = socket.create_server(("127.0.0.1", 0)), threading.Lock()
@@ -22,8 +20,11 @@ while True:
         threading.Thread(target=relay, args=ends, daemon=True).start()
 END
 within 10 grep -qs http slow.url || broke "no link"; loopback "$(cat slow.url)"
+through tom "$(cat slow.url)"
+edit ana "WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < 300) INSERT INTO t SELECT i, $BIG FROM s"
+rule ana drop 'GET .*/(packs|joined)/'; begin ana sync; within 20 grep -q '^saved' ana.said || broke "Ana never saved"; stop $pid
 if triggered; then
-  edit tom "INSERT INTO t VALUES (1000, 'tom')"; AWS_ENDPOINT_URL=$(cat slow.url) begin tom sync
+  edit tom "INSERT INTO t VALUES (1000, 'tom')"; begin tom sync
   within 20 grep -q '^merged' tom.said || broke "Tom's work never landed"
 fi
 edit office "INSERT INTO t VALUES (1001, 'office')"; works office sync --timeout 20s

@@ -14,7 +14,8 @@ class Link(http.server.BaseHTTPRequestHandler):
         host.request(self.command, self.path, self.rfile.read(int(self.headers.get("Content-Length", 0))), dict(self.headers))
         answer = host.getresponse()
         body = bytearray(answer.read())
-        if self.command == "GET" and re.search(sys.argv[2], self.path) and answer.status < 300 and body and flips:
+        if self.command == "GET" and re.search(sys.argv[2], self.path) and answer.status < 300 and body and flips and os.path.exists("garble"):
+            open("garbled", "w").close()
             body[len(body) // 2] ^= flips.pop()
         self.send_response_only(answer.status)
         for name, value in answer.getheaders():
@@ -32,8 +33,10 @@ END
   within 10 grep -qs http garbling.url || broke "no link"; link=$(cat garbling.url); loopback "$link"
 }
 on_bucket "CREATE TABLE t (id TEXT PRIMARY KEY, v TEXT)" ana
+garbling /packs/; through office "$link"
 save ana "INSERT INTO t VALUES ('ana', $BIG)"; rm -rf ana
-garbling /packs/; AWS_ENDPOINT_URL=$link runs office remote recover
+touch garble; runs office remote recover; rm garble
+! triggered || [ -e garbled ] || broke "nothing was garbled"
 works office sync; works office remote recover; works office sync; works office verify --remote; works office gc --remote --grace 0s
 look $S3 --endpoint "$url"
 want "Ana's row, on main or waiting" "$(anywhere "SELECT id FROM t")" ana
