@@ -83,6 +83,8 @@ type ScriptResult struct {
 	DroppedConstraints []string `json:"dropped_constraints,omitempty"`
 	// UndoneEdits names the rows in which ours has undone an edit by hand in the merge. A null key stands for a column, table or view.
 	UndoneEdits []RowName `json:"undone_edits,omitempty"`
+	// Overruled names the rows whose work lost, though no conflict row was about them.
+	Overruled []Overruled `json:"overruled,omitempty"`
 	// NotAdded says why take = 'add' left conflict rows open.
 	NotAdded []NotAdded `json:"not_added,omitempty"`
 	// MadePrivate names, as TABLE.COLUMN, the columns that were open to all and are now private. Their past stays readable.
@@ -116,7 +118,8 @@ func (s *Session) Run(ctx context.Context, script string, read func(*Rows) error
 	done, err := s.session.Run(ctx, script, func(found *query.Rows) error { return read(&Rows{found: found}) }, args...)
 	return ScriptResult{
 		Changed: done.Changed, DroppedConstraints: done.DroppedConstraints, UndoneEdits: rowNamesOf(done.UndoneEdits),
-		Deleted: rowNamesOf(done.Deleted), Revived: rowNamesOf(done.Revived), NotAdded: notAddedOf(done.NotAdded), MadePrivate: done.MadePrivate,
+		Overruled: overruledOf(done.Overruled),
+		Deleted:   rowNamesOf(done.Deleted), Revived: rowNamesOf(done.Revived), NotAdded: notAddedOf(done.NotAdded), MadePrivate: done.MadePrivate,
 	}, err
 }
 

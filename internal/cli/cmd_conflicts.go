@@ -64,8 +64,8 @@ func (a *app) conflicts(ctx context.Context, db *tabletrail.DB, filter tabletrai
 	case formatName == listFormat:
 		list := &conflictList{page: a.page(), width: a.width(), wholeRows: map[[2]string]bool{}}
 		list.rowless = sync.OnceValues(func() (map[string]bool, error) { return rowlessCells(ctx, state) })
-		if _, err = session.Run(ctx, script, list.print); err == nil && len(list.wholeRows) > 0 {
-			a.tellOfRevivals(ctx, db, filter, list.wholeRows)
+		if _, err = session.Run(ctx, script, list.print); err == nil && list.reaching > 0 {
+			a.tellOfReach(ctx, db, filter, list)
 		}
 		if list.cut {
 			a.tell("Long values were cut short: --format json has them whole.")
@@ -93,17 +93,24 @@ func rowlessCells(ctx context.Context, state *tabletrail.State) (map[string]bool
 // mostTried is the most rows for which a list tries both sides. A trial takes as long as the answer, and far longer than the list.
 const mostTried = 100
 
-// tellOfRevivals names the rows that each side would bring back besides the listed ones, such as a kept parent's children.
-func (a *app) tellOfRevivals(ctx context.Context, db *tabletrail.DB, filter tabletrail.ConflictFilter, listed map[[2]string]bool) {
-	if len(listed) > mostTried {
+// tellOfReach names what each side would do beyond the listed rows, such as bringing back a kept parent's children.
+func (a *app) tellOfReach(ctx context.Context, db *tabletrail.DB, filter tabletrail.ConflictFilter, list *conflictList) {
+	if list.reaching > mostTried {
 		a.tell("An answer may also bring back rows that are not listed here: resolve --dry-run names them.")
 		return
 	}
-	isListed := func(row tabletrail.RowName) bool { return listed[[2]string{row.Table, string(row.Key)}] }
+	isListed := func(row tabletrail.RowName) bool { return list.wholeRows[[2]string{row.Table, string(row.Key)}] }
 	for _, side := range []string{"ours", "theirs"} {
 		trial, err := db.Resolve(ctx, tabletrail.ResolveOptions{Take: side, Filter: filter, DryRun: true})
-		if err == nil { // a side that is refused says why when it is taken
-			a.tellAll(rowLines("resolve --"+side+" would bring back", slices.DeleteFunc(trial.Revived, isListed), "--dry-run --json"))
+		if err != nil { // a side that is refused says why when it is taken
+			continue
+		}
+		would := "resolve --" + side + " would "
+		a.tellAll(rowLines(would+"bring back", slices.DeleteFunc(trial.Revived, isListed), "--dry-run --json"))
+		a.tellAll(rowLines(would+"delete", slices.DeleteFunc(trial.Deleted, isListed), "--dry-run --json"))
+		a.tellAll(overruledLines(would+"overrule", trial.Overruled, "--dry-run --json"))
+		for _, constraint := range trial.DroppedConstraints {
+			a.tellAll([]string{oneLine(would + "drop from " + constraint)})
 		}
 	}
 }

@@ -37,6 +37,7 @@ func (a *app) resolveCommand() *cobra.Command {
 			}
 			counts := fmt.Sprintf("conflict rows settled: %d; remaining: %d", result.Settled, result.Remaining)
 			lines := append(fateLines(result.Deleted, result.Revived, result.UndoneEdits, result.DroppedConstraints), notAddedLines(result.NotAdded)...)
+			lines = append(lines, overruledLines("overruled", result.Overruled, "--json")...)
 			for _, name := range result.Unnamed {
 				lines = append(lines, fmt.Sprintf("left open: the rows of %[1]s, which only resolve --table %[1]s settles", name))
 			}
@@ -84,6 +85,17 @@ func fateLines(deleted, revived, undone []tabletrail.RowName, constraints []stri
 func rowLines(verb string, rows []tabletrail.RowName, flags string) (lines []string) {
 	for _, row := range rows[:min(len(rows), fatesShown)] {
 		lines = append(lines, oneLine(strings.TrimSuffix(fmt.Sprintf("%s: %s %.200s", verb, row.Table, row.Key), " null")))
+	}
+	if len(rows) > fatesShown {
+		lines = append(lines, fmt.Sprintf("%s: %d more rows, which %s names", verb, len(rows)-fatesShown, flags))
+	}
+	return lines
+}
+
+// overruledLines is rowLines for overruled work.
+func overruledLines(verb string, rows []tabletrail.Overruled, flags string) (lines []string) {
+	for _, row := range rows[:min(len(rows), fatesShown)] {
+		lines = append(lines, oneLine(fmt.Sprintf("%s: %s %.200s %.400s", verb, row.Table, row.Key, row.How)))
 	}
 	if len(rows) > fatesShown {
 		lines = append(lines, fmt.Sprintf("%s: %d more rows, which %s names", verb, len(rows)-fatesShown, flags))

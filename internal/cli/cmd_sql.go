@@ -119,6 +119,7 @@ func (a *app) printScript(ctx context.Context, session *tabletrail.Session, scri
 	}
 	err = printer.End()
 	a.tellAll(fateLines(result.Deleted, result.Revived, result.UndoneEdits, result.DroppedConstraints))
+	a.tellAll(overruledLines("overruled", result.Overruled, "--json"))
 	a.tellAll(notAddedLines(result.NotAdded))
 	if note := result.PrivateNote(); note != "" {
 		a.tell("%s", note)

@@ -41,6 +41,8 @@ type conflictList struct {
 	rowless func() (map[string]bool, error)
 	// wholeRows has the table and key of each printed conflict that is about more than a cell of a row.
 	wholeRows map[[2]string]bool
+	// reaching counts the printed conflicts whose answers may reach other rows.
+	reaching int
 }
 
 func (l *conflictList) print(rows *tabletrail.Rows) error {
@@ -75,6 +77,9 @@ func (l *conflictList) conflict(row map[string]tabletrail.Value) error {
 	isCell := kind == "cell"
 	if !isCell && !row["row_key"].IsNull() {
 		l.wholeRows[[2]string(place)] = true
+	}
+	if kind != "rule" && (!isCell || row["base"].IsNull()) {
+		l.reaching++
 	}
 	rowIsGone := false
 	if isCell && row["ours"].IsNull() {

@@ -33,6 +33,9 @@ type mergePart struct {
 	dropped []conflict.RowName
 	// undone names the edits by hand that those answers have undone.
 	undone []conflict.RowName
+	// overruled has what the transaction's answers have overruled, and told counts those of its earlier statements.
+	overruled []conflict.Overruled
+	told      int
 	// answered says that the transaction has answered a conflict row.
 	answered bool
 }
@@ -84,6 +87,8 @@ func (p *mergePart) EndStatement(ctx context.Context, s *State) error {
 	p.undone = append(p.undone, p.fates.UndoneEdits...)
 	p.fates.Deleted = append(p.fates.Deleted, dropped...)
 	p.dropped = append(p.dropped, dropped...)
+	p.fates.Overruled = slices.Clip(p.overruled[p.told:])
+	p.told = len(p.overruled)
 	p.withheld = nil
 	p.answered = true
 	p.beforeAnswers = nil
@@ -257,5 +262,6 @@ func settle(ctx context.Context, s *State, id []byte, answer conflict.Answer) er
 		p.adding = append(p.adding, slices.Clone(id))
 	}
 	s.Editor, err = open.Settle(ctx, s.Editor, id, answer)
+	p.overruled = append(p.overruled, open.TakeOverruled()...)
 	return err
 }

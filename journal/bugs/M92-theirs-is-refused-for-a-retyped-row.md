@@ -9,4 +9,4 @@
 - **Likeliest cure.** In one statement, answer conflicts over rows before those over constraints. For separate statements, let `putRows` accept a row under the chosen key that equals the chosen side.
 - **Builds.** No regression: 0.3.0 and 3d332976 have it.
 
-It is open. There was no time to try a fix.
+**The fix.** The second of those cures, which covers both cases: a row that its child's answer has brought makes room for itself. The script shows it, and it costs nothing.

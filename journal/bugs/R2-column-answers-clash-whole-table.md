@@ -32,4 +32,10 @@ A dispute over a constraint without a name, or over `NOT NULL`, still asks about
 
 **Tests.** `two-answers-about-a-check-drop-an-unrelated-index`, and the last two stories of `merge/testdata/answered.story`.
 
-`two-answers-about-not-null-drop-an-unrelated-index` shows what remains, and is expected to fail.
+## The rest
+
+Such an answer still dropped an index that had landed meanwhile. It now keeps each constraint that a person's own commit has added since the sides parted (`conflict/put_constraints.go`). The first try kept whatever the base lacks, which passed the script and is wrong for the reason above.
+
+**Tests.** `two-answers-about-not-null-drop-an-unrelated-index`.
+
+**Cost.** The answer reads the catalogs of both sides' commits.

@@ -17,4 +17,6 @@ Other edits still come after the answers, so a row that is deleted by hand makes
 
 **Cost.** Each stored answer has one more byte, and such an answer its keys. No time was measured.
 
-`deletion-by-hand-makes-no-room-in-a-review-of-many` shows what remains, and is expected to fail.
+## The rest
+
+The answer now keeps a deletion by hand of one of its rows too, as a change to no key. `deletion-by-hand-makes-no-room-in-a-review-of-many` shows it.

@@ -49,7 +49,11 @@ func countsOf(c *record.Conflict) [3]value.Value {
 
 // addingAsListed returns whether TakeAdd answers a conflict, as its row shows it.
 func (o *Open) addingAsListed(ctx context.Context, c *record.Conflict) (record.Adding, error) {
-	c, _, err := o.asItStands(ctx, c)
+	c, overtaken, err := o.asItStands(ctx, c)
+	if err == nil && !overtaken && moverOf(c) != Base {
+		_, adding, err := o.movedSum(ctx, c)
+		return adding, err
+	}
 	_, adding := sumOf(c)
 	return adding, err
 }
@@ -65,10 +69,15 @@ func cellsOf(c *record.Conflict) (cells [3]value.Value) {
 // add carries out TakeAdd. If an earlier source's answer has made that unsafe, the conflict row stays open.
 func (o *Open) add(ctx context.Context, c *record.Conflict) error {
 	sum, adding := sumOf(c)
-	if adding != record.CanAdd {
-		return nil
+	chosen := choice{Row: rowops.Row{Data: rowops.EncodeCell(sum)}, how: TakeAdd, side: Theirs}
+	var err error
+	if moverOf(c) != Base {
+		chosen.Row, adding, err = o.movedSum(ctx, c)
 	}
-	return o.settle(ctx, c, choice{Row: rowops.Row{Data: rowops.EncodeCell(sum)}, how: TakeAdd, side: Theirs})
+	if adding != record.CanAdd || err != nil {
+		return err
+	}
+	return o.settle(ctx, c, chosen)
 }
 
 // LeftByAdd says why those of some conflict rows that are still open were not added up.

@@ -30,6 +30,8 @@ type Fates struct {
 	DroppedConstraints []string `json:"dropped_constraints,omitempty"`
 	// UndoneEdits names the rows in which ours has undone an edit by hand in the merge. A null key stands for a column, table or view.
 	UndoneEdits []RowName `json:"undone_edits,omitempty"`
+	// Overruled names the rows whose work lost, though no conflict row was about them.
+	Overruled []Overruled `json:"overruled,omitempty"`
 	// NotAdded tells of the conflict rows that they left open.
 	NotAdded []NotAdded `json:"not_added,omitempty"`
 }
@@ -40,6 +42,7 @@ func (f *Fates) Add(later Fates) {
 	f.Revived = append(f.Revived, later.Revived...)
 	f.DroppedConstraints = append(f.DroppedConstraints, later.DroppedConstraints...)
 	f.UndoneEdits = append(f.UndoneEdits, later.UndoneEdits...)
+	f.Overruled = append(f.Overruled, later.Overruled...)
 	f.NotAdded = append(f.NotAdded, later.NotAdded...)
 }
 

@@ -145,6 +145,7 @@ func publicID(c *record.Conflict) []byte {
 }
 
 // list is show for a conflict that is still open. If its table clashes whole, each side says that its rows go with it.
+// A dropped column shows the values that would go with it.
 func (o *Open) list(ctx context.Context, c *record.Conflict) (Row, error) {
 	stands, overtaken, errStands := o.asItStands(ctx, c)
 	kept, err := o.asChecked().asKept(ctx, c)
@@ -163,6 +164,11 @@ func (o *Open) list(ctx context.Context, c *record.Conflict) (Row, error) {
 			text := fmt.Sprintf("%s -- with its own rows (%d) in place of all others", own.Data, count)
 			row.Values[record.KindColumn+1+side] = value.Text(text)
 		}
+	}
+	if keeper := keeperOfColumn(c); keeper != Base && err == nil {
+		var stake string
+		stake, err = o.asChecked().describeStake(ctx, c)
+		row.Values[record.KindColumn+1+int(keeper)] = value.Text(string(c.Sides[keeper].Data) + stake)
 	}
 	return row, err
 }

@@ -39,6 +39,8 @@ type Open struct {
 	additions history.Fields
 	// undoneEdits are the rows in which an answer had to undo an edit, and that nobody has been told of.
 	undoneEdits []RowName
+	// overruled are the rows whose work answers have overruled, and that nobody has been told of.
+	overruled []Overruled
 	// putOff are the settlements that log still lacks. mayPutOff is set while a call of Finish is sure to follow.
 	putOff    []settlement
 	mayPutOff bool
@@ -181,6 +183,7 @@ func (o *Open) Clone() *Open {
 	clone.edits = o.edits.Clone()
 	clone.waiting = slices.Clip(o.waiting)
 	clone.undoneEdits = slices.Clip(o.undoneEdits)
+	clone.overruled = slices.Clip(o.overruled)
 	clone.putOff = slices.Clip(o.putOff)
 	return &clone
 }

@@ -2,6 +2,7 @@ package conflict
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -39,11 +40,31 @@ func (o *Open) putRows(ctx context.Context, stored *record.Conflict, chosen choi
 	if err := o.requireAllUnedited(ctx, placements); err != nil {
 		return err
 	}
+	if err := o.takeOutForerunner(ctx, c, placements[0]); err != nil {
+		return err
+	}
 	placed, err := o.place(ctx, placements, o.typesOf(ctx, chosen.side))
 	if err != nil {
 		return err
 	}
 	return refuseGuessedParent(c, chosen, placed[len(placements):])
+}
+
+// takeOutForerunner is for a row that was typed in again, and is to replace ours. An answer about its child may have put
+// it beside ours already. It then makes room for itself, and its children stay.
+func (o *Open) takeOutForerunner(ctx context.Context, c *record.Conflict, p *placement) error {
+	if c.Kind != record.Delete || p.Now.Data == nil || p.Was.Is(p.Now.ID()) {
+		return nil
+	}
+	there, err := o.rowAt(p.table, p.Now.Key)
+	if !there.Is(p.Now.ID()) || err != nil {
+		return err
+	}
+	rows, errRows := o.editor.Table(p.table.Name)
+	if err := errors.Join(errRows, o.requireUnedited(ctx, p.table, rowops.Change{Was: there, Now: p.Now})); err != nil {
+		return err
+	}
+	return rows.Set(there.Key, nil)
 }
 
 // mayBeAnotherRow reports whether a choice replaces our row with one that is hardly like it. A value is the user's word

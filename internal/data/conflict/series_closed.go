@@ -210,8 +210,9 @@ func (t *turn) showUnasked(merged *versionReader, found *record.Ledger) error {
 }
 
 // restate is showUnasked for one conflict. That of a cell stays as it is if the merge has moved its row.
+// The cells of a reference keep the source's values, since half of each side's would name a third parent.
 func (u *unaskedMerge) restate(merged *versionReader, c *record.Conflict, found *record.Ledger) error {
-	if c.Kind == record.Cell {
+	if c.Kind == record.Cell && !c.InReference() {
 		row, err := u.sameRow(merged, c)
 		if row == nil {
 			return err

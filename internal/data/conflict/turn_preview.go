@@ -130,7 +130,7 @@ func (o *Open) writeAnswer(ctx context.Context, f fit) (err error) {
 	}
 	chosen := c.Sides[Theirs]
 	switch {
-	case f.Adds():
+	case f.Adds() && c.Kind == record.Cell:
 		sum, _ := sumOf(c)
 		chosen.Data = rowops.EncodeCell(sum)
 	case f.Take == "" && c.Kind == record.Cell:

@@ -37,7 +37,7 @@ func (o *Open) playAgain(ctx context.Context, answered []fit) error {
 		if len(o.Sources) > 1 {
 			advice = "review that branch by itself, or take ours and then make its change with SQL"
 		}
-		return fmt.Errorf("%w. In this review only a new key for one of the conflict's own rows makes room, since answers come before other edits by hand: %s", err, advice)
+		return fmt.Errorf("%w. In this review only a new key for one of the conflict's own rows makes room, or its deletion, since answers come before other edits by hand: %s", err, advice)
 	}
 	if err != nil {
 		return err

@@ -13,11 +13,11 @@ import (
 	"tabletrail/internal/storage/wire"
 )
 
-// To keep two rows that want one key, people first give ours another with SQL. But a turn's answers come before the edits
+// To keep two rows that want one key, people first give ours another with SQL, or delete it. But a turn's answers come before the edits
 // by hand. So the answer TakeBoth keeps those changes of key, and they are made in its turn too.
 
 // roomFor returns the changes of key by hand that an answer to a conflict may need: those of its rows, and of any that
-// have made way for these.
+// have made way for these. A row that was deleted has no new key.
 func (o *Open) roomFor(ctx context.Context, stored *record.Conflict, answer Answer) (room []table.KeyChange, err error) {
 	c, ok := stored.In(o.toCurrent)
 	if !o.Edited || !ok || table.Fold(answer.Take) != TakeBoth || c.Table.KeySpace() != stored.Table.KeySpace() {
@@ -33,6 +33,9 @@ func (o *Open) roomFor(ctx context.Context, stored *record.Conflict, answer Answ
 		now, errNow := o.rowNow(ctx, merged, c.Table, was)
 		if err := errors.Join(errWas, errNow); err != nil {
 			return nil, err
+		}
+		if was.Data != nil && now.Data == nil {
+			room = append(room, table.KeyChange{From: was.Key})
 		}
 		if was.Data == nil || now.Data == nil || bytes.Equal(was.Key, now.Key) {
 			continue
@@ -61,9 +64,14 @@ func (o *Open) makeRoomFor(ctx context.Context, f fit) error {
 		if err != nil {
 			return err
 		}
-		if was.Data != nil && bytes.Equal(was.Key, change.From) {
-			placements = append(placements, &placement{table: l, Change: rowops.Change{Was: was, Now: was.Under(change.To)}})
+		p := &placement{table: l, Change: rowops.Change{Was: was}}
+		if was.Data == nil || !bytes.Equal(was.Key, change.From) {
+			continue
 		}
+		if change.To != nil {
+			p.Now = was.Under(change.To)
+		}
+		placements = append(placements, p)
 	}
 	if _, err := o.place(ctx, placements, o.typesOf(ctx, Ours)); err != nil {
 		return err

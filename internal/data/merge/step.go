@@ -46,6 +46,8 @@ type step struct {
 	keepsColumns []table.ID
 	// keepers has, for each of the base's tables that was given a side's new key, the other side.
 	keepers map[table.ID]Side
+	// duplicates has, for each of those, the rows that were left out since another has their new key.
+	duplicates map[table.ID][]definitions.Duplicate
 	// orphans has, by table and key, the rows that the first try left without a parent.
 	orphans map[table.ID]map[string]bool
 	// oursRekeyed is set if one of our tables was converted to their key, so that its constraints must be checked again.
@@ -78,6 +80,9 @@ func (s *step) mergeTables(ctx context.Context) error {
 		return err
 	}
 	if err := s.mergeRows(ctx); err != nil {
+		return err
+	}
+	if err := s.clashDuplicates(); err != nil {
 		return err
 	}
 	if err := s.checkOusted(ctx); err != nil {

@@ -25,16 +25,35 @@ type rekeying struct {
 	byOldKey table.Table
 	// done holds the bases that were converted before.
 	done Conversions
+	// duplicates are the keeper's rows that were left out.
+	duplicates []Duplicate
+}
+
+// A Duplicate is a row that was added to a table without a key, and whose new key another row has.
+type Duplicate struct {
+	Table *table.Layout
+	rowops.Row
+}
+
+// FitsWhole reports whether a converter from its table keeps each of its columns as it is.
+func (d Duplicate) FitsWhole(to *table.Converter) bool {
+	for i, column := range d.Table.Columns {
+		if at := slices.Index(to.Sources, i); at < 0 || to.To.Columns[at].Type != column.Type {
+			return false
+		}
+	}
+	return true
 }
 
 // Conversions holds the bases' tables that were given a new key, so that each is converted once for many merges.
 type Conversions map[conversion]table.Table
 
-// Rekey returns the base's table and the other side's under the key that changer gave it. If some row doesn't convert,
-// the error wraps table.ErrRekey.
-func Rekey(ctx context.Context, env *table.Env, tables [3]table.Table, changer Side, done Conversions) ([3]table.Table, error) {
+// Rekey returns the base's table and the other side's under the key that changer gave it, and the duplicates that this
+// leaves out. If any other row doesn't convert, the error wraps table.ErrRekey.
+func Rekey(ctx context.Context, env *table.Env, tables [3]table.Table, changer Side, done Conversions) ([3]table.Table, []Duplicate, error) {
 	k := &rekeying{env: env, tables: tables, changer: changer, done: done}
-	return k.run(ctx)
+	converted, err := k.run(ctx)
+	return converted, k.duplicates, err
 }
 
 func (k *rekeying) run(ctx context.Context) (converted [3]table.Table, err error) {
@@ -83,7 +102,8 @@ func (k *rekeying) convertBase(ctx context.Context) (table.Table, error) {
 	return t, err
 }
 
-// patch makes, in the converted base, changes that were made under the old key. Old rows go first, to free their keys.
+// patch makes, in the converted base, changes that were made under the old key. Old rows go first, to free their keys,
+// and new ones come last.
 func (k *rekeying) patch(ctx context.Context, base table.Table, changes tree.Changes) (table.Table, error) {
 	wide, err := k.keyed(base.Layout, nil, k.tables[Base].KeyColumns)
 	if err != nil {
@@ -91,14 +111,11 @@ func (k *rekeying) patch(ctx context.Context, base table.Table, changes tree.Cha
 	}
 	rows := base.Rows.Edit()
 	to := table.NewConverter(wide, base.Layout)
-	for _, adding := range [...]bool{false, true} {
+	for pass := removing; pass <= inserting; pass++ {
 		for c, err := range changes {
-			row := rowops.Row{Key: c.Key, Data: c.Old}
-			if adding {
-				row.Data = c.New
-			}
+			row := rowops.Row{Key: c.Key, Data: pass.cellsOf(c)}
 			if err == nil && row.Data != nil {
-				err = k.patchRow(rows, to, row, adding)
+				err = k.patchRow(rows, to, row, pass)
 			}
 			if err != nil {
 				return base, err
@@ -109,17 +126,55 @@ func (k *rekeying) patch(ctx context.Context, base table.Table, changes tree.Cha
 	return base, err
 }
 
-func (k *rekeying) patchRow(rows *tree.Editor, to *table.Converter, row rowops.Row, adding bool) (err error) {
+// A patchPass is one of those over the changes.
+type patchPass int
+
+const (
+	removing patchPass = iota
+	updating
+	inserting
+)
+
+// cellsOf returns the row of a change that a pass deals with, or nil.
+func (pass patchPass) cellsOf(c tree.Change) []byte {
+	if pass == removing {
+		return c.Old
+	}
+	if (c.Old == nil) == (pass == inserting) {
+		return c.New
+	}
+	return nil
+}
+
+// changerHas reports whether the side with the new key has a row under one of a converted table.
+func (k *rekeying) changerHas(l *table.Layout, key []byte) (bool, error) {
+	changed := k.tables[k.changer]
+	key, _, err := table.NewConverter(l, changed.Layout).Row(key, []byte{})
+	if err != nil {
+		return false, err
+	}
+	_, found, err := changed.Rows.Get(key)
+	return found, err
+}
+
+func (k *rekeying) patchRow(rows *tree.Editor, to *table.Converter, row rowops.Row, pass patchPass) (err error) {
 	if row.Data, err = k.complete(k.tables[Base].Layout, to.From, row); err == nil {
 		row, err = rowops.ConvertRow(to, row)
 	}
 	if err != nil {
 		return err
 	}
-	if !adding {
+	if pass == removing {
 		return rows.Delete(row.Key)
 	}
-	if _, taken, err := rows.Get(row.Key); taken || err != nil {
+	_, taken, err := rows.Get(row.Key)
+	if pass == inserting && k.tables[Base].Keyless() && len(k.added) == 0 && err == nil {
+		if has, err := k.changerHas(to.To, row.Key); has || taken || err != nil {
+			k.duplicates = append(k.duplicates, Duplicate{to.To, rowops.Row{Key: slices.Clone(row.Key), Data: slices.Clone(row.Data)}})
+			return err
+		}
+	}
+	if taken || err != nil {
 		return cmp.Or(err, table.ErrRekey)
 	}
 	return rows.Put(row.Key, row.Data)

@@ -52,11 +52,40 @@ func ForTangle(l *table.Layout, key []byte, members []Member) (c *Conflict, err 
 // mostShown is how many rows of a tangle its conflict row shows for one side.
 const mostShown = 1000
 
+// SplitShown parts a side's rows of a tangle into those that its conflict row shows, and the rest. Those that both sides
+// changed have the first claim, and then those that this side did.
+func SplitShown(members []Member, side Side) (shown, unshown []Member) {
+	rankOf := func(m Member) int {
+		switch {
+		case !m.Changed(side) && side != Base:
+			return 2
+		case m.Changed(Ours) && m.Changed(Theirs):
+			return 0
+		default:
+			return 1
+		}
+	}
+	members = slices.DeleteFunc(slices.Clone(members), func(m Member) bool { return m.Sides[side].Data == nil })
+	room := [3]int{mostShown, mostShown, mostShown}
+	for _, m := range members {
+		for later := rankOf(m) + 1; later < len(room); later++ {
+			room[later]--
+		}
+	}
+	for _, m := range members {
+		if room[rankOf(m)]--; room[rankOf(m)] >= 0 {
+			shown = append(shown, m)
+		} else {
+			unshown = append(unshown, m)
+		}
+	}
+	return shown, unshown
+}
+
 // membersAsJSON returns a side's rows as a JSON object that has an array for each table. Long values are cut short.
 func membersAsJSON(members []Member, side Side) ([]byte, error) {
-	members = slices.DeleteFunc(slices.Clone(members), func(m Member) bool { return m.Sides[side].Data == nil })
 	var fields, rows [][]byte
-	shown := members[:min(len(members), mostShown)]
+	shown, unshown := SplitShown(members, side)
 	for n, m := range shown {
 		row, err := rowops.Decode(m.Table, m.Sides[side].Key, m.Sides[side].Data)
 		if err != nil {
@@ -71,8 +100,8 @@ func membersAsJSON(members []Member, side Side) ([]byte, error) {
 			rows = nil
 		}
 	}
-	if len(members) > len(shown) {
-		fields = append(fields, fmt.Appendf(nil, `"...":%d`, len(members)-len(shown)))
+	if len(unshown) > 0 {
+		fields = append(fields, fmt.Appendf(nil, `"...":%d`, len(unshown)))
 	}
 	return fmt.Appendf(nil, "{%s}", bytes.Join(fields, []byte(","))), nil
 }

@@ -49,7 +49,7 @@ want: SELECT * FROM u ORDER BY s => a,1 / b,6
 main: CREATE TABLE t (s TEXT, n INT); INSERT INTO t VALUES ('coot', 1)
 ours: INSERT INTO t VALUES ('heron', 1); ALTER TABLE t ADD CONSTRAINT k PRIMARY KEY (s)
 theirs: INSERT INTO t VALUES ('heron', 1)
-conflicts: schema,t,-,-
+conflicts: delete,t,["heron"],-
 
 == a laptop goes on under the old key after a made-up one came
 main: CREATE TABLE t (s TEXT PRIMARY KEY, n COUNTER); INSERT INTO t VALUES ('a', 1), ('b', 2)

@@ -37,7 +37,8 @@ main: CREATE TABLE t (id INTEGER PRIMARY KEY, a COUNTER, b INT); INSERT INTO t V
 ours: ALTER TABLE t DROP a; UPDATE t SET b = 20 WHERE id = 2; INSERT INTO t VALUES (4, 4); DELETE FROM t WHERE id = 3
 theirs: UPDATE t SET a = a + 1 WHERE id = 1; INSERT INTO t VALUES (5, 5, 5)
 conflicts: schema,t,-,a
-want: SELECT {ours}, {theirs}, {our_author}, {their_author} FROM trail_conflicts => -,a COUNTER,ours,theirs
+want: SELECT {ours}, {theirs}, {our_author}, {their_author} FROM trail_conflicts
+  => -,a COUNTER -- with its new values (2): [{"key":[1],"was":1,"now":2},{"key":[5],"was":null,"now":5}],ours,theirs
 do: SAVEPOINT a; UPDATE trail_conflicts SET take = 'base'
 want: SELECT a FROM t => 2 / 2 / - / 5
 do: ROLLBACK TO a; UPDATE trail_conflicts SET take = '{theirs}'; RELEASE a
