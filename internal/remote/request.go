@@ -23,6 +23,8 @@ type Request struct {
 	DecidedAt uint64
 	// Job is the joining that its owner tries for: the one with its verdict, or else the last before that.
 	Job Stretch
+	// HeldMeanwhile are the verdicts that sent any work to review while it was undecided.
+	HeldMeanwhile []format.Verdict
 	// inFlight is the generation that a swap of its own would make, if that swap may have been or may yet be applied.
 	inFlight uint64
 	// PostedAt is when a ticket for it was last sent to the host, if one ever was.
@@ -58,6 +60,7 @@ func (client *Client) VerdictOn(ctx context.Context, q *Request, v *View) (found
 			}
 		}
 		q.notePlaces(records)
+		q.noteHolds(records)
 		found = findVerdict(records, q.ID)
 		if found == nil {
 			q.Searched = v.Generation
@@ -75,6 +78,16 @@ func (q *Request) notePlaces(records []*format.Record) {
 		}
 		if rec.JobFrom > 0 && (q.DecidedAt == 0 || q.Job.Last < q.DecidedAt) {
 			q.Job = jobOf(rec)
+		}
+	}
+}
+
+func (q *Request) noteHolds(records []*format.Record) {
+	for _, rec := range records {
+		for _, v := range rec.Verdicts {
+			if v.Outcome == format.InReview {
+				q.HeldMeanwhile = append(q.HeldMeanwhile, v)
+			}
 		}
 	}
 }

@@ -1,8 +1,11 @@
 package land
 
 import (
+	"slices"
+
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote/format"
+	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -85,7 +88,24 @@ func (s *syncer) noteSaved() {
 	}
 }
 
+// orFirstTry returns the verdict on an earlier try to send the same work, if that is why this one found nothing to do.
+func (s *syncer) orFirstTry(v format.Verdict) format.Verdict {
+	if v.Outcome != format.AlreadyThere || s.undecided == nil {
+		return v
+	}
+	for _, held := range s.undecided.HeldMeanwhile {
+		isFirstTry := func(sent repo.Sent) bool {
+			return sent.Request == held.Request.String() && sent.Branch == s.branch && sent.Tip == s.tip.Hash
+		}
+		if slices.ContainsFunc(s.notes.Remotes[s.client.Name].Sent, isFirstTry) {
+			return held
+		}
+	}
+	return v
+}
+
 func (s *syncer) noteVerdict(v format.Verdict) {
+	v = s.orFirstTry(v)
 	s.mu.Lock()
 	switch v.Outcome {
 	case format.Landed:
