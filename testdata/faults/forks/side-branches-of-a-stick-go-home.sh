@@ -15,7 +15,7 @@ at() { on office sql --at "origin/$1" --format csv "SELECT v FROM t" | tail -n +
 want "north" "$(at north)" "old ana office"
 if triggered; then
   want "south, and what is rescued" "$(at south) $(at "$(rescued office)")" "office ana"
-  refused conflict ana sync || wrong "the clash was not brought to her laptop"
+  said=$(on ana sync 2>&1); [ $? = 8 ] && grep -q conflict <<<"$said" || wrong "the clash was not brought to her laptop"
   must on ana resolve --ours; works ana sync -m settled
   want "south, and what is rescued" "$(rescued office)$(at south)" ana
 else
