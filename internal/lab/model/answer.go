@@ -34,6 +34,8 @@ type Answer struct {
 	// Copies has the rows of a tangle that a query has copied, and those of a table that clashes whole. Turning one side's
 	// copy down ends what was written in it.
 	Copies []string
+	// Tangled says that the product chose which rows to show together. That is no reason for any of them to change.
+	Tangled bool
 	// Breaches has for a constraint the rows that it would refuse, as the side that was taken has them.
 	Breaches map[Fact][]string
 	// Both says that it asked for each side's row, under any key, and so for no loss.
@@ -167,6 +169,8 @@ func (m *Model) asks(seen Events, a Answer, f Fault, got Version) bool {
 	case a.Column != "":
 		return f.Fact.Column == a.Column && m.cellAsks(a, f, truth)
 	case !m.reaches(a, f.Fact, got) && !m.bringsABreach(a, f, got):
+		return false
+	case a.Tangled && m.isBystander(seen, a, f.Fact.Row):
 		return false
 	case a.Accepts && f.by&m.ofKind(Edit) != 0:
 		return false

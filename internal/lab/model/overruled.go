@@ -42,7 +42,8 @@ func (m *Model) unreturned(at Viewpoint, got Version, answers []Answer, says map
 			continue
 		}
 		stands := func(e event) bool {
-			return e.bit&latest.no != 0 && slices.ContainsFunc(m.placesEnded(e, f), func(place Fact) bool { return !says[place] })
+			isLeft := func(place Fact) bool { return !says[place] || m.wasDeletedAgain(at.Seen, e, place, f) }
+			return e.bit&latest.no != 0 && slices.ContainsFunc(m.placesEnded(e, f), isLeft)
 		}
 		drops := func(a Answer) bool { return m.mayDrop(a, f) }
 		if !slices.ContainsFunc(m.events, stands) && !slices.ContainsFunc(answers, drops) {
@@ -50,6 +51,17 @@ func (m *Model) unreturned(at Viewpoint, got Version, answers []Answer, says map
 		}
 	}
 	return faults
+}
+
+// wasDeletedAgain reports whether somebody who had a deletion has deleted its place once more, when that no longer had some value.
+// An answer then overrules only the later one.
+func (m *Model) wasDeletedAgain(seen Events, deletion event, place, value Fact) bool {
+	return slices.ContainsFunc(m.events, func(e event) bool {
+		says := m.plainAll(e.says)
+		stays, touched := says[place]
+		_, hadValue := says[value]
+		return e.bit&seen != 0 && e.kind == Edit && e.past&deletion.bit != 0 && touched && !stays && !hadValue
+	})
 }
 
 func (f Fact) isValue() bool {

@@ -11,6 +11,8 @@ type Traces struct {
 	Cleared []Fact
 	// Cascaded has the parents of children that a foreign key's action deleted, or left without one.
 	Cascaded []Child
+	// Forced has those of children that somebody deleted because a foreign key forbade deleting the parent alone.
+	Forced []Child
 	// Withdrawn has the values that a revert took out of work that waits. Their cells held something else all the while.
 	Withdrawn []Fact
 }
@@ -76,12 +78,12 @@ func (m *Model) Halved(at Viewpoint, before Branch, after Version) (faults []Fau
 	return faults
 }
 
-// bereaved returns the children that a cascade alone has taken from a parent which some answers have kept. says is what
+// bereaved returns the children that a foreign key alone has taken from a parent which some answers have kept. says is what
 // they have decided. It is for the one rule to say whether their table may be gone.
 func (m *Model) bereaved(at Viewpoint, got Version, answers []Answer, says map[Fact]bool) (faults []Fault) {
 	records := m.records(at.Seen)
 	for _, e := range m.events {
-		for _, cascaded := range e.Cascaded {
+		for _, cascaded := range slices.Concat(e.Cascaded, e.Forced) {
 			child := cascaded.Fact
 			latest := records[m.plain(child)].latest
 			_, isDecided := says[m.plain(child)]

@@ -117,6 +117,7 @@ func (l *laptop) check(commit tabletrail.Hash, at model.Viewpoint, where string)
 	got := l.tablesAt(commit)
 	l.require(l.model.Faults(at, got.Version), where, got)
 	l.checkTallies(at, got, where)
+	l.checkEntries(at, got, where)
 	l.checkIDs(got, where)
 }
 

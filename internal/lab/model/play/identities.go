@@ -48,7 +48,7 @@ func (w *world) noteBirths(committed tables) {
 func (w *world) checkIDs(got tables, where string) {
 	for _, t := range got.byStem {
 		for name, id := range t.ids {
-			if t.name != tallies && w.story.Release == "" && !w.wasBornAs(name, id) {
+			if hasNames(t.name) && w.story.Release == "" && !w.wasBornAs(name, id) {
 				w.say("%s:\n%s", where, got)
 				w.fail(reborn, "%s: %s has the ID %s, and was born as %s", where, name, id, w.born[name])
 			}

@@ -35,6 +35,10 @@ var intricacies = map[string]feature{
 		"rebuild TABLE COPYING", "renumber TABLE COPYING", "reorder sites COPYING", "renumber sites", "edit ROW", "edit ROW w", "add ROW", "add ROW",
 		"sample site#", "insert site#", "delete ROW",
 	}},
+	"births":  {deeds: []string{"enter 2", "enter 2", "enter 2", "enter 3", "strike 2", "shift 2", "mark 2b", "revert #", "sync"}},
+	"repeats": {deeds: []string{"mark 1a", "mark 1b", "mark 1b", "mark 1b", "mark 1c", "revert #", "revert #", "sync"}},
+	"sums":    {surveys: []string{integers}, deeds: []string{"tally 1", "tally 1", "tally 2", "tally 2", "sync"}},
+	"queries": {edits: []string{"derive site3", "derive site4", "derive site5", "delete site1", "delete site#", "edit site1", "add site#", "sample site#"}},
 	longCommits: {edits: []string{
 		"recount ROW EMPTYING", "recount ROW EMPTYING", "zero ROW", "zero ROW", "upsert ROW", "add ROW", "type ROW", "edit ROW", "edit ROW w", "reenter ROW",
 		"move site# #", "swap site1 2", "delete ROW", "insert site#",
@@ -65,6 +69,7 @@ func some(dice *rand.Rand, names []string, n int) (picked []string) {
 func (in *inventor) stress(name string, story *Story) {
 	f := intricacies[name]
 	in.edits = append(in.edits, f.edits...)
+	in.commits = append(in.commits, slices.Repeat(f.deeds, 3)...) // so that most steps are these
 	if name == longCommits {
 		in.commits = append(in.commits, "EDIT, EDIT", "EDIT, EDIT, EDIT, EDIT", "EDIT, EDIT, EDIT, EDIT, EDIT, EDIT")
 	}

@@ -68,7 +68,7 @@ type inventor struct {
 	cast []string
 	// rows are those that the story is mostly about, so that people meet.
 	rows, tables []string
-	// commits are the patterns of a step that edits.
+	// commits are the patterns of an ordinary step.
 	commits []string
 }
 

@@ -44,6 +44,10 @@ var verbs = map[string]func(*laptop, string) bool{
 	"reload":  (*laptop).reload,       // reload TABLE: a query fills it again with corrected rows, in two commits
 	"upgrade": (*laptop).upgradeNow,   // upgrade: from the story's older release
 	"tally":   (*laptop).addToTally,   // tally KEY
+	"enter":   (*laptop).enter,        // enter KEY: an entry, just as anybody else types it
+	"strike":  (*laptop).strike,       // strike KEY: it is deleted
+	"shift":   (*laptop).shift,        // shift KEY: it gets an unused key
+	"mark":    (*laptop).mark,         // mark KEY and LETTER: its one cell gets that letter
 	"export":  (*laptop).export,       // export [csv]: all tables, or the sites, to a file that everyone uses from now on
 	"keep":    (*laptop).keepFile,     // keep: a copy of that file for oneself
 	"file":    (*laptop).editFile,     // file EDITS
@@ -51,7 +55,10 @@ var verbs = map[string]func(*laptop, string) bool{
 }
 
 // offlineVerbs need no host.
-var offlineVerbs = []string{"merge", "revert", "unmerge", "restore", "undo", "reload", "tally", "export", "keep", "file", "import"}
+var offlineVerbs = []string{
+	"merge", "revert", "unmerge", "restore", "undo", "reload", "tally", "enter", "strike", "shift", "mark",
+	"export", "keep", "file", "import",
+}
 
 // act returns the copy for one command, which may change its state.
 func (l *laptop) act() *tabletrail.DB {

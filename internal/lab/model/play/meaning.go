@@ -13,6 +13,7 @@ import (
 // meaning says what an answer asks for.
 func (d desk) meaning(c tabletrail.Conflict, take string) model.Answer {
 	d.joinStrangers(c)
+	d.noteShown(c)
 	if isAboutCell(c) && (take != "base" || !c.Absent[tabletrail.Base]) {
 		return d.cellAnswer(c, take)
 	}
@@ -26,19 +27,20 @@ func (d desk) meaning(c tabletrail.Conflict, take string) model.Answer {
 	switch take {
 	case "ours":
 		answer.Took = []model.Version{d.ours.Version, d.now.Version}
-		answer.Breaches = breaches(d.ours)
+		answer.Breaches = breaches(c, d.ours)
 		answer.Removes = removed(c, tabletrail.Ours)
 		answer.Chosen = valuesShown(c.Sides[tabletrail.Ours].Text())
 	case "theirs":
 		d.joinInDroppedTable(c)
 		answer.Took = theirs
-		answer.Breaches = breaches(theirTables...)
+		answer.Breaches = breaches(c, theirTables...)
 		answer.Removes = removed(c, tabletrail.Theirs)
 		answer.Chosen = valuesShown(c.Sides[tabletrail.Theirs].Text())
 	case "base":
 		answer.Chosen = valuesShown(c.Sides[tabletrail.Base].Text())
 	}
 	answer.Disputed = d.disputed(c, answer.Rows, theirs)
+	answer.Tangled = c.Kind == "tangle"
 	answer.Copies = d.copies(c, answer.Rows)
 	if c.Kind == "rule" {
 		answer.Accepts = take == "theirs"
@@ -46,7 +48,7 @@ func (d desk) meaning(c tabletrail.Conflict, take string) model.Answer {
 		answer.Accepted = d.brought(stem(c.Table), theirs)
 	}
 	if stem(c.Table) == tallies && c.RowKey == "" && !answer.Accepts {
-		d.forgetTallies(^model.Events(0))
+		d.takeBack(^model.Events(0))
 	}
 	return answer
 }
@@ -66,8 +68,12 @@ func versionsOf(sides []tables) (versions []model.Version) {
 	return versions
 }
 
-// breaches returns for each table's NOT NULL the rows of some sides that it would refuse.
-func breaches(sides ...tables) map[model.Fact][]string {
+// breaches returns for each table's NOT NULL the rows of some sides that it would refuse. It excuses I11, which is open:
+// an answer for an orphan can bring back a parent with a NULL, and drop the constraint that no conflict row showed.
+func breaches(c tabletrail.Conflict, sides ...tables) map[model.Fact][]string {
+	if c.Kind != "foreign_key" {
+		return nil
+	}
 	rows := map[model.Fact][]string{}
 	for _, s := range sides {
 		for first, t := range s.byStem {

@@ -55,9 +55,10 @@ func (l *laptop) revertOne(all []tabletrail.Hash, number string, mainline int) b
 	if mainline > 0 {
 		undone = ^model.Events(0) // a merge may have brought back any rows that were held
 	}
-	l.forgetTallies(undone)
+	l.takeBack(undone)
 	answers := l.answerAll(l.tablesAt(was), side{tables: theirs})
 	got := l.working()
+	l.checkRevertedEntries(l.viewpoint(was), l.tablesAt(was), got)
 	l.save()
 	says := model.Changes(l.tablesAt(was).Version, got.Version)
 	// A withdrawal brings the rest of that held work back to the laptop, which doesn't make it new work.
@@ -131,7 +132,7 @@ func (l *laptop) restore(args string) bool {
 	after := l.working()
 	l.requireRestored(l.tablesAt(source), after, names)
 	l.say("the tables are now:\n%s", after)
-	l.forgetTallies(^model.Events(0))
+	l.takeBack(^model.Events(0))
 	return l.commit(before, after)
 }
 
@@ -154,7 +155,7 @@ func (l *laptop) undo(edits string) bool {
 	}
 	l.requireRestored(l.tablesAt(old), l.working(), nil)
 	l.noteMade(tables{}, l.working()) // a row that the commit made gets its first key from the next
-	l.forgetTallies(l.events[old])
+	l.takeBack(l.events[old])
 	undone := l.events[old]
 	delete(l.events, old)
 	l.plain = slices.DeleteFunc(l.plain, func(c tabletrail.Hash) bool { return c == old })

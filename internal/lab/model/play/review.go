@@ -132,7 +132,7 @@ func (l *laptop) reject(number string) bool {
 	got := l.tablesAt(commit)
 	rejection, faults := l.model.Reject(l.viewpoint(commit), got.Version, l.model.Hold(work, l.branchAt(was), l.branchAt(sides[0].head)))
 	l.events[commit] = rejection
-	l.forgetTallies(work)
+	l.takeBack(work)
 	l.require(faults, "after the rejection", got)
 	if changes := model.Changes(l.tablesAt(was).Version, got.Version); len(changes) > 0 {
 		l.fail(string(model.TakenBack), "the rejection has changed %v", changes)
@@ -159,7 +159,7 @@ func (l *laptop) joinNewRows(first string, shared, waiting side, landed model.Ev
 	t := waiting.tables.table(first)
 	for _, theirs := range t.rows {
 		for _, ours := range shared.tables.table(first).rows {
-			if first != tallies && len(t.key) > 0 && t.keyOf(ours) == t.keyOf(theirs) && isNewTo(l.seen(waiting.head), ours) && isNewTo(landed, theirs) {
+			if hasNames(first) && len(t.key) > 0 && t.keyOf(ours) == t.keyOf(theirs) && isNewTo(l.seen(waiting.head), ours) && isNewTo(landed, theirs) {
 				l.joinInserts(first, ours[model.Name], theirs[model.Name], []side{shared, waiting})
 			}
 		}

@@ -112,6 +112,7 @@ func (l *laptop) settle(was tabletrail.Hash, answers []model.Answer, sides ...si
 	l.decided = true
 	l.require(faults, "after the answers", got)
 	l.checkTallies(at, got, "after the answers")
+	l.checkEntries(at, got, "after the answers")
 	l.checkIDs(got, "after the answers")
 	l.say("the tables are now:\n%s", got)
 	return l.noteMerge(was)

@@ -70,8 +70,11 @@ func (w *world) trace(verb string, before, after tables) {
 		switch {
 		case verb == "clear":
 			w.traces.Cleared = append(w.traces.Cleared, f)
-		case hasAction && parentIsGone && slices.Contains([]string{"delete", "replace", "reenter", "purge"}, verb):
+		case !parentIsGone || !slices.Contains([]string{"delete", "replace", "reenter", "purge"}, verb):
+		case hasAction:
 			w.traces.Cascaded = append(w.traces.Cascaded, model.Child{Fact: f, Table: tableOf(f.Row)})
+		case !w.story.has(loose):
+			w.traces.Forced = append(w.traces.Forced, model.Child{Fact: f, Table: tableOf(f.Row)})
 		}
 	}
 }

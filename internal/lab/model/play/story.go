@@ -32,13 +32,14 @@ const (
 	loose    = "loose"     // no foreign key ties them to it, so nobody may renumber the sites
 	noCase   = "nocase"    // the codes ignore case
 	plots    = "plots"     // each site has two samples, so that halves of two jars' references can name a third sample
+	integers = "integers"  // the tallies are plain INTEGERs
 	locked   = "locked"    // a rule holds changes to the sites
 	mostRows = "most-rows" // a rule holds a sync that overwrites two rows of a table
 	backlog  = "backlog"   // work waits whole
 	offline  = "offline"   // there is no host: each person has a branch of one copy
 )
 
-var surveyWords = []string{cascade, byCode, childKey, deletes, setNull, loose, noCase, plots, locked, mostRows, backlog, offline}
+var surveyWords = []string{cascade, byCode, childKey, deletes, setNull, loose, noCase, plots, integers, locked, mostRows, backlog, offline}
 
 // A Story is what some people do.
 type Story struct {

@@ -15,7 +15,7 @@ import (
 )
 
 // The survey's tables. Jars are the children of samples, and always follow them. Notes have no key, and labels nothing else.
-// Tallies are outside the model: see [tally].
+// Tallies and entries have checks of their own: see [tally] and [typing].
 const (
 	sites   = "sites"
 	samples = "samples"
@@ -23,7 +23,11 @@ const (
 	notes   = "notes"
 	labels  = "labels"
 	tallies = "tallies"
+	entries = "entries"
 )
+
+// hasNames reports whether the rows of a table have names, and so are facts of the model.
+func hasNames(table string) bool { return table != tallies && table != entries }
 
 // letters start the names of each table's rows.
 var letters = map[string]string{sites: "S", samples: "C", jars: "J", notes: "N", labels: "L"}
@@ -132,7 +136,7 @@ func newTables(all []*table, referred string) tables {
 	}
 	var rows []model.Row
 	for _, t := range all {
-		if t.name == tallies {
+		if !hasNames(t.name) {
 			continue
 		}
 		definition := model.Row{model.Name: stem(t.name), "table": t.name, model.Keyed: "(" + strings.Join(t.key, ", ") + ")"}

@@ -18,9 +18,18 @@ type tally struct {
 	spoilt, decided bool
 }
 
+// firstTallies makes the table. Whole numbers are counts of something, and so have a parent.
+func (w *world) firstTallies() string {
+	columns := "n COUNTER"
+	if w.story.has(integers) {
+		columns = "n INTEGER, entry INTEGER DEFAULT 0 REFERENCES entries"
+	}
+	return "CREATE TABLE tallies (id INTEGER PRIMARY KEY, " + columns + "); INSERT INTO tallies (id, n) VALUES (1, 0);"
+}
+
 // addToTally inserts the row if this laptop lacks it.
 func (l *laptop) addToTally(key string) bool {
-	sql := "INSERT INTO tallies VALUES (?, 1)"
+	sql := "INSERT INTO tallies (id, n) VALUES (?, 1)"
 	if l.working().table(tallies).where(model.Key, key) != nil {
 		sql = "UPDATE tallies SET n = n + 1 WHERE id = ?"
 	}
@@ -34,11 +43,12 @@ func (l *laptop) addToTally(key string) bool {
 	return true
 }
 
-// forgetTallies notes that some events may have been taken back.
-func (t *tally) forgetTallies(events model.Events) {
-	for _, tallied := range t.tallied {
-		t.spoilt = t.spoilt || tallied&events != 0
+// takeBack notes that some events may have been taken back, with their tallies and entries.
+func (w *world) takeBack(events model.Events) {
+	for _, tallied := range w.tallied {
+		w.spoilt = w.spoilt || tallied&events != 0
 	}
+	w.endTypings(events, func(typing) bool { return true })
 }
 
 // answerTally adds the sides up, and reports whether it could. Before any decision, two new rows can also be summed by hand.
@@ -57,11 +67,15 @@ func (l *laptop) answerTally(c tabletrail.Conflict) bool {
 	return true
 }
 
-func (w *world) checkTallies(at model.Viewpoint, got tables, where string) {
-	var waiting model.Events
+func waitingIn(at model.Viewpoint) (waiting model.Events) {
 	for _, hold := range at.Waiting {
 		waiting |= hold.Work
 	}
+	return waiting
+}
+
+func (w *world) checkTallies(at model.Viewpoint, got tables, where string) {
+	waiting := waitingIn(at)
 	for key, events := range w.tallied {
 		most, least := bits.OnesCount64(uint64(events&at.Seen)), bits.OnesCount64(uint64(events&at.Seen&^waiting))
 		n, _ := strconv.Atoi(got.table(tallies).where(model.Key, key)[model.Count])

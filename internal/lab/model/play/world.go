@@ -26,6 +26,8 @@ const (
 	stuck     = "stuck"          // answers or reviews never came to an end
 	dropped   = "dropped"        // a commit never reached the shared branch
 	reborn    = "reborn"         // a row has an ID that no statement gave it
+	unborn    = "birth lost"     // a row that two people entered went with one's
+	overreach = "overreach"      // a revert took back another commit's equal work
 	broken    = "error"          // a command failed that has no reason to
 )
 
@@ -66,6 +68,8 @@ type world struct {
 	model *model.Model
 	history
 	tally
+	// typings are those of the entries that have not ended.
+	typings []typing
 	// upgraded says that a laptop has left the story's older release, which may no longer sync.
 	upgraded bool
 	// made has the rows that the present step has made, and born the IDs that such steps have given to each name.
@@ -354,8 +358,11 @@ func (w *world) firstTables() string {
 	if w.story.mentions("label") {
 		sql += fmt.Sprintf("CREATE TABLE labels (tag TEXT PRIMARY KEY); INSERT INTO labels VALUES ('%s');", w.fresh("L"))
 	}
+	if w.story.has(integers) || slices.ContainsFunc(entryVerbs, w.story.mentions) {
+		sql += firstEntries
+	}
 	if w.story.mentions("tally") {
-		sql += "CREATE TABLE tallies (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO tallies VALUES (1, 0);"
+		sql += w.firstTallies()
 	}
 	w.say("%s", strings.ReplaceAll(sql, ";", ";\n"))
 	return sql

@@ -1,0 +1,25 @@
+package model
+
+import "slices"
+
+// isBystander reports whether nothing that people did ties a row to a tangle. They tie it if two of them, who had not seen
+// each other's work, changed it or its relatives. A query that copies rows ties them all, since only its author knows which is which.
+func (m *Model) isBystander(seen Events, a Answer, row string) bool {
+	if m.LacksIDs || len(a.Copies) > 0 {
+		return false
+	}
+	relatives := m.Tangle([]string{row})
+	var earlier Events
+	for _, e := range m.events {
+		if e.bit&seen == 0 || !slices.ContainsFunc(sortedFacts(m.plainAll(e.says)), func(f Fact) bool { return relatives[f.Row] }) {
+			continue
+		}
+		for relative := range relatives {
+			if earlier&^m.shownTo(e, relative) != 0 {
+				return false
+			}
+		}
+		earlier |= e.bit
+	}
+	return true
+}
