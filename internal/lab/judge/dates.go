@@ -2,6 +2,7 @@ package judge
 
 import (
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -22,6 +23,35 @@ func (j *judge) dates() {
 		}
 		earlier[p.At] = p
 	}
+	for _, s := range j.Stalls {
+		j.want(j.ranThrough(s) || j.wasSeenLate(s), "%s refuses %v for a swap of %s that stalled until %v, and none did", s.Laptop, s.At, s.Commit, s.Until)
+	}
+}
+
+const (
+	// shortestStall is how long a call must take for its swap to be three seconds late, by a clock that tells whole seconds.
+	shortestStall = 2 * time.Second
+	// clockSlack is how far a laptop may be out about the host's clock, which tells whole seconds.
+	clockSlack = time.Second
+)
+
+// ranThrough reports whether one call to the home lasted for all of a stall. It may have had no answer to its swap.
+func (j *judge) ranThrough(s Stall) bool {
+	return slices.ContainsFunc(j.Calls, func(c *Call) bool {
+		mayLand := c.Remote == "" && !c.Offline && !slices.Contains([]string{"fetch", "clone", "pull"}, c.Verb)
+		covers := c.Start <= s.At+time.Second+clockSlack && c.End >= s.Until-clockSlack
+		return mayLand && covers && c.End-c.Start >= shortestStall
+	})
+}
+
+// wasSeenLate reports whether no read found a stall's commit before its end. The swap may then have outlived its sender.
+func (j *judge) wasSeenLate(s Stall) bool {
+	for commit := range j.Commits {
+		if strings.HasPrefix(commit, s.Commit) {
+			return findCall(j.reads, func(read *Call) bool { return read.End < s.Until-clockSlack && j.has(read.Seen[Main], commit) }) == nil
+		}
+	}
+	return false
 }
 
 // wasOfferedBy reports whether a call that offered a commit to any host had begun by some moment.

@@ -25,7 +25,8 @@ type Record struct {
 	Works    []*Work
 	Commits  map[string]Commit
 	Views    []View
-	Pasts    []Past `json:",omitempty"`
+	Pasts    []Past  `json:",omitempty"`
+	Stalls   []Stall `json:",omitempty"`
 	Merges   []Merge
 	Photos   []Photo        `json:",omitempty"`
 	Openings []Opening      `json:",omitempty"`
@@ -118,6 +119,14 @@ type Contents struct {
 type Past struct {
 	Laptop, Head string
 	At           time.Duration
+}
+
+// A Stall is a laptop's refusal of the second that begins At, since some work may not have landed before Until.
+type Stall struct {
+	Laptop string
+	// Commit is the start of that work's hash.
+	Commit    string
+	At, Until time.Duration
 }
 
 // A HeldRow is one of trail_held.

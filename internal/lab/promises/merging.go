@@ -26,8 +26,8 @@ type question struct {
 	Source, Table, Row, Column string
 	// Rule is what a conflict row of that kind says of theirs.
 	Rule string
-	// Closed is 1 if the row has ours as its base.
-	Closed int
+	// Count is what a conflict row about a count shows as theirs.
+	Count string
 }
 
 func (q question) place() ledger.Place {
@@ -41,7 +41,7 @@ func (q question) where() string {
 
 func (l *laptop) questions() []question {
 	return query[question](l, `SELECT DISTINCT source, table_name AS "table", `+placeRow+` AS "row", coalesce(column_name, '') AS "column",
-		kind IN ('cell', 'delete') AND base IS ours AND (base NOT NULL OR column_name <> 'n') AS closed, iif(kind = 'rule', theirs, '') AS "rule" FROM trail_conflicts WHERE NOT (`+aboutAKey+`) ORDER BY 3, 2, 4`)
+		iif(column_name = 'n', coalesce(theirs, '') || '', '') AS "count", iif(kind = 'rule', theirs, '') AS "rule" FROM trail_conflicts WHERE NOT (`+aboutAKey+`) ORDER BY 3, 2, 4`)
 }
 
 // noteMerge records the merge that has just been made of ours and theirs, open or not. theirs is "" if there were several.
@@ -148,7 +148,7 @@ func (l *laptop) answerAboutKeys() (answers []ledger.Answer) {
 func (l *laptop) answer(open []question, name string) (answers []ledger.Answer) {
 	var statements []string
 	for _, q := range open {
-		a := ledger.Answer{Source: l.headOf(q.Source), Place: q.place(), Take: l.drawTake(q), Whole: strings.Contains(q.Rule, allElse), Closed: q.Closed == 1}
+		a := ledger.Answer{Source: l.headOf(q.Source), Place: q.place(), Take: l.drawTake(q), Whole: strings.Contains(q.Rule, allElse), Theirs: q.Count}
 		if at := slices.IndexFunc(answers, func(a ledger.Answer) bool { return a.Place.Row == "" }); at >= 0 && hasWhole(open) {
 			a.Take = answers[at].Take
 		}

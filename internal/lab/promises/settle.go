@@ -76,6 +76,7 @@ func (r *run) endCarriers(crews []*laptop) {
 }
 
 // longestStall is how much of even a short storm may be refused as stalled, since a busy machine can hold a swap that long.
+// The judge demands a cause for each refusal.
 const longestStall = 25 * time.Second
 
 // askDates records what main was at ten moments of the storm. Stalls may hide half of those at most, or longestStall.
@@ -92,17 +93,19 @@ func (l *laptop) askDates() {
 	}
 }
 
-// stallEnd finds the end of a stalled swap in the refusal of a time within it.
-var stallEnd = regexp.MustCompile(`may not have landed until (\S+),`)
+// stalledSwap finds the commit and the end of a stalled swap in the refusal of a time within it.
+var stalledSwap = regexp.MustCompile(`commit ([0-9a-z]+) .* may not have landed until (\S+),`)
 
 // askDate records what main was at the end of a second, or at the end of the stalled swap that this falls in.
 func (l *laptop) askDate(second time.Time) (wasRefused bool) {
 	var answer struct{ Commits [1]struct{ Commit string } }
 	p := l.local("log", "-n", "1", "origin/main@"+second.UTC().Format(time.RFC3339))
 	out := l.execute(p)
-	if found := stallEnd.FindStringSubmatch(p.Stderr + string(out)); found != nil {
-		if end, err := time.Parse(time.RFC3339, found[1]); err == nil && end.After(second) {
+	if found := stalledSwap.FindStringSubmatch(p.Stderr + string(out)); found != nil {
+		if end, err := time.Parse(time.RFC3339, found[2]); err == nil && end.After(second) {
 			l.fault("date within a stalled swap")
+			stall := judge.Stall{Laptop: l.machine.Name, Commit: found[1], At: second.Sub(l.began), Until: end.Sub(l.began)}
+			l.note(func(r *judge.Record) { r.Stalls = append(r.Stalls, stall) })
 			l.askDate(end)
 			return true
 		}

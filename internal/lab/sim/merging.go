@@ -177,9 +177,12 @@ func firstQuestion(ctx context.Context, open *conflict.Open, w *repo.Work, whole
 	return first, nil
 }
 
-func hasOursAsBase(row conflict.Row) bool {
-	base := slices.Index(conflicts.Columns(), "base")
-	return row.Values[base].Equal(row.Values[base+1])
+// theirCount returns the number that a conflict row shows as theirs, or "" if that is none.
+func theirCount(row conflict.Row) string {
+	if v := row.Values[slices.Index(conflicts.Columns(), "theirs")]; v.Class() == value.ClassInt {
+		return number(v.Int())
+	}
+	return ""
 }
 
 func textIn(row conflict.Row, column string) string {
@@ -207,8 +210,7 @@ func placeOfConflict(row conflict.Row) ledger.Place {
 // answer draws an answer to a question, and gives it.
 func (p *process) answer(ctx context.Context, w *repo.Work, open *conflict.Open, q question) (ledger.Answer, error) {
 	key := p.laptop.newKey()
-	answer := ledger.Answer{Place: q.place, Take: p.drawTake(q, key), Whole: q.whole}
-	answer.Closed = q.rows[0].Revised && textIn(q.rows[0], "kind") != "rule" && hasOursAsBase(q.rows[0])
+	answer := ledger.Answer{Place: q.place, Take: p.drawTake(q, key), Whole: q.whole, Theirs: theirCount(q.rows[0])}
 	given := conflict.Answer{Take: string(answer.Take)}
 	if answer.Take == ledger.Value {
 		if q.place.Column != "status" {

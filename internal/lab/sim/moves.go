@@ -171,7 +171,7 @@ func (a *auditor) checkWaitsWhole(work queued) error {
 	}
 	atHome := a.host == a.world.home
 	branch := ledger.Branch{Guarded: atHome, Splits: atHome && !a.world.HoldBacklog}
-	if atHome && a.world.Rules && (a.takesInOthersReview(work) || a.bringsWaitingWorkFromNorth(work) || a.overrulesWaiting(work)) {
+	if atHome && a.world.Rules && (a.takesInOthersReview(work) || a.mergesWaitingWorkFromNorth(work) || a.overrulesWaiting(work)) {
 		return nil
 	}
 	if !a.world.ledger.MayWaitWhole(work.tip.String(), branch, work.found.String(), a.refs[work.branch].String()) {
@@ -200,13 +200,19 @@ func (a *auditor) isOutOfItsAuthorsHands(work queued, head *history.Commit) bool
 	})
 }
 
-// bringsWaitingWorkFromNorth reports whether some work has merged north, and with it commits that a colleague's sync to
-// main has waiting. Anybody may put those on a side branch, so their being there lets nobody go on from them.
-func (a *auditor) bringsWaitingWorkFromNorth(work queued) bool {
-	tip := must.Get(a.graph.Load(work.tip))
-	cameByNorth := func(c *history.Commit) bool { return a.everHeld(north, c.Hash) && !a.descends(work.found, c.Hash) }
-	return slices.ContainsFunc(a.waited, func(head *history.Commit) bool {
-		return head.Author != tip.Author && slices.ContainsFunc(must.Get(a.graph.Ancestry(head).Bases(tip)), cameByNorth)
+// mergesWaitingWorkFromNorth excuses G60, which is open: a sync waits if it merges by name, or answers for, a commit on
+// north whose author has it in a sync that waits whole. merge-of-side-branch-waits-beside-a-colleagues always shows that.
+func (a *auditor) mergesWaitingWorkFromNorth(work queued) bool {
+	found := a.graph.Ancestry(must.Get(a.graph.Load(work.found)))
+	commits := must.Get(found.Missing(must.Get(a.graph.Load(work.tip))))
+	return slices.ContainsFunc(commits, func(c *history.Commit) bool {
+		waitsIn := func(head *history.Commit) bool {
+			return head.Author == c.Author && !head.WaitsForReview() && a.descends(head.Hash, c.Hash)
+		}
+		isMergedBy := func(merge *history.Commit) bool {
+			return merge.Author != c.Author && (merge.IsChosen() || !merge.Resolutions.IsZero()) && a.descends(merge.Hash, c.Hash)
+		}
+		return a.everHeld(north, c.Hash) && slices.ContainsFunc(a.waited, waitsIn) && slices.ContainsFunc(commits, isMergedBy)
 	})
 }
 
