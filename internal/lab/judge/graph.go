@@ -166,6 +166,7 @@ func (g *Graph) deedOf(hash string) (deed ledger.Deed) {
 		deed.Accepts = g.record.Accepted[hash]
 	}
 	deed.Curator = strings.HasPrefix(c.Author, CuratorPrefix) && !landersMerge.MatchString(c.Message)
+	deed.Adopts = len(c.Parents) > 1 && !deed.Curator && !deed.Pulls && !landersMerge.MatchString(c.Message)
 	return deed
 }
 

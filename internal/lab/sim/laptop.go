@@ -236,7 +236,7 @@ func (l *Laptop) Load(rows int) error {
 		if w.Data, err = addTable(ctx, w.Data, name, rows); err != nil {
 			return err
 		}
-		uncommitted[placeOfLoad(name)] = ledger.Write{Value: must.Get(w.Data.Table(name)).Rows.Root().String()}
+		uncommitted[placeOfLoad(name)] = ledger.Write{Value: must.Get(w.Data.Table(name)).Rows.Root().String(), Defines: true}
 		return w.Commit(ctx, p.sign(), p.describe("Load", ledger.Deed{Writes: uncommitted}))
 	})
 }

@@ -64,6 +64,8 @@ type Write struct {
 	Saw string `json:",omitempty"`
 	// Deletes counts the rows that it deletes.
 	Deletes int `json:",omitempty"`
+	// Defines says that it makes its table.
+	Defines bool `json:",omitempty"`
 }
 
 // A Commit is what the ledger must know of one. A merge lists its parents in the order in which they were merged.
@@ -98,6 +100,8 @@ type Deed struct {
 	Reviews bool `json:",omitempty"`
 	// Pulls says that it only brings its branch up to date with a host's.
 	Pulls bool `json:",omitempty"`
+	// Adopts says that a member merged another branch by name. All that this brings counts as hers, even a curator's work.
+	Adopts bool `json:",omitempty"`
 	// Accepts says that it lets through all that rules hold of its later parents, and Rejects that it turns down all
 	// that those bring.
 	Accepts bool `json:",omitempty"`
@@ -155,6 +159,8 @@ type node struct {
 	// author is set if it writes or merges anything, and deed if it writes.
 	author string
 	deed   Deed
+	// adopted has the nodes that it brings, if it Adopts them.
+	adopted set
 }
 
 // New returns an empty ledger for a survey that has had these rules since before its first write.

@@ -33,3 +33,16 @@ func TestASecondAnswerGivesTheCountThatWasShown(t *testing.T) {
 		}
 	}
 }
+
+// A curator adds a species on a side branch, and Ann brings it into her own work.
+func TestOnlyAMergeByNameMakesACuratorsWorkAMembers(t *testing.T) {
+	for adopts, want := range map[bool]Clash{true: Must, false: Never} {
+		s := newTale(t)
+		s.Add("trial", Commit{Parents: []string{"base"}, Deed: Deed{Curator: true, Writes: writes{species: {Value: "present"}}}})
+		s.set("ann", "base", note)
+		s.Add("merge", Commit{Parents: []string{"ann", "trial"}, Deed: Deed{Adopts: adopts, Pulls: !adopts}})
+		if got := s.meet(s.history("base"), s.history("merge")).heldByRules(false)[s.stories[species]]; got != want {
+			t.Errorf("by name: %v; got %v", adopts, got)
+		}
+	}
+}

@@ -21,15 +21,34 @@ func (r Rules) isExceededBy(deletes int) bool { return r.MostRows > 0 && deletes
 
 // forbids reports whether a write needs a curator, whatever comes with it.
 func (r Rules) forbids(p Place, w *Write) bool {
-	return p.Table == r.Locked || r.isExceededBy(w.Deletes)
+	return p.Table == r.Locked || r.isExceededBy(w.Deletes) || w.Defines && r.namesCurators()
 }
+
+// guards reports whether any change at a place needs a curator.
+func (r Rules) guards(s *story) bool { return s.Table == r.Locked || s.events[0].write.Defines }
 
 // unvouched returns those of some writes that no curator in the history has made or let through.
 func (s state) unvouched(writes set) []*event {
+	var none set
+	return s.unvouchedWith(none, writes)
+}
+
+// unvouchedWith is unvouched where members have adopted some nodes, in which no curator's word counts.
+func (s state) unvouchedWith(adopted, writes set) []*event {
 	for _, e := range s.among(s.seen) {
-		writes = writes.minus(e.vouches)
+		if !adopted.has(e.node.number) {
+			writes = writes.minus(e.vouches)
+		}
 	}
-	return slices.DeleteFunc(s.among(writes), func(e *event) bool { return e.trusted })
+	return slices.DeleteFunc(s.among(writes), func(e *event) bool { return e.trusted && !adopted.has(e.node.number) })
+}
+
+// adopted returns the nodes that members have merged into what theirs brings.
+func (m meeting) adopted() (nodes set) {
+	for i := range m.theirs.minus(m.ours).members() {
+		nodes = nodes.or(m.nodes[i].adopted)
+	}
+	return nodes.minus(m.ours)
 }
 
 // A tally is what a backlog does to one table.
@@ -48,16 +67,17 @@ func (m meeting) heldByRules(inReview bool) map[*story]Clash {
 	}
 	tables := map[string]*tally{}
 	held := map[*story]Clash{}
+	adopted := m.adopted()
 	for _, s := range m.brought() {
 		if tables[s.Table] == nil {
 			tables[s.Table] = &tally{isSuspect: inReview}
 		}
-		if clash := m.countFor(tables[s.Table], s, inReview); clash != Never {
+		if clash := m.countFor(tables[s.Table], s, adopted, inReview); clash != Never {
 			held[s] = clash
 		}
 	}
 	for s := range held {
-		if t := tables[s.Table]; !t.isSuspect || s.Table != m.rules.Locked && !t.mayExceed && !m.rules.isExceededBy(t.deletes) {
+		if t := tables[s.Table]; !t.isSuspect || !m.rules.guards(s) && !t.mayExceed && !m.rules.isExceededBy(t.deletes) {
 			delete(held, s)
 		}
 	}
@@ -86,10 +106,10 @@ func (m meeting) holdNewRows(held map[*story]Clash) {
 }
 
 // countFor adds to a tally what theirs does at a place, and says whether that waits if a rule holds the table.
-func (m meeting) countFor(t *tally, s *story, inReview bool) (held Clash) {
+func (m meeting) countFor(t *tally, s *story, adopted set, inReview bool) (held Clash) {
 	_, theirs := m.sides(s)
 	base := s.at(m.base)
-	isLocked := s.Table == m.rules.Locked
+	isLocked := m.rules.guards(s)
 	fresh := theirs.standing().minus(base.in)
 	for _, e := range s.among(fresh) {
 		t.deletes += e.write.Deletes
@@ -110,9 +130,9 @@ func (m meeting) countFor(t *tally, s *story, inReview bool) (held Clash) {
 			t.mayExceed = t.mayExceed || inReview && slices.ContainsFunc(s.among(e.on), (*event).deletes)
 		}
 	}
-	t.isSuspect = t.isSuspect || len(theirs.unvouched(fresh)) > 0 || slices.ContainsFunc(s.among(theirs.own), (*event).isLayDecision)
+	t.isSuspect = t.isSuspect || len(theirs.unvouchedWith(adopted, fresh)) > 0 || slices.ContainsFunc(s.among(theirs.own), (*event).isLayDecision)
 	isForbidden := func(e *event) bool { return m.rules.forbids(s.Place, e.write) }
-	if slices.ContainsFunc(theirs.unvouched(fresh.minus(s.at(m.ours).in)), isForbidden) {
+	if slices.ContainsFunc(theirs.unvouchedWith(adopted, fresh.minus(s.at(m.ours).in)), isForbidden) {
 		return Must
 	}
 	return held
