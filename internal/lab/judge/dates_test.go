@@ -7,12 +7,12 @@ import (
 
 // The tenth second is refused, since b may not have landed until the sixteenth.
 func TestARefusedDateNeedsAStall(t *testing.T) {
-	call := func(verb string, start, end time.Duration) *Call {
-		return &Call{Verb: verb, Branch: Main, Start: start * time.Second, End: end * time.Second}
+	call := func(verb string, start, end int) *Call {
+		return &Call{Verb: verb, Branch: Main, Start: time.Duration(start) * time.Second, End: time.Duration(end) * time.Second}
 	}
 	for name, c := range map[string]struct {
 		other   *Call
-		seenAt  time.Duration
+		seenAt  int
 		excused bool
 	}{
 		"a sync ran all the while":      {call("sync", 9, 17), 12, true},
