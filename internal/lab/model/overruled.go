@@ -69,7 +69,11 @@ func (f Fact) isValue() bool {
 }
 
 // mayDrop reports whether an answer is about a value's very cell, takes the base, or turns down the copy that had it.
+// A table has one name, and its conflict row shows which each side would give it.
 func (m *Model) mayDrop(a Answer, f Fact) bool {
+	if f.Column == Titled && m.isOneOf(a.Rows, f.Row) {
+		return !slices.ContainsFunc(a.Took, func(side Version) bool { return m.Has(side, f) })
+	}
 	tookBase := a.Column == "" && len(a.Took) == 0 && !a.Both
 	return a.Column == f.Column && m.isOneOf(a.Rows, f.Row) || tookBase && m.Tangle(a.Rows)[f.Row] || m.isOneOf(a.Copies, f.Row)
 }

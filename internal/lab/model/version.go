@@ -22,6 +22,8 @@ const (
 	Definition = "column "
 	// Keyed is the column of such a row that has the table's key.
 	Keyed = "key"
+	// Titled is the one that has its name.
+	Titled = "table"
 	// MadeUp holds a value that the product draws by itself. Nobody says what it is, but no two rows may share one.
 	MadeUp = "u"
 )

@@ -139,7 +139,7 @@ func newTables(all []*table, referred string) tables {
 		if !hasNames(t.name) {
 			continue
 		}
-		definition := model.Row{model.Name: stem(t.name), "table": t.name, model.Keyed: "(" + strings.Join(t.key, ", ") + ")"}
+		definition := model.Row{model.Name: stem(t.name), model.Titled: t.name, model.Keyed: "(" + strings.Join(t.key, ", ") + ")"}
 		for _, c := range t.columns {
 			definition[model.Definition+stem(c.Name)] = c.Name
 			definition[model.Definition+stem(c.Name)+" type"] = c.Type
