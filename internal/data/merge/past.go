@@ -90,7 +90,7 @@ func (s *step) movesOf(ctx context.Context, p *definitions.Table, side Side) ([]
 		return nil, nil
 	}
 	if !to.SameKeys() {
-		rows = rowops.ConvertChanges(to, rows)
+		rows = rowops.Fitting(rowops.ConvertChanges(to, rows)) // a row that has gone to any other key has ended
 	}
 	past, err := s.pastOf(side)
 	if err != nil {

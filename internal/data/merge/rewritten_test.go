@@ -107,3 +107,19 @@ func TestADeletionOrANewKeyClashesWithAnInsertThatJoinedTheRow(t *testing.T) {
 		l.want("SELECT label FROM t", want)
 	}
 }
+
+func TestWorkThatIsDoneAgainClashesWithTheOtherSidesRevert(t *testing.T) {
+	for _, slip := range []string{"UPDATE t SET kind = 'sand'", "DELETE FROM t"} {
+		l := newLab(t).exec(samplesAtSites + ", ('A', 'S2', 'mud', NULL)").commit()
+		l.exec(slip).commit()
+		for _, name := range []string{"office", "ana"} {
+			_, err := l.on(name).revert("main", 0)
+			l.ok(err)
+		}
+		l.exec(slip + " WHERE label = 'S1'").commit()
+		for _, pair := range [][2]string{{"office", "ana"}, {"ana", "office"}} {
+			l.fork("curator", pair[0]).merge(pair[1])
+			l.want("SELECT row_key ->> 1 FROM trail_conflicts", "S1")
+		}
+	}
+}

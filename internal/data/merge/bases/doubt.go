@@ -100,6 +100,14 @@ func (m *Marker) Mark(ctx context.Context, d Doubt) error {
 	return nil
 }
 
+// MarkAll is Mark for several places.
+func (m *Marker) MarkAll(ctx context.Context, doubts []Doubt) (err error) {
+	for i := 0; i < len(doubts) && err == nil; i++ {
+		err = m.Mark(ctx, doubts[i])
+	}
+	return err
+}
+
 // markRow marks a row under whichever of its keys the base has it.
 func (m *Marker) markRow(d Doubt) error {
 	rows, err := m.editor.Table(d.Name)

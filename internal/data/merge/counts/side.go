@@ -31,6 +31,8 @@ type side struct {
 	gained, lost span
 	// written holds, for the columns that were asked about, what writtenRows returns.
 	written map[writeSearch]map[string]bool
+	// restoredRows holds, for those that were asked about, the keys of the rows in which a restore changed them.
+	restoredRows map[*table.Column]map[string]bool
 	// factsNumber is the book's number for the Facts, or -1.
 	factsNumber int
 }
@@ -43,6 +45,7 @@ type writeSearch struct {
 
 func (b *Book) side(work Work) (_ *side, err error) {
 	s := &side{Work: work, written: map[writeSearch]map[string]bool{}, factsNumber: -1}
+	s.restoredRows = map[*table.Column]map[string]bool{}
 	if work.Heads != nil {
 		s.Commits, err = b.finder.Between(telling(), b.graph.Ancestry(work.Bases...), work.Known)
 	}
@@ -142,6 +145,30 @@ func (s *side) wrote(ctx context.Context, toMerged *rowops.Converters, cell Cell
 	}
 	wrote := func(row *table.Row) bool { return row != nil && written[string(row.Key())] }
 	return written == nil || slices.ContainsFunc(cell.Rows[:], wrote), nil
+}
+
+// restored reports whether a restore has changed a cell on this side.
+func (s *side) restored(ctx context.Context, toMerged *rowops.Converters, cell Cell) (bool, error) {
+	g := s.gained.book.graph
+	column := &cell.Table.Columns[cell.Column]
+	if s.restoredRows[column] == nil {
+		keys := map[string]bool{}
+		work, err := g.WorkIn(s.Commits)
+		for _, c := range work {
+			if c.Fields.WentBack() && c.Reverted().IsZero() && err == nil {
+				err = addWritten(ctx, keys, g, c, toMerged, cell)
+			}
+		}
+		if errors.Is(err, table.ErrRekey) {
+			return true, nil
+		}
+		if err != nil {
+			return false, err
+		}
+		s.restoredRows[column] = keys
+	}
+	keys := s.restoredRows[column]
+	return slices.ContainsFunc(cell.Rows[:], func(row *table.Row) bool { return row != nil && (keys[string(row.Key())] || keys[row.ID().First]) }), nil
 }
 
 // writtenRows returns the keys of the rows in which people changed a cell's column, or nil if those can't be told.

@@ -2,7 +2,6 @@ package dispute
 
 import (
 	"context"
-	"errors"
 	"iter"
 	"slices"
 
@@ -20,13 +19,7 @@ type rowChanges = iter.Seq2[table.RowChange, error]
 
 // rowsByID yields what became of each row in a table's change, in other terms. It leaves out the keys that don't convert.
 func rowsByID(to *table.Converter, t table.TableDelta) rowChanges {
-	return table.DiffByID(func(yield func(tree.Change, error) bool) {
-		for c, err := range rowops.ConvertChanges(to, t.Rows) {
-			if !errors.Is(err, table.ErrRekey) && !yield(c, err) {
-				return
-			}
-		}
-	})
+	return table.DiffByID(rowops.Fitting(rowops.ConvertChanges(to, t.Rows)))
 }
 
 // landedChanges yields what such work of ours did to the table, at least in the commits that pass a filter.
@@ -68,13 +61,13 @@ func (s *rewriteSearch) yieldUnheld(t table.TableDelta, reasons []tree.Tree, yie
 
 // findWork returns our edits that pass a filter and stand, and for each the reasons of the splits that still hold rows of it.
 func (s *rewriteSearch) findWork(filter history.Filter) (work []*history.Commit, holds map[chunk.Hash][]tree.Tree, err error) {
-	work, err = s.common.MissingOf(filter, s.head)
+	work, err = s.common.MissingOf(filter, s.heads...)
 	if len(work) == 0 || err != nil {
 		return nil, nil, err
 	}
-	judges, err := s.common.MissingOf(history.Judging(work...).Or(history.Tagged(history.TagWentBack)), s.head)
+	judges, err := s.common.MissingOf(history.Judging(work...).Or(history.Tagged(history.TagWentBack)), s.heads...)
 	if err == nil {
-		work, err = s.graph.Standing(history.Union(work, judges), s.head)
+		work, err = s.graph.Standing(history.Union(work, judges), s.heads...)
 	}
 	if err != nil {
 		return nil, nil, err

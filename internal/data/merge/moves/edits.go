@@ -2,7 +2,6 @@ package moves
 
 import (
 	"context"
-	"errors"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/rowops"
@@ -64,13 +63,7 @@ func (v *versions) editsOf(ctx context.Context, c *history.Commit) tree.Changes 
 // convertedEdits yields a commit's own changes to the table from which a converter leads, but for those whose keys don't convert.
 func convertedEdits(ctx context.Context, g *history.Graph, c *history.Commit, to *table.Converter) tree.Changes {
 	edits := rowops.Lazily(func() (tree.Changes, error) { return ownEdits(ctx, g, c, to.From) })
-	return func(yield func(tree.Change, error) bool) {
-		for edit, err := range rowops.ConvertChanges(to, edits) {
-			if !errors.Is(err, table.ErrRekey) && !yield(edit, err) {
-				return
-			}
-		}
-	}
+	return rowops.Fitting(rowops.ConvertChanges(to, edits))
 }
 
 // ownEdits returns a commit's changes to one of its tables. The stored edits of a hold with two parents start from the

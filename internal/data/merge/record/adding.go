@@ -16,6 +16,7 @@ const (
 	Replaced                  // a later source or another answer has changed ours
 	AddedUp                   // theirs is what the source's change makes of ours
 	Included                  // ours was typed with their change in sight
+	Restored                  // one side restored the count, perhaps from the other
 	addingCount
 )
 
@@ -33,5 +34,6 @@ func (a Adding) WhyNot() string {
 		Replaced:    "a later branch or another answer has changed the count",
 		AddedUp:     "theirs is the count with both changes already",
 		Included:    "ours was typed while the count had their change in it",
+		Restored:    "one side restored the count from another commit, which may have had the other side's change",
 	}[a]
 }

@@ -3,6 +3,7 @@ package rowops
 import (
 	"bytes"
 	"context"
+	"errors"
 
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/tree"
@@ -107,6 +108,17 @@ func Inverses(changes tree.Changes) tree.Changes {
 	return func(yield func(tree.Change, error) bool) {
 		for c, err := range changes {
 			if !yield(tree.Change{Key: c.Key, Old: c.New, New: c.Old}, err) {
+				return
+			}
+		}
+	}
+}
+
+// Fitting yields some converted changes, but for those whose keys didn't convert.
+func Fitting(changes tree.Changes) tree.Changes {
+	return func(yield func(tree.Change, error) bool) {
+		for c, err := range changes {
+			if !errors.Is(err, table.ErrRekey) && !yield(c, err) {
 				return
 			}
 		}

@@ -1,0 +1,98 @@
+package split
+
+import (
+	"context"
+	"slices"
+
+	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
+)
+
+// A person may move a row by deleting it and typing it in again. If only the new row waited, the shared branch would
+// have neither, and a rejection would leave it so.
+
+// followRetyped picks the deletion of each row that resembles a new one which waits, if one commit made both changes.
+func (s *selection) followRetyped(ctx context.Context, p *part) error {
+	if p.whole != "" || len(p.rows) == p.compared {
+		return nil
+	}
+	p.compared = len(p.rows)
+	waiting, err := p.waitingLikenesses()
+	originals := map[string][]byte{}
+	for i := 0; i < len(s.work) && len(waiting) > 0 && err == nil; i++ {
+		c := s.work[i]
+		if c.MayDelete() && slices.ContainsFunc(c.Fields.Stems(), func(stem uint32) bool { return waiting[stem] != nil }) {
+			var own table.Delta
+			if own, err = s.graph.OwnDelta(ctx, c); err == nil {
+				err = p.findOriginals(own, c.Fields.Stems(), waiting, originals)
+			}
+		}
+	}
+	if len(originals) == 0 || err != nil {
+		return err
+	}
+	return s.holdOriginals(p, originals)
+}
+
+// likenesses has the keys of some new rows, by the stems of their births and then by their resemblances.
+type likenesses map[uint32]map[uint64][]byte
+
+// waitingLikenesses returns those of the new rows that wait.
+func (p *part) waitingLikenesses() (likenesses, error) {
+	waiting := likenesses{}
+	reader := rowops.NewChangeReader(p.Layout())
+	for change, err := range p.heldChanges() {
+		was, now, err := reader.Read(change, err)
+		if err != nil {
+			return nil, err
+		}
+		if was != nil || now == nil {
+			continue
+		}
+		stem := now.ID().Birth.Stem()
+		if waiting[stem] == nil {
+			waiting[stem] = map[uint64][]byte{}
+		}
+		key := slices.Clone(change.Key)
+		for _, digest := range rowops.Resemblances(p.Layout(), now) {
+			waiting[stem][digest] = key
+		}
+	}
+	return waiting, nil
+}
+
+// findOriginals enters, by their first keys, the rows that one commit deleted and may have typed in again. Each gets the new row's key.
+func (p *part) findOriginals(own table.Delta, stems []uint32, waiting likenesses, originals map[string][]byte) error {
+	at := slices.IndexFunc(own.Tables, func(t table.TableDelta) bool { return table.SameSchema(t.To, p.To) })
+	if at < 0 {
+		return nil
+	}
+	reader := rowops.NewChangeReader(p.To)
+	for change, err := range own.Tables[at].Rows {
+		was, now, err := reader.Read(change, err)
+		if err != nil {
+			return err
+		}
+		for i := 0; i < len(stems) && was != nil && now == nil; i++ {
+			for _, digest := range rowops.Resemblances(p.To, was) {
+				if key := waiting[stems[i]][digest]; key != nil {
+					originals[was.ID().First] = key
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (s *selection) holdOriginals(p *part, originals map[string][]byte) error {
+	for change, err := range p.tyingChanges() {
+		if err != nil {
+			return err
+		}
+		key := originals[table.IDOf(change.Key, change.Old).First]
+		if change.New == nil && key != nil && !p.holdsChange(change) {
+			s.holdRow(p, change.Key, "it may have been typed in again as "+describeRow(p.To, key)+", which waits")
+		}
+	}
+	return nil
+}
