@@ -94,6 +94,30 @@ func (w *Work) heldAmong(ctx context.Context, first *history.Commit, commits []*
 	return held, nil
 }
 
+// withdraw takes back all that waits on a review branch, and nothing that has landed.
+func (w *Work) withdraw(ctx context.Context, review *history.Commit, who Authorship) (MergeOutcome, error) {
+	if err := w.RequireClean(); err != nil {
+		return MergeOutcome{}, err
+	}
+	g := w.Repo.Graph
+	first, err := g.Ancestry(w.Head).Find(review.Parents[0])
+	if first == nil {
+		return MergeOutcome{}, cmp.Or(err, fmt.Errorf("%s holds rows of a sync that %s lacks: sync with the survey's home first", review.Hash.Short(), w.Branch))
+	}
+	work, err := g.WorkBehind(review)
+	if err == nil {
+		work, err = w.heldAmong(ctx, first, work)
+	}
+	if err != nil {
+		return MergeOutcome{}, err
+	}
+	authors := []string{review.Author}
+	for _, c := range work {
+		authors = append(authors, c.Author)
+	}
+	return w.revertHeld(ctx, review, first, review, authors, who)
+}
+
 // revertHeld reverts a commit of which some rows wait for review. It does so on the review branch and merges that, so
 // that what has landed is undone, and what waits is withdrawn. authors made what waits.
 func (w *Work) revertHeld(ctx context.Context, c, parent, review *history.Commit, authors []string, who Authorship) (MergeOutcome, error) {

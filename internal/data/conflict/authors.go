@@ -26,6 +26,9 @@ type authorFinder struct {
 	// related holds, by the place of a parent row, the foreign key conflicts of its children, and by that of a
 	// tangle's row, the tangle.
 	related map[string][][]byte
+	// moved has the rows that are found by their IDs, and followed their places: see authors_moved.go.
+	moved    map[rowName][]movedRow
+	followed map[string]bool
 	// commit is the one being read, and source the one that brought it, or ourCommits.
 	commit *history.Commit
 	source int
@@ -34,8 +37,8 @@ type authorFinder struct {
 
 // findAuthors fills in the authors of the conflicts.
 func (o *Open) findAuthors(ctx context.Context, merged merge.Result) error {
-	f := &authorFinder{Open: o, related: map[string][][]byte{}}
-	commits, sole, err := f.commitsToRead(merged)
+	f := &authorFinder{Open: o, related: map[string][][]byte{}, moved: map[rowName][]movedRow{}, followed: map[string]bool{}}
+	commits, sole, err := f.commitsOfMovedRows(merged)
 	if err != nil {
 		return err
 	}
@@ -108,6 +111,8 @@ func (f *authorFinder) commitsToRead(merged merge.Result) (commits []sourcedComm
 		if src.Brought != nil {
 			bases = append(bases, src.Bases)
 			heads = append(heads, src.Theirs.Commit)
+		} else if src.Base.Commit != nil && merged.Ours.Commit != nil && merged.Ours.Data == nil { // as in a revert
+			bases = append(bases, []*history.Commit{src.Base.Commit})
 		}
 	}
 	if len(bases) == 0 {
@@ -156,7 +161,7 @@ func (f *authorFinder) disputed() (keys [][]byte, tables []history.TableRef, err
 		for _, key := range keysOfMembers(c) {
 			keys = append(keys, key)
 		}
-		if c.Key == nil && c.Table != nil {
+		if c.Table != nil && (c.Key == nil || f.followed[string(record.RowPlace(c.Table.Name, c.Key))]) {
 			tables = append(tables, history.RefTo(c.Table))
 		}
 	}
@@ -282,6 +287,14 @@ func (f *authorFinder) readTable(t table.TableDelta) error {
 	if err != nil || !wanted || t.To == nil {
 		return err
 	}
+	if len(f.moved) > 0 {
+		err = f.readMovedRows(t, to)
+	}
+	return errors.Join(err, f.readRows(t, to))
+}
+
+// readRows assigns the commit's author to the conflicts under the keys that it changed in one table.
+func (f *authorFinder) readRows(t table.TableDelta, to *table.Converter) error {
 	reader := rowops.NewChangeReader(to.To)
 	for change, err := range rowops.ConvertChanges(to, t.Rows) {
 		if errors.Is(err, table.ErrRekey) {
@@ -323,25 +336,41 @@ func (f *authorFinder) readChange(l *table.Layout, key []byte, was, now *table.R
 			return err
 		}
 	}
+	return f.assignRow(l, key, was, now, false)
+}
+
+// assignRow assigns the commit's author to the conflicts under a key: to those that are found by ID, or to the others.
+func (f *authorFinder) assignRow(l *table.Layout, key []byte, was, now *table.Row, byID bool) error {
+	place := record.RowPlace(l.Name, key)
 	landed, err := f.landedColumns(l, place, was, now)
 	if err != nil {
 		return err
 	}
 	return f.assign(place, func(c *record.Conflict, side Side) (bool, bool) {
 		switch {
+		case byID != (namesMergedRow(c) && f.followed[string(place)]):
+			return false, false
 		case side == Ours && landed != nil && (len(landed) == 0 || c.InCell() && !landed[c.Column]):
 			return false, false
-		case !table.SameSchema(c.Table, l): // a later source's conflict over the whole table has put other columns there
-			return true, false
-		case c.Kind.IsConstraint():
-			return true, now == nil || slices.ContainsFunc(c.Columns(), func(i int) bool { return rowops.Wrote(was, now, i) })
-		case c.InCell():
-			wrote := rowops.Wrote(was, now, c.Column)
-			return wrote, wrote && (l.Columns[c.Column].Type.Kind == value.KindCounter || bytes.Equal(now.Raw(c.Column), c.Sides[side].Data))
 		default:
-			return true, (now == nil) != tree.SameValue(c.Sides[side].Key, key)
+			return wroteIn(c, side, l, was, now, key)
 		}
 	})
+}
+
+// wroteIn judges a change of the row under a key as assign wants it.
+func wroteIn(c *record.Conflict, side Side, l *table.Layout, was, now *table.Row, key []byte) (wrote, sure bool) {
+	switch {
+	case !table.SameSchema(c.Table, l): // a later source's conflict over the whole table has put other columns there
+		return true, false
+	case c.Kind.IsConstraint():
+		return true, now == nil || slices.ContainsFunc(c.Columns(), func(i int) bool { return rowops.Wrote(was, now, i) })
+	case c.InCell():
+		wrote = rowops.Wrote(was, now, c.Column)
+		return wrote, wrote && (l.Columns[c.Column].Type.Kind == value.KindCounter || bytes.Equal(now.Raw(c.Column), c.Sides[side].Data))
+	default:
+		return true, (now == nil) != tree.SameValue(c.Sides[side].Key, key)
+	}
 }
 
 // landedColumns returns those that a change of one row gave to the ours of later sources. It is nil if that is all of the

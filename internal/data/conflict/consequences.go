@@ -27,6 +27,7 @@ func (o *Open) Notes(ctx context.Context, final table.Snapshot) (chunk.Hash, err
 	if o.Reaching && len(o.Parents) > 1 {
 		f := &consequenceFinder{Open: o, notes: notes, final: final, decided: map[string]bool{}, kept: map[string][][]byte{}, tables: map[*table.Layout]*tableOutcome{}}
 		f.inDoubt = map[string]bool{}
+		f.untangled = map[rowName][]rowops.Row{}
 		f.committed = o.viewOf(final)
 		if err := f.find(ctx); err != nil {
 			return chunk.Hash{}, err
@@ -49,6 +50,8 @@ type consequenceFinder struct {
 	inDoubt map[string]bool
 	// kept has all the keys of each row that a decision kept under one of several, by the place of each.
 	kept map[string][][]byte
+	// untangled has the rows that are committed under the keys of a settled tangle.
+	untangled map[rowName][]rowops.Row
 	// tables are by their layouts as the merge opened.
 	tables map[*table.Layout]*tableOutcome
 }
@@ -102,6 +105,9 @@ func (f *consequenceFinder) reviseResults(ctx context.Context) error {
 			f.inDoubt[string(r.RowPlace())] = true
 		}
 		f.noteIfKept(r)
+		if err := f.noteIfUntangled(r); err != nil {
+			return err
+		}
 		f.decidedKeys = append(f.decidedKeys, r.RowPlace()[len(record.RowPlace(rowops.TextOf(r.Get("table_name")), []byte{})):])
 		result, err := f.finalCell(ctx, r)
 		if err == nil && !result.Equal(r.Values[record.ResultColumn]) {
@@ -163,6 +169,23 @@ func (f *consequenceFinder) noteIfKept(r record.Resolution) {
 	for _, key := range r.Keys {
 		f.kept[string(record.RowPlace(rowops.TextOf(r.Get("table_name")), key))] = r.Keys
 	}
+}
+
+func (f *consequenceFinder) noteIfUntangled(r record.Resolution) error {
+	at := f.final.Catalog.Position(rowops.TextOf(r.Get("table_name")))
+	for i := 0; i < len(r.Keys) && at >= 0 && r.IsOverTangle(); i++ {
+		t := f.final.At(at)
+		cells, found, err := t.Rows.Get(r.Keys[i])
+		if err != nil {
+			return err
+		}
+		if found {
+			row := rowops.Row{Key: r.Keys[i], Data: bytes.Clone(cells)}
+			name := rowName{t.ID, row.ID().First}
+			f.untangled[name] = append(f.untangled[name], row)
+		}
+	}
+	return nil
 }
 
 // workSinceBases returns the ordinary commits that ours and some source don't share, oldest first. It may leave out those
@@ -298,6 +321,12 @@ func (f *consequenceFinder) readEdit(author string, t *tableOutcome, edit tree.C
 func (f *consequenceFinder) versionsOf(t *tableOutcome, edit tree.Change) (opened, final []byte, moved bool, err error) {
 	opened, final, moved, err = t.versionsOf(edit)
 	keys := f.kept[string(record.RowPlace(t.Name, edit.Key))]
+	id := table.IDOf(edit.Key, edit.New)
+	for _, row := range f.untangled[rowName{t.ID, id.First}] {
+		if final == nil && edit.New != nil && row.Is(id) {
+			keys = [][]byte{row.Key}
+		}
+	}
 	for i := 0; i < len(keys) && final == nil && err == nil; i++ {
 		_, final, _, err = t.versionsOf(tree.Change{Key: keys[i], New: edit.New})
 	}

@@ -206,6 +206,11 @@ func (o *Open) dismiss(ctx context.Context, c *record.Conflict, how string) erro
 			return err
 		}
 		result.Key = c.Key
+		if result.Data == nil && c.Kind.IsConstraint() { // the edit that mended it may have been to its key
+			if result, err = o.keyNow(ctx, newReader(o.checked), c.Table, c.Key); err != nil {
+				return err
+			}
+		}
 	}
 	return o.logResolution(c, how, result)
 }

@@ -19,28 +19,30 @@ import (
 // A merge is named only for a value that none of its parents has, such as the sum in a counter. If several have it,
 // the newest of their writers is named, unless the first parent has that commit and names another, or it is a merge that
 // only repeats an edit.
-// A rename or a change of type writes no cell.
+// A rename or a change of type writes no cell, and a new key writes only the key.
 func (l *Lineage) Blame(ctx context.Context, key []value.Value) ([]*history.Commit, error) {
-	t, err := l.trace(ctx, key)
+	c, err := l.courseOf(ctx, key)
 	if err != nil {
 		return nil, err
 	}
-	writers := make([][]*history.Commit, len(t.stages))
-	for i := range t.stages {
+	newest := c.traces[0]
+	writers := make([][]*history.Commit, len(newest.stages))
+	for i, s := range newest.stages {
+		t := cmp.Or(c.at(s), newest)
 		if t.states[i].cells == nil {
 			continue
 		}
-		if writers[i], err = t.writers(i, writers); err != nil {
+		if writers[i], err = t.writers(c, i, writers); err != nil {
 			return nil, err
 		}
 	}
 	return writers[len(writers)-1], nil
 }
 
-// writers returns who wrote each cell of the row in stage i, given the same for all earlier stages.
-func (t *trace) writers(i int, earlier [][]*history.Commit) ([]*history.Commit, error) {
+// writers returns who wrote each cell of the row in stage i, given the same for all earlier stages of its course.
+func (t *trace) writers(c *course, i int, earlier [][]*history.Commit) ([]*history.Commit, error) {
 	s, cells := t.stages[i], t.states[i].cells
-	parents := t.sourcesOf(s)
+	parents := c.sourcesOf(s, t)
 	if shared := t.sharedWriters(s, parents, cells, earlier); shared != nil {
 		return shared, nil
 	}
@@ -51,12 +53,13 @@ func (t *trace) writers(i int, earlier [][]*history.Commit) ([]*history.Commit, 
 	}
 	list := make([]*history.Commit, len(s.layout.Columns))
 	for _, parent := range parents {
-		before, err := t.carried(parent, s)
+		then := cmp.Or(c.at(parent), t)
+		before, err := then.carried(parent, s)
 		if before == nil && err == nil {
 			continue
 		}
 		if err == nil {
-			err = was.Reset(t.keys[s.era], before)
+			err = was.Reset(then.keys[s.era], before)
 		}
 		if err != nil {
 			return nil, err
@@ -106,6 +109,14 @@ func (t *trace) writerOfRemoved(s *stage, column int, earlier [][]*history.Commi
 		seen[from] = true
 	}
 	return nil, err
+}
+
+// sourcesOf is that of a trace. Under an older key it has only the stages with the row, since the newest key may be another's there.
+func (c *course) sourcesOf(s *stage, t *trace) []*stage {
+	if t == c.traces[0] {
+		return t.sourcesOf(s)
+	}
+	return slices.DeleteFunc(slices.Clone(t.sourcesOf(s)), func(source *stage) bool { return c.at(source) == nil })
 }
 
 // sourcesOf returns the stages from which one has its cells. Those are its parents, but a commit of a split only puts

@@ -79,11 +79,18 @@ func Of(g *history.Graph, head *history.Commit, name string) (*Lineage, error) {
 	return l, nil
 }
 
-// pastOf returns the past of the row with a key.
-func (l *Lineage) pastOf(ctx context.Context, key []value.Value) (*past, error) {
+// pastOf returns the past of the rows with some keys.
+func (l *Lineage) pastOf(ctx context.Context, keys [][]value.Value) (*past, error) {
+	filterForAll := func() history.Filter {
+		filter := l.filterFor(keys[0], nil)
+		for _, key := range keys[1:] {
+			filter = filter.Or(l.filterFor(key, nil))
+		}
+		return filter.Joined()
+	}
 	for {
-		filter := l.filterFor(key, nil)
-		if p, err := l.walk(ctx, filter); err != nil || slices.Equal(filter, l.filterFor(key, nil)) {
+		filter := filterForAll()
+		if p, err := l.walk(ctx, filter); err != nil || slices.Equal(filter, filterForAll()) {
 			return p, err
 		}
 	}

@@ -35,10 +35,24 @@ type rowState struct {
 
 // trace works out the row with this key in every stage, oldest first, as a replay of the edits would.
 func (l *Lineage) trace(ctx context.Context, key []value.Value) (*trace, error) {
-	p, err := l.pastOf(ctx, key)
+	traces, err := l.traceAll(ctx, [][]value.Value{key})
 	if err != nil {
 		return nil, err
 	}
+	return traces[0], nil
+}
+
+// traceAll is trace for several keys, over the same stages.
+func (l *Lineage) traceAll(ctx context.Context, keys [][]value.Value) ([]*trace, error) {
+	p, err := l.pastOf(ctx, keys)
+	traces := make([]*trace, len(keys))
+	for i := 0; i < len(keys) && err == nil; i++ {
+		traces[i], err = l.traceIn(ctx, p, keys[i])
+	}
+	return traces, err
+}
+
+func (l *Lineage) traceIn(ctx context.Context, p *past, key []value.Value) (_ *trace, err error) {
 	t := &trace{past: p, keys: map[*era][]byte{}, states: make([]rowState, len(p.stages))}
 	for _, e := range l.eras {
 		t.keys[e] = l.encodeKey(e, key)

@@ -63,6 +63,11 @@ func (s *step) noteOrphans() error {
 // unless the other side merely left it alone.
 func (s *step) movesTable(ctx context.Context, p *tablePlan) (t *moves.Table, err error) {
 	t = &moves.Table{Layout: p.Layout, New: p.Sides[Base] == nil, Unmatched: p.Unmatched, Orphans: s.orphans[p.Layout.ID]}
+	for i, c := range p.Columns {
+		if c.Sides[Base] == nil {
+			t.Gained = append(t.Gained, i)
+		}
+	}
 	t.Ours = func(key []byte) ([]byte, error) {
 		rows, err := s.unmerged.Table(p.Layout.Name)
 		if err != nil || p.Only == Theirs {

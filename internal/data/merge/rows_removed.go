@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/rowops"
@@ -30,7 +31,8 @@ type formerRows struct {
 // mayHaveRemoved reports whether ours may have removed a row with one of these contents.
 func (r *rowMerger) mayHaveRemoved(ctx context.Context, contents map[uint64]bool) (bool, error) {
 	bases, err := r.basesBehindOurs()
-	if bases == nil {
+	hasUUID := func(i int) bool { return r.rows.Columns[i].DefaultsToUUID() } // two copies then differ in their contents
+	if bases == nil || slices.ContainsFunc(r.cells, hasUUID) {
 		return true, err
 	}
 	list, err := r.listFormerRows(ctx, bases, contents)

@@ -1,6 +1,7 @@
 package rowops
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -9,7 +10,7 @@ import (
 )
 
 // Resemblances returns digests, the most telling first, one of which two rows share if they are equal outside one key
-// column. In a table without a key they share one if they are equal, or equal outside any one column. Cells with a made-up
+// column. Under a hidden or made-up key they also share one if they are equal outside any one cell. Cells with a made-up
 // default are left out.
 func Resemblances(l *table.Layout, row *table.Row) (digests []uint64) {
 	parts := make([]uint64, len(l.Columns))
@@ -30,7 +31,43 @@ func Resemblances(l *table.Layout, row *table.Row) (digests []uint64) {
 	for _, left := range slices.Backward(columns) {
 		digests = append(digests, whole-parts[left])
 	}
+	if l.Keyless() || !wasMadeUp(l, row) {
+		return digests
+	}
+	for _, left := range slices.Backward(dispensable(l, row)) {
+		digests = append(digests, digests[0]-parts[left])
+	}
 	return digests
+}
+
+// wasMadeUp reports whether a row's declared key seems to be one that nobody typed. A made-up integer has 15 digits.
+func wasMadeUp(l *table.Layout, row *table.Row) bool {
+	const leastMadeUp = 100_000_000_000_000
+	if i := l.MadeUpKey(); i >= 0 {
+		return row.Column(i).Int() >= leastMadeUp
+	}
+	return HasMadeUpKey(l)
+}
+
+// dispensable returns the cells without any one of which a row still says what it is about. That takes two values, or
+// one that is no reference. Defaults say nothing.
+func dispensable(l *table.Layout, row *table.Row) []int {
+	const enough = 2
+	weights := make([]int, len(l.Columns))
+	total := 0
+	for _, i := range CellColumns(l) {
+		column := &l.Columns[i]
+		refers := func(fk table.ForeignKey) bool { return slices.Contains(fk.Columns, column.Name) }
+		switch {
+		case row.Column(i).IsNull() || column.HasLateDefault() || bytes.Equal(row.Raw(i), column.Fill):
+		case slices.ContainsFunc(l.ForeignKeys, refers):
+			weights[i] = 1
+		default:
+			weights[i] = enough
+		}
+		total += weights[i]
+	}
+	return slices.DeleteFunc(CellColumns(l), func(i int) bool { return l.Columns[i].HasLateDefault() || total-weights[i] < enough })
 }
 
 // KeyResemblances returns digests, one of which two rows share if their keys are equal outside one column.

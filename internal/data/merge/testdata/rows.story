@@ -153,3 +153,17 @@ theirs marks dev:
 theirs: UPDATE t SET b = 9 WHERE id = 1
 conflicts: cell,t,[1],a / cell,t,[1],b / cell,t,[2],a
 want: SELECT {our_author}, {their_author} FROM trail_conflicts => ana,dev / ben,theirs / ours,dev
+
+== each side deletes another count of 1, which is no duplicate
+main: CREATE TABLE t (visit INTEGER, species TEXT, n INTEGER, PRIMARY KEY (visit, species));
+  INSERT INTO t VALUES (1, 'heron', 1), (1, 'egret', 1), (1, 'coot', 2)
+ours: DELETE FROM t WHERE species = 'heron'
+theirs: DELETE FROM t WHERE species = 'egret'
+conflicts:
+want: SELECT species FROM t => coot
+
+== each side deletes another copy of a row, and they differ in a made-up UUID
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, species TEXT, tag UUID DEFAULT (uuid())); INSERT INTO t (id, species) VALUES (1, 'heron'), (2, 'heron')
+ours: DELETE FROM t WHERE id = 1
+theirs: DELETE FROM t WHERE id = 2
+conflicts: delete,t,[1],-

@@ -3,6 +3,7 @@ package twins
 import (
 	"bytes"
 	"context"
+	"errors"
 	"hash/maphash"
 	"slices"
 	"strings"
@@ -29,6 +30,8 @@ type batch struct {
 	rows   []*row
 	// samples has the sampled rows of each import, with only the columns that are as its file had them.
 	samples [][]*row
+	// stamped says, by column, that the values there seem to be the import's defaults, and not the file's.
+	stamped []bool
 }
 
 // A row is a new one. Its hashes say nothing of which column holds what, since the sides may have changed the columns.
@@ -90,8 +93,37 @@ func (b *batch) read(ctx context.Context, g *history.Graph) error {
 	b.samples = make([][]*row, len(b.imports))
 	for _, t := range delta.Tables {
 		if t.To != nil && t.To.ID == b.layout.ID {
-			return b.readChanges(t.Rows)
+			return errors.Join(b.findStamps(t.Rows), b.readChanges(t.Rows))
 		}
+	}
+	return nil
+}
+
+// findStamps fills in stamped. A clock that stamps the first few rows may tick once meanwhile, and a UUID is never the same.
+func (b *batch) findStamps(changes tree.Changes) error {
+	const mostTimes = 2
+	b.stamped = make([]bool, len(b.layout.Columns))
+	seen := make([][]string, len(b.stamped))
+	stored := b.layout.NewRow()
+	read := 0
+	for change, err := range changes {
+		if err == nil && change.Old != nil {
+			continue
+		}
+		if err := errors.Join(err, stored.Reset(change.Key, change.New)); err != nil {
+			return err
+		}
+		for i := range seen {
+			seen[i] = append(seen[i], string(stored.Raw(i)))
+		}
+		if read++; read == history.MostSampled {
+			break
+		}
+	}
+	for i := range seen {
+		column := &b.layout.Columns[i]
+		slices.Sort(seen[i])
+		b.stamped[i] = column.HasLateDefault() && (column.DefaultsToUUID() || len(slices.Compact(seen[i])) <= mostTimes)
 	}
 	return nil
 }
@@ -138,8 +170,8 @@ func (b *batch) hashRow(key []byte, stored *table.Row, without []table.ID) *row 
 	r := &row{key: bytes.Clone(key)}
 	for i := range l.Columns {
 		v := stored.Column(i)
-		hash := maphash.Bytes(seed, value.AppendCell(nil, v))
-		isMadeUp := l.InKey(i) && (i == l.MadeUpKey() || l.Columns[i].Default != "") || !b.unkeyed && isDefault(&l.Columns[i], v)
+		hash := hashValue(v)
+		isMadeUp := l.InKey(i) && (i == l.MadeUpKey() || l.Columns[i].Default != "") || b.isDefault(i, v)
 		switch {
 		case l.InKey(i) && !b.unkeyed:
 			r.keyParts = append(r.keyParts, hash)
@@ -154,9 +186,15 @@ func (b *batch) hashRow(key []byte, stored *table.Row, without []table.ID) *row 
 	return r
 }
 
-// isDefault reports whether a value may be its column's default, which a row lacks on a side without that column.
-func isDefault(c *table.Column, v value.Value) bool {
-	return c.HasLateDefault() || bytes.Equal(value.AppendCell(nil, v), c.Fill)
+// hashValue returns a hash that a change of the column's type leaves as it is.
+func hashValue(v value.Value) uint64 {
+	return maphash.Bytes(seed, bytes.TrimSuffix(v.AppendText(nil), []byte(".0")))
+}
+
+// isDefault reports whether a value may be the default of column i, which a row lacks on a side without that column.
+func (b *batch) isDefault(i int, v value.Value) bool {
+	c := &b.layout.Columns[i]
+	return c.HasLateDefault() && (!b.unkeyed || b.stamped[i]) || bytes.Equal(value.AppendCell(nil, v), c.Fill)
 }
 
 func isReference(l *table.Layout, column int) bool {
