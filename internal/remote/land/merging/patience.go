@@ -19,7 +19,7 @@ var errTooSlow = errors.New("the merge takes too long")
 
 // addQueued is add for an entry of the queue. Its time counts only while othersWait.
 func (b *Batch) addQueued(ctx context.Context, e format.Entry, it item, othersWait func() bool) error {
-	if e.Large { // nobody waits for that
+	if e.Large || it.isLostMain() { // nobody waits for the one, and everybody needs the other
 		return b.add(ctx, it)
 	}
 	if err := b.build(ctx, it.Branch); err != nil {
