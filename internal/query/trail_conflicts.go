@@ -47,11 +47,18 @@ func newMergePart(_ context.Context, s *State) (Part, error) {
 		return nil, nil
 	}
 	open, err := conflict.Load(s.Work.Repo.Graph, s.Work.Merge)
-	return &mergePart{open: open}, err
+	if err != nil {
+		return nil, err
+	}
+	open.UseAdditions(s.Work.Facts)
+	return &mergePart{open: open}, nil
 }
 
 func (p *mergePart) Clone() Part {
-	return &mergePart{open: p.open.Clone(), fresh: p.fresh, dropped: slices.Clip(p.dropped), undone: slices.Clip(p.undone), answered: p.answered}
+	return &mergePart{
+		open: p.open.Clone(), fresh: p.fresh, answered: p.answered,
+		dropped: slices.Clip(p.dropped), undone: slices.Clip(p.undone), overruled: slices.Clip(p.overruled), told: p.told,
+	}
 }
 
 func (p *mergePart) EndStatement(ctx context.Context, s *State) error {

@@ -110,7 +110,7 @@ interface Clash {
   id: string; seen: string; row: string; source: string; table: string; column: string; kind: string; about: string; revised: boolean; overtaken: boolean; row_clashes: number;
   key: { column: string; value: string }[]; title: string; lines: { column: string; type: string; sides: Cell[]; absent?: boolean[] }[];
   absent: boolean[]; our_author: string; their_author: string; settable: boolean; parent: Link | null; sum: Cell; why_no_sum: string;
-  tangle: TangledTable[][] | null;
+  tangle: TangledTable[][] | null; no_one_base: boolean; from_file: boolean; frozen: boolean; unopposed: boolean;
 }
 interface TangledTable { table: string; rows: Clash["key"][]; more: number }
 interface ClashesPage {
@@ -118,7 +118,9 @@ interface ClashesPage {
   kinds: Record<string, string>; take_back: number; version: string;
 }
 interface Choice { take: Side | "both" | "add" | "value"; value?: Cell }
-interface Settlement extends Effects { settled: number; not_added: { reason: string; conflicts: number }[] | null }
+interface Settlement extends Effects {
+  settled: number; not_added: { reason: string; conflicts: number }[] | null; overruled: { table: string; key: unknown; how: string }[] | null; overruled_count: number;
+}
 interface Decision extends Clash { by: Entry; take: string; result: Cell; mine: "" | Side; kept: boolean[]; fate: "" | "deleted" | "revived" }
 
 interface Imported {
@@ -206,6 +208,7 @@ interface Calls {
   "set-rules": [{ values: Record<string, string>; seen: Record<string, string> }, object];
   clashes: [{ filter: ClashFilter; skip: number }, ClashesPage];
   "added-twice": [{ filter: ClashFilter }, number];
+  "frozen-clashes": [{ filter: ClashFilter }, number];
   settle: [Choice & { filter: ClashFilter; seen?: string }, Settlement];
   "keep-both": [{ filter: ClashFilter; key: Cell[]; seen?: string }, Effects];
   abort: [{ seen: string }, {}];

@@ -59,6 +59,12 @@ type clash struct {
 	Absent      [3]bool `json:"absent"`
 	OurAuthor   string  `json:"our_author"`
 	TheirAuthor string  `json:"their_author"`
+	// NoOneBase and FromFile are as in the conflict row. Frozen means that the rule of that name covers its row.
+	NoOneBase bool `json:"no_one_base"`
+	FromFile  bool `json:"from_file"`
+	Frozen    bool `json:"frozen"`
+	// Unopposed means that only theirs changed the cell, which asks because an earlier decision was about its row.
+	Unopposed bool `json:"unopposed"`
 	// Revised means that ours is not what was there when the merge began, but what earlier decisions have made of that.
 	Revised bool `json:"revised"`
 	// Overtaken means that ours has been replaced in the tables since. What stands there is then shown in its place.
@@ -113,6 +119,7 @@ func clashes(ctx context.Context, state *tabletrail.State, in struct {
 	data := state.Working()
 	picks := in.Filter.in(data)
 	var last string
+	var places []rowPlace
 	cellsOfRow := map[string]int{}
 	for row, err := range state.Conflicts(ctx) {
 		if err != nil {
@@ -139,11 +146,14 @@ func clashes(ctx context.Context, state *tabletrail.State, in struct {
 		}
 		last = rowOf(row)
 		page.Clashes = append(page.Clashes, clashOf(data, row))
+		places = append(places, placeOf(row))
 	}
+	frozen, err := frozenAmong(ctx, state, places)
 	for n, c := range page.Clashes {
 		page.Clashes[n].RowClashes = cellsOfRow[c.Row]
+		page.Clashes[n].Frozen = frozen[places[n]]
 	}
-	return page, nil
+	return page, err
 }
 
 // rowOf names the row that a conflict row is about, in its merge.
@@ -157,6 +167,12 @@ func clashOf(data *tabletrail.Snapshot, row *tabletrail.Conflict) clash {
 		Source: row.Source, Table: row.Table, Column: row.Column, Kind: row.Kind, About: kindWords[row.Kind], Revised: row.Revised,
 		Overtaken: row.Overtaken, OurAuthor: row.OurAuthor, TheirAuthor: row.TheirAuthor, Key: []keyPart{}, Lines: []clashLine{},
 		Settable: row.RowKey != "" && row.Column != "",
+	}
+	c.NoOneBase = row.NoOneBase
+	c.FromFile = row.FromFile
+	isAsBefore := !row.NoOneBase && digestValues(row.Sides[:tabletrail.Ours]) == digestValues(row.Sides[tabletrail.Ours:tabletrail.Theirs])
+	if c.Unopposed = row.Kind == "cell" && row.Revised && !row.Overtaken && isAsBefore; c.Unopposed {
+		c.About = "This changes what was just decided"
 	}
 	if row.CanAdd {
 		c.Sum = cellOf(row.Sum)

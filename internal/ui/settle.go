@@ -29,7 +29,13 @@ type settlement struct {
 	effects
 	Settled  int                   `json:"settled"`
 	NotAdded []tabletrail.NotAdded `json:"not_added"`
+	// Overruled has the first few of the rows that OverruledCount counts.
+	Overruled      []tabletrail.Overruled `json:"overruled"`
+	OverruledCount int                    `json:"overruled_count"`
 }
+
+// mostOverruled is how many overruled rows a settlement names.
+const mostOverruled = 10
 
 // settle decides the clashes that a filter picks, all or nothing.
 func settle(ctx context.Context, db *tabletrail.DB, in settleRequest) (result settlement, err error) {
@@ -63,6 +69,8 @@ func settle(ctx context.Context, db *tabletrail.DB, in settleRequest) (result se
 	resolved, err := db.Resolve(ctx, o)
 	result.Settled = resolved.Settled
 	result.NotAdded = resolved.NotAdded
+	result.OverruledCount = len(resolved.Overruled)
+	result.Overruled = resolved.Overruled[:min(len(resolved.Overruled), mostOverruled)]
 	switch {
 	case err != nil || resolved.Settled > 0:
 		return result, err

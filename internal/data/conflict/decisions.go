@@ -68,6 +68,8 @@ func (v Decision) Sides(g *history.Graph) ([]value.Value, error) {
 func Decisions(g *history.Graph, was, now *history.Commit, isOwn func(author string) bool, reviewPrefix string) iter.Seq2[Decision, error] {
 	return func(yield func(Decision, error) bool) {
 		d := &decisionList{graph: g, known: g.Ancestry(), isOwn: isOwn, reviewPrefix: reviewPrefix, byPlace: map[string]*Decision{}, fates: map[string]rowFate{}}
+		d.was = was
+		d.ownBranches = map[chunk.Hash]bool{}
 		if was != nil {
 			d.known.Add(was)
 		}
@@ -124,6 +126,10 @@ type decisionList struct {
 	known        *history.Ancestry
 	isOwn        func(author string) bool
 	reviewPrefix string
+
+	// was is the head of known, and ownBranches has what hasOfItsOwn has found.
+	was         *history.Commit
+	ownBranches map[chunk.Hash]bool
 
 	decisions []*Decision
 	byPlace   map[string]*Decision
@@ -257,6 +263,21 @@ func (v Decision) keptAnotherRow() bool {
 	return v.isOverDelete() && !v.Won && !v.Get(v.Side.String()).IsNull() && !v.Get("result").IsNull()
 }
 
+// hasOfItsOwn reports whether the person had a review branch, other than by settling its conflict rows.
+func (d *decisionList) hasOfItsOwn(branch *history.Commit) (bool, error) {
+	if own, isKnown := d.ownBranches[branch.Hash]; isKnown {
+		return own, nil
+	}
+	own, err := d.known.Contains(branch)
+	if own && err == nil {
+		var later []*history.Commit
+		later, err = d.graph.Ancestry(branch).MissingOf(history.Deciding(), d.was)
+		own = !slices.ContainsFunc(later, func(c *history.Commit) bool { return slices.Index(c.Parents, branch.Hash) > 0 })
+	}
+	d.ownBranches[branch.Hash] = own
+	return own, err
+}
+
 // sideIn returns the side that is the person's own, or Base for neither.
 func (d *decisionList) sideIn(r record.Resolution) (Side, error) {
 	if strings.Contains("/"+rowops.TextOf(r.Values[record.SourceColumn]), "/"+d.reviewPrefix) && !r.TheirCommit.IsZero() {
@@ -264,7 +285,7 @@ func (d *decisionList) sideIn(r record.Resolution) (Side, error) {
 		if err != nil {
 			return Base, err
 		}
-		if own, err := d.known.Contains(theirs); own || err != nil {
+		if own, err := d.hasOfItsOwn(theirs); own || err != nil {
 			return Theirs, err
 		}
 	}

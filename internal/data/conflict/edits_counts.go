@@ -6,6 +6,7 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/counts"
+	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
@@ -69,4 +70,28 @@ func (o *Open) carryAdditions(ctx context.Context, l *table.Layout, c rowops.Cha
 		}
 	}
 	return now, rest, nil
+}
+
+// withAdditionsByHand returns a conflict over a count with each side as taking it would give it.
+func (o *Open) withAdditionsByHand(ctx context.Context, c *record.Conflict) (*record.Conflict, error) {
+	if !o.Edited || !isCount(c) || !o.asChecked().hasLayout(c.Table) {
+		return c, nil
+	}
+	view := o.asChecked()
+	view.additions = o.additions
+	row, err := view.rowOf(ctx, c)
+	if row.Data == nil {
+		return c, err
+	}
+	shown := *c
+	for _, side := range [...]Side{Base, Theirs} {
+		sum, carried, err := view.carryAddition(ctx, c.Table, row.Key, c.Column, rowops.DecodeCell(c.Sides[side].Data))
+		if err != nil {
+			return c, err
+		}
+		if carried {
+			shown.Sides[side].Data = rowops.EncodeCell(sum)
+		}
+	}
+	return &shown, nil
 }

@@ -25,6 +25,10 @@ type Row struct {
 	Key []value.Value
 	// Absent says, for each Side, that it has no such row or definition. Values shows that as it shows a cell of NULL.
 	Absent [3]bool
+	// NoOneBase says that the base has no one value there, which Values shows as NULL. It is then no answer.
+	NoOneBase bool
+	// FromFile says that theirs is what a file has.
+	FromFile bool
 	// Revised says that another decision has caused it, or changed our side of it.
 	Revised bool
 	// Overtaken says that the tables no longer have the ours that clashed. Values has what stands in its place.
@@ -157,7 +161,12 @@ func (o *Open) list(ctx context.Context, c *record.Conflict) (Row, error) {
 	} else if kept != c {
 		stands = kept
 	}
-	row, err := o.show(stands)
+	shown, err := o.withAdditionsByHand(ctx, stands)
+	if err != nil {
+		return Row{}, err
+	}
+	row, err := o.show(shown)
+	row.Sum, row.Adding = sumOf(stands) // ours has the additions already
 	row.Overtaken = overtaken
 	for side, own := range c.Sides {
 		if count, known := c.RowsAtStake(Side(side)); known && err == nil {
@@ -191,6 +200,9 @@ func (o *Open) show(c *record.Conflict) (row Row, err error) {
 	}
 	row.ID = publicID(c)
 	row.Revised = c.Revision > 0
+	row.NoOneBase = hasUnknownBase(c)
+	src := o.Sources[c.Source]
+	row.FromFile = len(o.Parents) == 0 && src.Theirs.Commit == src.Base.Commit
 	row.Sum, row.Adding = sumOf(c)
 	if c.Kind == record.Rule {
 		row.Rule = string(c.Sides[Theirs].Key)

@@ -3,6 +3,7 @@ package conflict
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -63,7 +64,33 @@ func (t *turn) applyRules(ctx context.Context) (*history.Commit, error) {
 	if err == nil && whole && allAnswered && len(out) < len(holds) {
 		err = fmt.Errorf("nothing on it can be taken without the work that %s: give its rule conflicts one answer", out[0].Reason)
 	}
+	if err == nil && allAnswered {
+		err = t.findEmptied(ctx, branch, holds, out, rest)
+	}
 	return rest, err
+}
+
+// findEmptied notes the accepted holds of which nothing is left in rest, since it all goes with those that are out.
+func (t *turn) findEmptied(ctx context.Context, branch split.Branch, holds, out []split.Hold, rest *history.Commit) error {
+	for i, h := range holds {
+		a, _ := t.answerToRule(t.ruled[i])
+		if !a.takes(Theirs) || !slices.ContainsFunc(out, func(other split.Hold) bool { return slices.Contains(other.Along, h.Name) }) {
+			continue
+		}
+		less, _, err := branch.Without(ctx, t.series.ours, append(slices.Clip(out), h))
+		if err != nil {
+			return err
+		}
+		with, errWith := t.series.graph.Snapshot(ctx, rest)
+		without, err := t.series.graph.Snapshot(ctx, less)
+		if err := errors.Join(errWith, err); err != nil {
+			return err
+		}
+		if with.Hash() == without.Hash() {
+			t.emptied = append(t.emptied, t.ruled[i])
+		}
+	}
+	return nil
 }
 
 // answerToRule returns the last answer to a conflict of kind rule that still means what it did.

@@ -16,8 +16,8 @@ type turn struct {
 	// number is that of the source, and answers are those that were stored for it, oldest first.
 	number  int
 	answers []storedAnswer
-	// ruled are its conflicts of kind rule.
-	ruled []*record.Conflict
+	// ruled are its conflicts of kind rule. emptied are those that were accepted, and all of whose work was turned down with another.
+	ruled, emptied []*record.Conflict
 	// doubts are the places in which it is made to clash.
 	doubts []bases.Doubt
 	// unasked is set with them.
@@ -132,6 +132,9 @@ func (t *turn) replay(ctx context.Context) error {
 	for _, c := range t.ruled {
 		var err error
 		if a, answered := t.answerToRule(c); answered {
+			if slices.Contains(t.emptied, c) {
+				a.Take = Ours.String()
+			}
 			r := &round{fits: []fit{{a, c}}}
 			if a.takes(Theirs) && c.Table != nil {
 				r.effect = effect{c.Table.ID: nil}

@@ -54,7 +54,6 @@ func (o *Open) playAgain(ctx context.Context, answered []fit) error {
 	next.Opened = asOpened.Opened
 	next.Reaching = true
 	next.Answered = o.Answered
-	next.Rounds = o.Rounds
 	next.Counted = o.Counted
 	if err := cmp.Or(next.noteRevisions(o.conflicts), next.takeEditsOver(ctx, o, played, answered)); err != nil {
 		return err
@@ -147,9 +146,47 @@ func (o *Open) playTurns(ctx context.Context, counts func(storedAnswer) bool) (*
 			next.overturned[a.stamp.Identity] = true
 		}
 	}
+	next.Rounds = o.Rounds
 	next.answers = o.answers.Clone()
 	for i := 0; i < len(s.spent) && err == nil; i++ {
 		err = next.answers.Delete(s.spent[i].entry)
 	}
-	return next, err
+	return next, cmp.Or(err, next.disownDecidedCells())
+}
+
+// disownDecidedCells names no author for ours where an earlier turn's answer gave the cell a value of neither side.
+func (o *Open) disownDecidedCells() error {
+	answered := map[location][]storedAnswer{}
+	for source := range o.Sources {
+		answers, err := o.answersOf(source)
+		if err != nil {
+			return err
+		}
+		for _, a := range answers {
+			if a.kind == record.Cell && !a.takes(Ours) {
+				at := o.FirstIDs.at(a.location())
+				answered[at] = append(answered[at], a)
+			}
+		}
+	}
+	for c, err := range o.conflicts.All(nil) {
+		if err == nil && c.Kind == record.Cell && isNobodys(c, answered[o.FirstIDs.at(location{c.Table.ID, c.ColumnID(), string(c.Key)})]) {
+			c.Authors[Ours] = ""
+			err = o.conflicts.UpdateHeading(c)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isNobodys reports whether the last of a cell's answers before a conflict's turn was the base, a sum or a typed value.
+func isNobodys(c *record.Conflict, answers []storedAnswer) bool {
+	for _, a := range slices.Backward(answers) {
+		if a.source < c.Source {
+			return a.takes(Base) || a.Adds() || a.Take == ""
+		}
+	}
+	return false
 }

@@ -63,6 +63,7 @@ function version(clash, n) {
   const { lines, absent, kind, settable } = clash;
   const show = n > 0 && !("by" in clash) ? showOpened : showCell; // only the files that are to be chosen between are fetched
   if (clash.tangle) return tangledRows(clash.tangle, n);
+  if (n === 0 && clash.no_one_base) return h("i", "muted", "No one earlier version is known");
   if (absent[n] && n === 1 && clash.overtaken && kind === "cell") return h("i", "muted", "Row deleted, or given another key");
   if (absent[n]) return h("i", "muted", kind === "schema" ? (n === 0 || absent[0] ? "Not there" : "Removed") : n === 0 || absent[0] ? "No such row" : "Row deleted");
   if (nullIsUnclear(clash) && lines[0].sides[n] === null) return h("i", "muted", "No such row, or no value");
@@ -82,6 +83,7 @@ function version(clash, n) {
  */
 export function clashCard(clash, under, foot) {
   const names = sideNames(clash.source, "by" in clash);
+  if (clash.from_file) names.ours = "In the table now";
   if (clash.revised || clash.overtaken) names.ours = "As decided so far";
   const authors = ["", clash.our_author, isUndoing(clash.source) ? "" : clash.their_author];
   const key = spellKey(clash.key);
@@ -93,7 +95,10 @@ export function clashCard(clash, under, foot) {
       h("span", { className: "chip", title: clash.source }, isUndoing(clash.source) ? "It was changed after the commit that is undone" : clash.source ? clash.about || clash.kind : "It followed from another decision"),
       row && h("small", {}, h("a", { href: row, title: "Show the row" }, visible(key)))),
     clash.overtaken && h("p", "again", "Other work, a decision or an edit has changed this since. The middle version is what the table holds now."),
-    clash.revised && !clash.overtaken && h("p", "again", clash.kind === "cell" || clash.kind === "delete"
+    clash.from_file && h("p", "again", `“Incoming” is what ${visible(clash.source)} has.`),
+    clash.frozen && h("p", "again", "This row is frozen. Any version but the middle one changes it."),
+    clash.unopposed && h("p", "again", "An earlier decision left the middle version here, and this work changes it."),
+    clash.revised && !clash.overtaken && !clash.unopposed && h("p", "again", clash.kind === "cell" || clash.kind === "delete"
       ? "More than two people changed this. An earlier decision gave the middle version, which this one differs from too."
       : "This follows from an earlier decision."),
     clash.source && h("div", "versions", sides.map((side, n) => h("section", { className: `version ${side}`, "aria-label": names[side] },

@@ -88,6 +88,16 @@ function showFates({ fates = [] }) {
   });
 }
 
+/**
+ * Names the work that a decision overrules outside its clashes.
+ * @param {Settlement} trial
+ */
+function showOverruled({ overruled, overruled_count }) {
+  const lines = (overruled ?? []).map(({ table, key, how }) => `${table} ${JSON.stringify(key)} ${how}`);
+  if (overruled_count > lines.length) lines.push(`and so on, for ${count(overruled_count - lines.length, "more row")}`);
+  return lines.map((line) => h("li", {}, visible(line)));
+}
+
 /** @param {Clash} clash */
 export function askValue(clash) {
   const { type } = clash.lines[0];
@@ -135,7 +145,7 @@ export function keepButton(clashes, take) {
     // A side that can't be taken says why when it is pressed.
     const effects = await settle(clashes, { take }, undefined, signal).catch(() => undefined);
     if (!effects) return;
-    fill(fates, showFates(effects), unshownDesign(clashes[0], effects).map((line) => h("li", {}, visible(`Changes the design of ${line}`))));
+    fill(fates, showFates(effects), showOverruled(effects), unshownDesign(clashes[0], effects).map((line) => h("li", {}, visible(`Changes the design of ${line}`))));
     if (losses(effects)) fill(element, `Keep this, and delete ${losses(effects)}`).classList.add("deletes");
   });
   return [fates, element];
@@ -185,7 +195,8 @@ export function whenSeen(card, signal) {
  */
 export function openClash(clash, signal) {
   // A row that both sides added has no earlier value to keep.
-  const keep = (/** @type {Side} */ side) => !(clash.kind === "cell" && side === "base" && clash.absent[0]) && keepButton([clash], side);
+  const lacksBase = clash.no_one_base || (clash.kind === "cell" && clash.absent[0]);
+  const keep = (/** @type {Side} */ side) => !(side === "base" && lacksBase) && keepButton([clash], side);
   const others = [clash.settable && button("Use another value…", () => askValue(clash), "small quiet"), addUp(clash), ["delete", "tangle"].includes(clash.kind) && keepBoth(clash)];
   return whenSeen(clashCard(clash, keep, h("div", "row", others)), signal);
 }
@@ -222,6 +233,7 @@ export async function askBulk(filter, page) {
     try {
       const trial = await call("settle", { filter, ...choice }, signal);
       const twice = ["ours", "theirs"].includes(choice.take) ? await call("added-twice", { filter }, signal) : 0;
+      const frozen = choice.take === "ours" ? 0 : await call("frozen-clashes", { filter }, signal);
       previewed = { ...choice, seen: trial.seen };
       sayLosses(confirm, trial, "Settle them");
       const then = trial.tables.length + trial.views.length > 0 ? "The tables would change like this:" : "The tables stay as they are, and what the other side wrote there is dropped.";
@@ -231,6 +243,7 @@ export async function askBulk(filter, page) {
       const left = Math.min(trial.clashes_after, trial.clashes_before - settled);
       const raised = trial.clashes_after > left && `It also raises ${clashes(trial.clashes_after - left)}. `;
       fill(outcome, h("p", {}, h("b", {}, `This settles ${clashes(settled)}, and leaves ${left}. `, raised), then), dropsRows,
+        frozen > 0 && h("p", "callout", `This changes ${count(frozen, "frozen row")}.`), trial.overruled_count > 0 && h("ul", "fates", showOverruled(trial)),
         trial.not_added?.map(({ conflicts, reason }) => h("p", "muted", `It leaves ${clashes(conflicts)}, since ${reason}.`)), showEffects(trial));
     } catch (error) {
       if (!wasAborted(error)) fill(outcome, h("p", "problem", sentence(error)));
