@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"tabletrail/internal/base/disk"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/files/grid"
 	"tabletrail/internal/files/linked"
@@ -112,7 +113,7 @@ func replaceFile(ctx context.Context, r *repo.Repo, record *origin.Record, mode 
 	if aside, err = setAside(ctx, r, path, record.Stamp); err != nil {
 		return "", err
 	}
-	if err := os.Rename(draft, path); err != nil {
+	if err := disk.PutInPlace(disk.OS, draft, path); err != nil {
 		return aside, fmt.Errorf("can't replace %s (is it open in another program?): %w", path, errors.Unwrap(err))
 	}
 	return aside, nil

@@ -123,9 +123,12 @@ func export(ctx context.Context, r *repo.Repo, name string, o ExportOptions, wri
 	if err != nil {
 		return nil, o.Spell.Reword(err)
 	}
-	needsRecord := !e.record.Committed || e.record.Result != "" // or else the file names its base, as it does to other laptops
-	if !e.Passing && (needsRecord || !r.IsEarlierFormat()) {
-		err = r.ChangeMetadata(e.remember)
+	switch {
+	case e.Passing:
+	case !e.record.Committed || !r.IsEarlierFormat():
+		err = r.ChangeMetadata(func(n *repo.Metadata) error { return cmp.Or(e.keepParts(), e.record.Remember(n)) })
+	case e.record.Result != "": // any other file names its base, as it does to other laptops
+		err = r.RecordUnconverted(origin.EarlyNoteName, func(n *repo.Metadata) error { return cmp.Or(e.keepParts(), e.record.RememberEarly(n)) })
 	}
 	if err != nil && !e.record.Committed { // as in a database on a locked stick
 		e.note("the export could not be remembered (%v), so commit its rows before you import it", err)
@@ -133,18 +136,17 @@ func export(ctx context.Context, r *repo.Repo, name string, o ExportOptions, wri
 	return e.result(), nil
 }
 
-func (e *exporter) remember(notes *repo.Metadata) (err error) {
+// keepParts stores the chunks that the record names.
+func (e *exporter) keepParts() (err error) {
 	if e.All && !e.isCommitted {
 		if e.record.Data, err = e.data.Save(); err != nil {
 			return err
 		}
 	}
 	if e.members != nil {
-		if err := e.record.KeepMembers(e.repo.Store, e.members.encode()); err != nil {
-			return err
-		}
+		return e.record.KeepMembers(e.repo.Store, e.members.encode())
 	}
-	return e.record.Remember(notes)
+	return nil
 }
 
 func (e *exporter) chooseFormat() (err error) {

@@ -34,3 +34,9 @@ func (l *Laptop) Self(w *repo.Work) (repo.Self, error) {
 	who, err := l.Sign(w)
 	return w.Metadata.Self(who.Author), err
 }
+
+// Looking returns the laptop for a command that only looks: see repo.Repo.Looking.
+func (l *Laptop) Looking() (*Laptop, error) {
+	r, err := l.Repo.Looking()
+	return &Laptop{Repo: r, Sign: l.Sign}, err
+}

@@ -47,6 +47,9 @@ func newMergePart(_ context.Context, s *State) (Part, error) {
 		return nil, nil
 	}
 	open, err := conflict.Load(s.Work.Repo.Graph, s.Work.Merge)
+	if errors.Is(err, conflict.ErrOlderFormat) && s.Work.Repo.Writable() != nil {
+		return nil, nil // only its conflict rows can't be read
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -121,6 +124,9 @@ func (p *mergePart) Save(ctx context.Context, s *State) (err error) {
 // openMerge returns the state's open merge, or nil.
 func openMerge(ctx context.Context, s *State) (*conflict.Open, error) {
 	p, ok := s.Part(mergePartName).(*mergePart)
+	if !ok && !s.Work.Merge.IsZero() && s.Work.Repo.Writable() != nil {
+		return nil, conflict.ErrOlderFormat
+	}
 	if !ok {
 		return nil, nil
 	}

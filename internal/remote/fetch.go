@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"tabletrail/internal/base/disk"
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote/format"
@@ -46,6 +47,8 @@ func (client *Client) fetch(ctx context.Context, cloning bool) error {
 func (client *Client) Finish(q *Request, err error) error {
 	if err == nil {
 		client.pieces.kept.allUsed()
+	} else if disk.IsFull(err) {
+		client.pieces.kept.giveWay()
 	}
 	var saving error
 	if IsLoss(err) {

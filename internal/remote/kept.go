@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tabletrail/internal/base/disk"
@@ -27,6 +28,8 @@ const (
 type keptPieces struct {
 	fs  disk.FS
 	dir string
+	// noRoom is set once the disk has been full.
+	noRoom atomic.Bool
 
 	mu sync.Mutex
 	// bySource has the pieces in the folder, once it has been listed.
@@ -46,17 +49,32 @@ func (k *keptPieces) path(key format.Digest, piece keptPiece) string {
 
 func (k *keptPieces) add(key format.Digest, offset int64, data []byte) {
 	piece := keptPiece{transfer.Extent{Offset: offset, Size: int64(len(data))}, crc32.ChecksumIEEE(data)}
-	_ = k.fs.Mkdir(k.dir)
-	f, err := k.fs.Create(k.path(key, piece))
-	if err != nil {
+	if k.noRoom.Load() {
 		return
 	}
-	_, _ = f.WriteAt(data, 0)
-	_ = f.Close()
+	_ = k.fs.Mkdir(k.dir)
+	f, err := k.fs.Create(k.path(key, piece))
+	if err == nil {
+		_, err = f.WriteAt(data, 0)
+		_ = f.Close()
+	}
+	if disk.IsFull(err) || k.noRoom.Load() {
+		k.giveWay()
+		return
+	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.list()
 	k.bySource[key] = append(k.bySource[key], piece)
+}
+
+// giveWay removes all pieces, and keeps no more. On a full disk, a sync needs their room to save its work.
+func (k *keptPieces) giveWay() {
+	k.noRoom.Store(true)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	_ = k.fs.RemoveAll(k.dir)
+	k.bySource = nil
 }
 
 // list finds the pieces that earlier commands left, and removes any other file. The lock must be held.

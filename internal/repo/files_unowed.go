@@ -114,17 +114,20 @@ func (w *Work) OweNamed(ctx context.Context, files Unowed, depth Depth) error {
 	if err != nil {
 		return err
 	}
+	// Earlier tables are built in memory, since a sync must work on a full disk.
+	g := history.New(table.NewEnv(newReplayMemory(r.Store), r.Env.TempDir, nil))
+	g.Anchor(w.Head.Hash)
 	for _, name := range slices.Sorted(maps.Keys(w.Branches)) {
 		commits, err := w.toSearch(name)
 		if err != nil {
 			return err
 		}
-		was, err := r.Env.Assemble(nil, nil)
+		was, err := g.Env.Assemble(nil, nil)
 		if err != nil {
 			return err
 		}
 		for _, c := range commits {
-			data, err := r.Graph.Snapshot(ctx, c)
+			data, err := g.Snapshot(ctx, c)
 			if err != nil {
 				return err
 			}

@@ -89,7 +89,7 @@ func (r *Repo) indexedTables() table.Snapshot {
 	r.ahead.mu.Lock()
 	goal := r.ahead.goal
 	r.ahead.mu.Unlock()
-	if s, err := loadState(r.Store, r.Store.Root()); err == nil {
+	if s, err := loadState(r.Store, r.root()); err == nil {
 		goal = cmp.Or(goal, s.Committed)
 	}
 	if tables, err := r.Env.Load(goal); err == nil {

@@ -5,15 +5,23 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"tabletrail/internal/data/conflict"
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge"
 	"tabletrail/internal/data/merge/counts"
 	"tabletrail/internal/data/table"
 )
 
 // keptBranch starts the name of the branch on which ReopenMerge keeps an earlier release's working set.
 const keptBranch = "before-upgrade"
+
+// The messages of the two commits on that branch, by which a merge knows them.
+const (
+	reopenedMessage = "The merge as it was reopened after the upgrade"
+	keptMessage     = "What the merge had besides, before the upgrade"
+)
 
 // HasOlderMerge reports whether an earlier release has left a merge open, and it can be reopened.
 func (r *Repo) HasOlderMerge() bool {
@@ -73,8 +81,8 @@ func differVisibly(ctx context.Context, a, b table.Snapshot) (bool, error) {
 func (w *Work) keepOnBranch(ctx context.Context, reopened table.Snapshot, who Authorship) (name string, err error) {
 	head := w.Head
 	for _, d := range [...]history.Draft{
-		{Data: reopened, Message: "The merge as it was reopened after the upgrade"},
-		{Data: w.Data, Message: "What the merge had besides, before the upgrade"},
+		{Data: reopened, Message: reopenedMessage},
+		{Data: w.Data, Message: keptMessage},
 	} {
 		d.Parents = []*history.Commit{head}
 		d.Author = who.Author
@@ -92,6 +100,65 @@ func (w *Work) keepOnBranch(ctx context.Context, reopened table.Snapshot, who Au
 		name = fmt.Sprint(keptBranch, "-", head.Hash.Short())
 	}
 	return name, errors.Join(w.oweFiles(ctx, head), w.AddBranch(name, head))
+}
+
+// reopenedIn returns the first commit of keepOnBranch, if some sources bring one.
+func (w *Work) reopenedIn(sources []Source) (*history.Commit, error) {
+	for _, src := range sources {
+		if !w.isKeptBranch(src) {
+			continue
+		}
+		missing, err := w.Repo.Graph.Ancestry(w.Head).Missing(src.Commit)
+		if err != nil {
+			return nil, err
+		}
+		if i := slices.IndexFunc(missing, func(c *history.Commit) bool { return c.Message == reopenedMessage }); i >= 0 {
+			return missing[i], nil
+		}
+	}
+	return nil, nil
+}
+
+func (w *Work) isKeptBranch(src Source) bool {
+	for name, head := range w.Branches {
+		if head == src.Commit.Hash && strings.HasPrefix(name, keptBranch) {
+			return true
+		}
+	}
+	return src.Commit.Message == keptMessage
+}
+
+// takeKept is the merge of a branch that keepOnBranch made. It applies only what follows the reopened tables, since
+// those hold others' work, which would come in again as new.
+func (w *Work) takeKept(ctx context.Context, sources []Source, reopened *history.Commit, who Authorship, message string) (MergeOutcome, error) {
+	if len(sources) > 1 {
+		return MergeOutcome{}, fmt.Errorf("the branch %s must be merged by itself", keptBranch)
+	}
+	if err := w.RequireClean(); err != nil {
+		return MergeOutcome{}, err
+	}
+	kept := merge.Version{Commit: sources[0].Commit}
+	result, err := conflict.Apply(ctx, w.Repo.Graph, merge.Version{Commit: reopened}, merge.Version{Commit: w.Head}, kept, sources[0].Name)
+	if err != nil || result.Conflicts == 0 && result.Data.Hash() == w.Head.Snapshot {
+		return MergeOutcome{Kind: UpToDate}, err
+	}
+	outcome, err := w.adopt(ctx, result)
+	if err == nil {
+		err = w.noteUnmarkedBetween(kept.Commit, reopened)
+	}
+	if err != nil || outcome.Kind == Conflicted {
+		return outcome, err
+	}
+	return outcome, w.Commit(ctx, who, message)
+}
+
+// reopenUndone is ReopenMerge for a merge that Undo has put back. It refuses to leave out anything that the merge had.
+func (w *Work) reopenUndone(ctx context.Context, ended *history.Commit) error {
+	kept, err := w.ReopenMerge(ctx, Authorship{Author: ended.Author, Time: ended.Time})
+	if kept != "" && err == nil {
+		return fmt.Errorf("%w: commit %s is an earlier release's merge, whose edits by hand can't be made again. Make a new commit on top of it", ErrCannotUndo, ended.Hash.Short())
+	}
+	return err
 }
 
 // factsOfMergeItself returns the facts of an open merge without those of the edits that were made in it.

@@ -4,6 +4,7 @@
 package disk
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -122,6 +123,24 @@ func WriteAtomic(fsys FS, path string, data []byte) error {
 		return err
 	}
 	return fsys.SyncDir(filepath.Dir(path))
+}
+
+// PutInPlace durably gives a file that something else has written a new name, and replaces any file there.
+func PutInPlace(fsys FS, from, to string) error {
+	f, err := fsys.Edit(from)
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	if err := fsys.Rename(from, to); err != nil {
+		return err
+	}
+	if err := fsys.SyncDir(filepath.Dir(to)); !errors.Is(err, fs.ErrPermission) { // a drop box can't be opened
+		return err
+	}
+	return nil
 }
 
 // MkdirAll durably makes a folder and any that are missing above it.

@@ -54,10 +54,24 @@ func Write(name string, v any) error {
 }
 
 func writeSetting(path string, data []byte) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := makeFolder(filepath.Dir(path)); err != nil {
 		return err
 	}
 	return WritePrivate(path, data)
+}
+
+// makeFolder durably makes a private folder. Those above it may be new too, even if another program made them.
+func makeFolder(dir string) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	for ; filepath.Dir(dir) != dir; dir = filepath.Dir(dir) {
+		// A folder that this user can't write to has nothing new.
+		if err := disk.OS.SyncDir(filepath.Dir(dir)); disk.IsFull(err) || err != nil && !disk.Lasting(err) {
+			return err
+		}
+	}
+	return nil
 }
 
 // WritePrivate makes or replaces a file anywhere, durably and in one step, so that only its owner can read it.
@@ -97,7 +111,7 @@ func ReadOrMake(name string, v any) error {
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := makeFolder(filepath.Dir(path)); err != nil {
 		return err
 	}
 	release, err := disk.OS.Lock(context.Background(), filepath.Join(filepath.Dir(path), "making.lock"))

@@ -209,6 +209,10 @@ func fill(ctx context.Context, file disk.File, from int64, f value.File, downloa
 	if err := download(io.NewOffsetWriter(file, from), from); err != nil {
 		return err
 	}
+	// An earlier try's sync may have failed, and no later one saves those bytes unless they are written again.
+	if _, err := io.Copy(io.NewOffsetWriter(file, 0), interruptible{ctx, io.NewSectionReader(file, 0, from)}); err != nil {
+		return err
+	}
 	if err := Match(f, interruptible{ctx, io.NewSectionReader(file, 0, f.Size+1)}); err != nil {
 		return err
 	}

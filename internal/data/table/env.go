@@ -66,7 +66,9 @@ type Env struct {
 	brokenViews   sync.Map // a catalog's chunk.Hash to []string
 	carried       sync.Map // what Carry has made
 
-	series               func() Series
+	series func() Series
+	// later takes the place of series for hidden keys, once a table has had keys beyond it.
+	later                atomic.Pointer[Series]
 	hiddenKeys, integers atomic.Int64
 }
 
@@ -130,7 +132,21 @@ func (env *Env) BrokenViews(c *Catalog) ([]string, error) {
 
 // NewHiddenKey returns the encoded key for a new row of a table without a key. Rows keep the order in which they were added.
 func (env *Env) NewHiddenKey() []byte {
-	return env.series().AppendHiddenKey(nil, env.hiddenKeys.Add(1))
+	return env.hiddenSeries().AppendHiddenKey(nil, env.hiddenKeys.Add(1))
+}
+
+// StartHiddenKeysAfter has NewHiddenKey go on after the rows that a table has. A writer calls it before it adds any.
+func (env *Env) StartHiddenKeysAfter(rows *tree.Cursor) error {
+	s, err := env.hiddenSeries().After(rows)
+	env.later.Store(&s)
+	return err
+}
+
+func (env *Env) hiddenSeries() Series {
+	if s := env.later.Load(); s != nil {
+		return *s
+	}
+	return env.series()
 }
 
 // NewInteger makes up an integer key. Each process counts up from a random start, so its rows stay together and in

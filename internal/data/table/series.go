@@ -1,11 +1,14 @@
 package table
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/binary"
+	"math"
 	"time"
 
 	"tabletrail/internal/data/value"
+	"tabletrail/internal/storage/tree"
 )
 
 // A Series makes up keys that no other laptop will make. They rise with their numbers, so rows that are numbered in
@@ -16,13 +19,27 @@ type Series struct {
 }
 
 // NewSeries returns a series that starts at a random place.
-func NewSeries() (s Series) {
+func NewSeries() Series { return seriesAt(time.Now().UnixMilli()) }
+
+func seriesAt(unixMilli int64) (s Series) {
 	var seed [14]byte
 	rand.Read(seed[:])
-	binary.BigEndian.PutUint64(s.hidden[:], uint64(time.Now().UnixMilli())<<16)
+	binary.BigEndian.PutUint64(s.hidden[:], uint64(unixMilli)<<16)
 	copy(s.hidden[6:], seed[8:])
 	s.integer = IntegerKeyFrom(binary.LittleEndian.Uint64(seed[:]))
 	return s
+}
+
+// After returns a series whose hidden keys follow all those of a table without a key. That is s, unless another program
+// has added rows since s began, or a clock was ahead.
+func (s Series) After(rows *tree.Cursor) (Series, error) {
+	if !rows.SeekBefore(nil) || bytes.Compare(rows.Key(), s.AppendHiddenKey(nil, math.MaxUint32)) <= 0 {
+		return s, rows.Err()
+	}
+	var last [8]byte
+	copy(last[:], value.DecodeKey(rows.Key(), value.ClassBlob, new([]byte)).Bytes())
+	s.hidden = seriesAt(max(time.Now().UnixMilli(), int64(binary.BigEndian.Uint64(last[:])>>16)+1)).hidden
+	return s, nil
 }
 
 // IntegerKeyFrom turns a random number into a key of 15 digits.

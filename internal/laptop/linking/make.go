@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"reflect"
 
+	"tabletrail/internal/base/disk"
 	"tabletrail/internal/files"
 	"tabletrail/internal/files/linked"
 	"tabletrail/internal/files/origin"
@@ -92,13 +93,13 @@ func writeNew(path string, fill func(draft string) error) error {
 		return fmt.Errorf("can't write the file in %s: %w", filepath.Dir(path), errors.Unwrap(err))
 	}
 	defer os.Remove(draft.Name())
-	if err := cmp.Or(fill(draft.Name()), draft.Sync(), draft.Close()); err != nil {
+	if err := cmp.Or(fill(draft.Name()), draft.Close()); err != nil {
 		return err
 	}
 	if _, err := os.Lstat(path); err == nil {
 		return errors.New("there is a file of that name already")
 	}
-	return os.Rename(draft.Name(), path)
+	return disk.PutInPlace(disk.OS, draft.Name(), path)
 }
 
 // adopt lists a file that is there, if it is a linked one of this survey.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tabletrail/internal/base/async"
+	"tabletrail/internal/base/disk"
 	"tabletrail/internal/laptop"
 	"tabletrail/internal/laptop/attached"
 	"tabletrail/internal/remote"
@@ -64,6 +65,21 @@ func (f *fileSync) endsHearsay() bool {
 	n := f.before.Metadata
 	hadReceipts := len(n.RemotesThatAre(repo.Home)) == 0 && len(n.RemotesThatAre(repo.Carrier)) > 0
 	return hadReceipts && f.host.AtHome() && !f.host.Repo.Files.IsUnused()
+}
+
+// dropUnsavedCatchUp takes a new client after a catch-up that met a full disk. The old one would try to save all that it
+// had fetched with each note about a file.
+func (f *fileSync) dropUnsavedCatchUp(ctx context.Context, l *laptop.Laptop, rows land.Report) {
+	if f.told || !disk.IsFull(rows.Behind) {
+		return
+	}
+	fresh, err := l.Dial(ctx, f.host.Name, f.watch.stats)
+	if err == nil {
+		_, err = fresh.ReadManifest(ctx)
+	}
+	if err == nil { // or else the old one tells of the failure
+		f.host = fresh
+	}
 }
 
 // send sends the files, unless the link has ended. The error wraps ErrFilesUnsent or ErrNoLongerSaved.

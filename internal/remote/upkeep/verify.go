@@ -258,7 +258,7 @@ func (a *audit) replay(ctx context.Context, client *remote.Client, scratch *repo
 	maps.DeleteFunc(refs, func(ref string, _ chunk.Hash) bool { return strings.HasPrefix(ref, format.UnbuiltPrefix) })
 	heads := slices.AppendSeq(slices.Clone(a.waiting), maps.Values(refs))
 	found, err := scratch.ReplayAll(ctx, heads, done, func(done repo.Rebuilt) {
-		_ = client.Repo.ChangeMetadata(func(n *repo.Metadata) error { return n.Remember(replayedNote, done) }) // or they are rebuilt again
+		_ = client.Repo.CacheMetadata(func(n *repo.Metadata) error { return n.Remember(replayedNote, done) }) // or they are rebuilt again
 	})
 	a.Commits = found.Now + found.Earlier
 	a.Earlier = found.Earlier

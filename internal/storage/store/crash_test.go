@@ -318,3 +318,36 @@ func TestBuildingOnAnUpdateThatWasTakenBack(t *testing.T) {
 		wantWhole(t, fsys.PowerCut(0), dir, root)
 	}
 }
+
+func TestASmallUpdateFollowsALargeWriteThatFilledTheDisk(t *testing.T) {
+	start := prepare(t, growths(1, 1))
+	for room := int64(600); room < 9000; room += 211 {
+		fsys := start.PowerCut(0)
+		fsys.SetCapacity(fsys.Used() + room)
+		s := openTiny(t, fsys, dir)
+		if _, err := putTree(s, 0, 100); !disk.IsFull(err) {
+			t.Fatal(err)
+		}
+		root := publishTree(s, 0, 0, s.Root())
+		wantWhole(t, fsys.PowerCut(0), dir, root)
+		fsys.SetCapacity(-1)
+		wantWhole(t, fsys, dir, publishTree(s, 0, 100, root))
+	}
+}
+
+func TestASmallUpdateNeedsLittleRoomWhateverTheJournalHolds(t *testing.T) {
+	for n := range 12 {
+		for _, torn := range []bool{false, true} {
+			fsys := crashfs.New()
+			s := newTiny(t, fsys, dir)
+			_, _, _, err := run(s, growths(n, 1))
+			must.Do(err)
+			if torn {
+				j := s.current().view.journal
+				overwrite(fsys, j.file, int64(len(j.data)), []byte{0})
+			}
+			fsys.SetCapacity(fsys.Used() + 1000)
+			wantWhole(t, fsys, dir, publishTree(s, 1, 2, s.Root()))
+		}
+	}
+}

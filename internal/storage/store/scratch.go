@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	tempFolder = "tmp"
-	lockSuffix = ".lock"
+	tempFolder  = "tmp"
+	lockSuffix  = ".lock"
+	reserveName = "reserve"
 )
 
 // scratch is one Store's private folder, made on first use. A lock beside it shows that its owner is alive.
@@ -24,6 +25,8 @@ type scratch struct {
 	mu     sync.Mutex
 	unlock func()
 	closed bool
+	// reserved is set while the folder has its reserve.
+	reserved bool
 }
 
 func (t *scratch) claim() error {
@@ -48,6 +51,26 @@ func (t *scratch) claim() error {
 	}
 	t.unlock = unlock
 	return nil
+}
+
+// reserve sets room aside in a claimed folder, so that small updates can follow a large write that fills the disk.
+func (t *scratch) reserve(size int64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.reserved || size == 0 {
+		return
+	}
+	if f, err := t.fs.Create(filepath.Join(t.dir, reserveName)); err == nil {
+		t.reserved = true
+		_, _ = f.WriteAt(make([]byte, size), 0) // a part of it is of use too
+		_ = f.Close()
+	}
+}
+
+func (t *scratch) freeReserve() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.reserved = t.reserved && t.fs.RemoveAll(filepath.Join(t.dir, reserveName)) != nil
 }
 
 func (t *scratch) release() error {

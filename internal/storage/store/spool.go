@@ -47,7 +47,7 @@ func (s *spool) flush(threshold int64) error {
 	if !due() {
 		return nil
 	}
-	if err := s.writeLeaving(); err != nil { // from a flush that failed
+	if err := s.writeLeaving(threshold / 4); err != nil { // from a flush that failed
 		return err
 	}
 	s.mu.Lock()
@@ -56,10 +56,11 @@ func (s *spool) flush(threshold int64) error {
 	s.spare = nil
 	s.started.Store(s.size.Load())
 	s.mu.Unlock()
-	return s.writeLeaving()
+	return s.writeLeaving(threshold / 4)
 }
 
-func (s *spool) writeLeaving() (err error) {
+// writeLeaving sets so many bytes aside before it makes the file.
+func (s *spool) writeLeaving(reserve int64) (err error) {
 	if len(s.leaving) == 0 {
 		return nil
 	}
@@ -67,6 +68,7 @@ func (s *spool) writeLeaving() (err error) {
 		if err := s.scratch.claim(); err != nil {
 			return err
 		}
+		s.scratch.reserve(reserve)
 		if s.file, err = s.scratch.fs.Create(filepath.Join(s.scratch.dir, s.name)); err != nil {
 			return err
 		}

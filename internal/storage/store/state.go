@@ -75,6 +75,16 @@ func (s *Store) cut() (drafts []*draft) {
 	return drafts
 }
 
+func (st *state) remove(drafts []*draft) {
+	st.drafts = slices.DeleteFunc(slices.Clone(st.drafts), func(d *draft) bool { return slices.Contains(drafts, d) })
+}
+
+// retire keeps some drafts readable, and has an update publish only those of their chunks that it needs.
+func (st *state) retire(drafts []*draft) {
+	st.remove(drafts)
+	st.retired = slices.Concat(asSources(drafts), st.retired)
+}
+
 // notFound explains why no source has a chunk. A damaged index would hide it, so that is ruled out first.
 func notFound(h chunk.Hash, packs []*pack) error {
 	for _, p := range packs {

@@ -22,6 +22,7 @@ var ErrReplaced = errors.New("the database's folder was replaced while the chang
 // fn may read and put, but not call Update, Collect or Close. If it fails, nothing is published. If the disk fails, the
 // store has the old root, or with ErrUnconfirmed perhaps the new. Either way the chunks stay readable here, and a later
 // Update tries them again, unless the disk failed to sync a pack of them: then only a newly opened Store can write.
+// A full disk may get only the chunks that the root leads to. The others stay readable here, and follow once a root needs them.
 func (s *Store) Update(fn func(current chunk.Hash) (chunk.Hash, error)) error {
 	before := s.Size()
 	rotated, err := s.update(fn)
@@ -65,7 +66,7 @@ func (s *Store) update(fn func(chunk.Hash) (chunk.Hash, error)) (rotated bool, e
 		return false, ErrClosed
 	}
 	if st.drafts[0].becomesPack() { // the slow part, before the lock
-		if _, err := sealAll(s.cut()); err != nil {
+		if _, err := sealAll(s.cut()); err != nil && !disk.IsFull(err) { // publish may need less of them
 			return false, err
 		}
 	}
@@ -107,7 +108,23 @@ func (s *Store) beginWrite() (*view, error) {
 	return v, nil
 }
 
+// publish is publishAll. But on a full disk a small update must not share the fate of a large write that came before it,
+// so it then tries again with only what the root leads to.
 func (s *Store) publish(v *view, root chunk.Hash) (rotated bool, err error) {
+	rotated, err = s.publishAll(v, root)
+	if !disk.IsFull(err) || errors.Is(err, ErrUnconfirmed) {
+		return rotated, err
+	}
+	drafts := s.cut()
+	if len(drafts) == 0 {
+		return false, err
+	}
+	s.change(func(st *state) { st.retire(drafts) })
+	s.scratch.freeReserve()
+	return s.publishAll(v, root)
+}
+
+func (s *Store) publishAll(v *view, root chunk.Hash) (rotated bool, err error) {
 	drafts := s.cut()
 	rescued := &copier{store: s}
 	defer rescued.close()
@@ -121,34 +138,51 @@ func (s *Store) publish(v *view, root chunk.Hash) (rotated bool, err error) {
 		return false, fmt.Errorf("the new root: %w", notFound(root, v.packs))
 	}
 
-	fresh := slices.Concat(drafts, rescued.drafts)
-	size := int64(len(v.journal.data) + batchStart + crcSize + receiptSize)
-	for _, d := range fresh {
-		size += d.weight()
-		rotated = rotated || d.becomesPack()
-	}
-	var shown bool
-	if rotated = rotated || v.journal.torn || size > s.limits.journal; rotated {
-		next := v.journal.header
-		next.Root = root
-		shown, err = s.rotate(v, next, fresh, nil)
-	} else {
-		err = s.appendBatch(v.journal, root, asSources(fresh))
-	}
+	rotated, shown, err := s.write(v, root, slices.Concat(drafts, rescued.drafts))
 	if err != nil && !shown {
 		return false, err
 	}
 	err = errors.Join(err, s.Refresh())
 	s.change(func(st *state) {
-		st.drafts = slices.DeleteFunc(slices.Clone(st.drafts), func(d *draft) bool { return slices.Contains(drafts, d) })
 		if err != nil {
-			st.retired = slices.Concat(asSources(drafts), st.retired)
+			st.retire(drafts)
+		} else {
+			st.remove(drafts)
 		}
 	})
 	if err != nil {
 		return rotated, fmt.Errorf("%w: %w", ErrUnconfirmed, err)
 	}
 	return rotated, nil
+}
+
+// write puts a root and some drafts in the journal, or starts a new one. shown is that of rotate.
+func (s *Store) write(v *view, root chunk.Hash, fresh []*draft) (rotated, shown bool, err error) {
+	j := v.journal
+	size := int64(len(j.data) + batchStart + crcSize + receiptSize)
+	for _, d := range fresh {
+		size += d.weight()
+	}
+	isSmall := !slices.ContainsFunc(fresh, (*draft).becomesPack)
+	mayAppend := isSmall && !j.torn && size <= maxJournalSize
+	if mayAppend && size <= s.limits.journal {
+		return false, false, s.appendBatch(j, root, asSources(fresh))
+	}
+	next := j.header
+	next.Root = root
+	shown, err = s.rotate(v, next, fresh, nil)
+	if shown || !disk.IsFull(err) {
+		return true, shown, err
+	}
+	s.scratch.freeReserve()
+	switch {
+	case mayAppend: // there is no room for a copy of the journal, so it grows past its limit
+		return false, false, s.appendBatch(j, root, asSources(fresh))
+	case isSmall && j.damagedRecords() == nil: // the mirror gives its room to that copy
+		s.remove([]string{filepath.Base(mirrorOf(j.file))})
+		shown, err = s.rotate(v, next, fresh, nil)
+	}
+	return true, shown, err
 }
 
 // appendBatch publishes a small update, with one sync.
