@@ -98,7 +98,6 @@ has lost the work since "saved", and it could not be sent again (keep the laptop
 					defer cancel()
 				}
 				useLittleMemory(db)
-				o.Remote = cmp.Or(o.Remote, db.UsualRemote())
 				return a.sync(ctx, db, o)
 			}
 			if watch {
@@ -162,10 +161,11 @@ func (a *app) watch(ctx context.Context, o tabletrail.WatchOptions, run func(con
 }
 
 func (a *app) sync(ctx context.Context, db *tabletrail.DB, o tabletrail.SyncOptions) error {
+	remote := cmp.Or(o.Remote, db.UsualRemote())
 	var leading, upToDate, awaitsFiles bool
-	o.Saved = func(report tabletrail.SyncReport) { a.tell("%s", savedLine(report, o.Remote)) }
+	o.Saved = func(report tabletrail.SyncReport) { a.tell("%s", savedLine(report, remote)) }
 	o.Committed = func(done tabletrail.CommitResult) { a.tellWarnings(done, "") }
-	o.Merged = func(report tabletrail.SyncReport) { a.tellMerged(report, o.Remote) }
+	o.Merged = func(report tabletrail.SyncReport) { a.tellMerged(report, remote) }
 	tellUnlessFiles := func(line string) {
 		if !awaitsFiles {
 			a.tell("%s", line)
@@ -193,7 +193,7 @@ func (a *app) sync(ctx context.Context, db *tabletrail.DB, o tabletrail.SyncOpti
 	}
 	o.RowsSaved = func(report tabletrail.SyncReport) {
 		awaitsFiles = report.AwaitsFiles
-		a.tellRowsSaved(report, o.Remote)
+		a.tellRowsSaved(report, remote)
 	}
 	o.SendingFiles = a.tellSendingFiles
 	report, err := db.Sync(ctx, o)
@@ -210,11 +210,11 @@ func (a *app) sync(ctx context.Context, db *tabletrail.DB, o tabletrail.SyncOpti
 	if !isSent {
 		return err
 	}
-	a.tellEnded(db, &report, o.Remote)
+	a.tellEnded(db, &report, remote)
 	if a.json && report.Behind != nil { // the object doesn't say why
-		a.tell("%s", lastLine(report, o.Remote))
+		a.tell("%s", lastLine(report, remote))
 	}
-	return errors.Join(a.reportSync(report, o.Remote), err)
+	return errors.Join(a.reportSync(report, remote), err)
 }
 
 func isUpToDate(report tabletrail.SyncReport) bool {
