@@ -16,6 +16,8 @@ interface Row {
   clipped?: ByPosition; changed?: number[]; new?: boolean; frozen?: boolean; title?: string; titles?: ByPosition; references?: References;
   /** The page sets this on a row that keeps its place after it was deleted from elsewhere. */
   gone?: boolean;
+  /** Names a row that has no key yet, among the edits that the program keeps. */
+  tag?: string;
   /** What stood in this place when the typing came to it, if it has been read again since. Edits are meant for that row. */
   former?: Aim;
   /** Is made anew whenever this tab adds the row, and has what it last saved. */

@@ -162,3 +162,14 @@ test("a species is found by its epithet, two samples of a day are told apart, an
   await see("Weir · 2026-05-01 dry · stake 11", cell(0, 2));
   await see("Weir · 2026-05-01 dry · stake 12", cell(1, 2));
 });
+
+test("samples and counts follow their refused visit after a reload too", async (t) => {
+  const { dir, page, type, see, kept, list } = await visits(t, survey);
+  await type("{Control+Enter}wier{Tab}2026-07-02{Alt+ArrowDown}11{Alt+ArrowDown}BA{Tab}4{Enter}DM{Tab}12{Enter}");
+  await see("4 entries not saved");
+  await kept();
+  await page.reload();
+  await list.getByLabel("Value of site").fill("Weir");
+  await page.keyboard.press("Enter");
+  await comesToHold(dir, counted, ["11,BA,4", "11,DM,12"]);
+});

@@ -260,7 +260,7 @@ function referAbove(edit) {
     // Only a row that is yet to be added is waited for. The place of one that has gone may come to show another.
     const isAwaited = row && editsOf(row).some(({ kind }) => kind === "add");
     if (!isAwaited) cell.from = { ...cell.from, row: undefined };
-    edit.problem = isAwaited ? `Its row of ${table} isn't saved. Correct that row, and this one follows.` : `There was no row of ${table} above it. Say which it belongs to.`;
+    edit.problem = isAwaited ? `Its row of ${table} isn't saved. Correct that row, and this one follows. If that row is gone, say which this belongs to.` : `There was no row of ${table} above it. Say which it belongs to.`;
     edit.wrong = [...(edit.wrong ?? []), edit.columns[cell.position].name];
   }
 }

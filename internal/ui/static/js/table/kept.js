@@ -23,6 +23,9 @@ function nameOf(edit) {
  * @returns {Edit}
  */
 function plain({ table, columns, kind, cells, row, seen, aim, problem, wrong, stale, disputed, exact, block }) {
+  for (const unsaved of [row, ...cells.map((cell) => cell.from?.row)]) {
+    if (unsaved && !unsaved.key) unsaved.tag ??= crypto.randomUUID();
+  }
   return { table, columns, kind, cells, row, seen, aim, problem, wrong, stale, disputed, exact, block: block?.map(plain) };
 }
 

@@ -60,6 +60,10 @@ export function asKnown(table, rows, columns) {
  * @param {Edit[]} edits
  */
 export function shareRows(edits) {
+  const tagged = new Map([...refused.flatMap((entry) => entry.block ?? entry), ...edits].map(({ row }) => [row?.tag, row]));
+  for (const { from } of edits.flatMap((edit) => edit.cells)) {
+    if (from?.row?.tag) from.row = tagged.get(from.row.tag) ?? from.row;
+  }
   for (const [table, some] of Map.groupBy(edits, (edit) => edit.table)) {
     const known = new Map(rememberedEdits(table).map((edit) => [edit.row?.key, edit]));
     for (const edit of some.filter(({ row }) => row?.key)) {
