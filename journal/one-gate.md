@@ -9,3 +9,9 @@ A curator's approval, lock or revocation binds the work that follows it, whether
 | a side branch | Also asking what is frozen after the merge. That misses a lifted lock, and holds an edit that came before its approval. | Whoever merges answers for all that the merge brings. |
 
 `verify --merges` still goes by authors, so that it warns of nothing that an earlier release let through.
+
+## A curator's own merge
+
+A curator who merges a side branch accepts all that it has, and is not asked about a member's change to a locked table there. That is Cav14.
+Making such a merge a review took 20 lines, and passed `curators-merge-accepts-a-locked-change-unseen`. It was taken out again.
+The manual says that her merge accepts everything, and five scripts rely on `merge` then exiting with 0. A user's script would stop in the same way.

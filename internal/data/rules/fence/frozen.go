@@ -2,6 +2,7 @@ package fence
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 
 	"tabletrail/internal/data/merge/rowops"
@@ -159,4 +160,30 @@ func parentIn(ctx context.Context, tables *table.Editor, link *table.Link, value
 		return parent, err
 	}
 	return parent, nil
+}
+
+// Approved returns the keys of the rows that some changes make meet a condition. The fence must be around the catalog after them.
+func (f *Fence) Approved(t table.TableDelta) (keys []string, err error) {
+	if len(f.conditions[t.To]) == 0 {
+		return nil, nil
+	}
+	frost, d := &Frost{fence: f}, newDecoder(t.To)
+	for change, err := range t.Rows {
+		was, now, errRow := d.decode(table.RowChange{OldKey: change.Key, Old: change.Old, NewKey: change.Key, New: change.New})
+		if err := cmp.Or(err, errRow); err != nil {
+			return nil, err
+		}
+		if was == nil || now == nil {
+			continue
+		}
+		met, errWas := frost.meets(t.To, was)
+		meets, errNow := frost.meets(t.To, now)
+		if err := cmp.Or(errWas, errNow); err != nil {
+			return nil, err
+		}
+		if meets && !met {
+			keys = append(keys, string(change.Key))
+		}
+	}
+	return keys, nil
 }

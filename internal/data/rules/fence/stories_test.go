@@ -195,10 +195,10 @@ func TestARuleGuardsWhatAnUnawareLaptopPutInItsPlace(t *testing.T) {
 	}
 }
 
-func TestACuratorIsToldOfEditsThatHerApprovalCovers(t *testing.T) {
+func TestAnApprovalWaitsIfItWouldCoverUnseenEdits(t *testing.T) {
 	for name, story := range map[string]struct {
-		edit              string
-		byCurator, isTold bool
+		edit             string
+		byCurator, waits bool
 	}{
 		"a changed count":         {"UPDATE counts SET n = 0 WHERE visit = 3", false, true},
 		"a new count":             {"INSERT INTO counts VALUES (3, 'swan', 1)", false, true},
@@ -212,10 +212,24 @@ func TestACuratorIsToldOfEditsThatHerApprovalCovers(t *testing.T) {
 				s.ana.DB.Author = s.ines.DB.Author
 			}
 			wantHeld(s.ana, story.edit, 0)
-			notes := fmt.Sprint(wantHeld(s.ines, approve3, 0).Notes)
-			if strings.Contains(notes, "freezes rows of counts that others had changed") != story.isTold || !story.isTold && notes != "[]" {
-				t.Errorf("her sync says %s", notes)
+			if !story.waits {
+				if notes := wantHeld(s.ines, approve3, 0).Notes; len(notes) > 0 {
+					t.Errorf("her sync says %s", notes)
+				}
+				return
 			}
+			report := wantHeld(s.ines, approve3+"; INSERT INTO notes VALUES ('her other work', 'lands')", 1)
+			if len(report.Notes) > 0 {
+				t.Errorf("nothing is frozen yet, but her sync says %s", report.Notes)
+			}
+			s.ines.WantAnswer("SELECT count(*) FROM trail_held WHERE reason LIKE '%freezes rows of counts that others had changed%'", "1")
+			must.Get(s.ines.DB.Review(t.Context(), tabletrail.ReviewOptions{Branches: []string{report.ReviewBranch}}))
+			must.Get(s.ines.DB.Resolve(t.Context(), tabletrail.ResolveOptions{Take: "theirs"}))
+			wantHeld(s.ana, "INSERT INTO counts VALUES (3, 'rook', 1)", 0)
+			if notes := fmt.Sprint(s.ines.SyncWith("").Notes); !strings.Contains(notes, "freezes rows of counts that others had changed") {
+				t.Errorf("a count landed during her review, and her sync says %s", notes)
+			}
+			wantHeld(s.ana, "INSERT INTO counts VALUES (3, 'wren', 1)", 1)
 		})
 	}
 }

@@ -163,7 +163,7 @@ func (t Term) Readings(env *table.Env, catalog *table.Catalog, writtenFor []*tab
 }
 
 // Heirs returns the tables of a catalog that may have what a term guarded, if a merge has dropped what it names. Following
-// a copy would be a guess. So they are a locked column's table or, if the table has gone, all that are newer than the term.
+// a copy would be a guess. So they are a locked column's table or, if the table has gone, all that may have its rows.
 func (t Term) Heirs(env *table.Env, catalog *table.Catalog, writtenFor []*table.Catalog) (heirs []*table.Layout) {
 	if t.Column == "" && (t.Condition == "" || catalog.Table(t.Table) != nil) {
 		return nil
@@ -181,9 +181,19 @@ func (t Term) Heirs(env *table.Env, catalog *table.Catalog, writtenFor []*table.
 	if len(heirs) > 0 {
 		return heirs
 	}
-	for at, source := range table.MatchTables(writtenFor[written], catalog) {
-		if source < 0 && !catalog.Tables[at].IsReserved() {
-			heirs = append(heirs, catalog.Tables[at])
+	return t.mayHaveRows(env, writtenFor[written], catalog)
+}
+
+// mayHaveRows is for a term whose table has been dropped since a catalog. It returns the newer tables, and the older ones that
+// have its columns. If none has those, the rows may be anywhere under other names, and it returns all.
+func (t Term) mayHaveRows(env *table.Env, then, now *table.Catalog) (heirs []*table.Layout) {
+	fits := func(l *table.Layout) bool {
+		return Term{Table: l.Name, Column: t.Column, Condition: t.Condition}.Fits(env, now)
+	}
+	isLost := !slices.ContainsFunc(now.Tables, fits)
+	for at, source := range table.MatchTables(then, now) {
+		if l := now.Tables[at]; !l.IsReserved() && (source < 0 || isLost || fits(l)) {
+			heirs = append(heirs, l)
 		}
 	}
 	return heirs

@@ -1,0 +1,94 @@
+package rules
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
+)
+
+// An approval is a curator's change that makes a row meet a condition of Frozen. It vouches for the rows as she saw them, so
+// it waits if others have changed those meanwhile.
+
+// unseenApprovals returns the breaches that hold all approvals of such a backlog.
+func (r Rules) unseenApprovals(ctx context.Context, g *history.Graph, commits []*history.Commit, delta func() (table.Delta, error), try Trial) ([]Breach, error) {
+	last := r.lastOfCurators(commits)
+	if last == nil {
+		return nil, nil
+	}
+	change, err := delta()
+	if err != nil {
+		return nil, err
+	}
+	breaches, err := r.approvalsIn(g.Env, change)
+	if len(breaches) == 0 || err != nil {
+		return nil, err
+	}
+	tables, err := r.changedUnder(ctx, g, partedAt(commits, last), last, try)
+	if len(tables) == 0 {
+		return nil, err
+	}
+	for i := range breaches {
+		breaches[i].Reason = fmt.Sprintf("freezes rows of %s that others had changed meanwhile", strings.Join(tables, " and "))
+	}
+	return breaches, err
+}
+
+// changedUnder names the tables in which others have changed rows that a curator's work, since it parted from theirs, would freeze.
+func (r Rules) changedUnder(ctx context.Context, g *history.Graph, since chunk.Hash, work *history.Commit, try Trial) ([]string, error) {
+	effect, err := try(work)
+	if err != nil {
+		return nil, err
+	}
+	landing, err := table.Diff(ctx, effect.Before, effect.After)
+	if err != nil {
+		return nil, err
+	}
+	if approvals, err := r.approvalsIn(g.Env, landing); len(approvals) == 0 { // they are held, or have landed before
+		return nil, err
+	}
+	parted, err := g.Load(since)
+	if err != nil {
+		return nil, err
+	}
+	base, errBase := g.Snapshot(ctx, parted)
+	seen, errSeen := g.Snapshot(ctx, work)
+	if err := cmp.Or(errBase, errSeen); err != nil {
+		return nil, err
+	}
+	return r.FrozenUnseen(ctx, base, seen, effect.After)
+}
+
+// lastOfCurators returns a backlog's last plain commit by a curator, if that may approve anything. A backlog that ends a
+// review has none, since its curator has had her second look.
+func (r Rules) lastOfCurators(commits []*history.Commit) *history.Commit {
+	if len(r.Frozen) == 0 || !r.Guarded() || slices.ContainsFunc(commits, isDecision) {
+		return nil
+	}
+	for _, c := range slices.Backward(commits) {
+		if len(c.Parents) == 1 && c.Holding() == nil && !r.isSuspect(c) {
+			return c
+		}
+	}
+	return nil
+}
+
+// approvalsIn returns a breach, without its reason, for the approvals in each table.
+func (r Rules) approvalsIn(env *table.Env, change table.Delta) (breaches []Breach, err error) {
+	around := r.Fence(env, change.To)
+	for _, t := range change.Tables {
+		keys, err := around.Approved(t)
+		if err != nil {
+			return nil, err
+		}
+		if len(keys) > 0 {
+			breaches = append(breaches, Breach{Rule: Frozen, From: t.From, To: t.To, Name: t.To.Name, Keys: keys, Tried: true})
+		}
+	}
+	return breaches, nil
+}
