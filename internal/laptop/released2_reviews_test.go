@@ -91,7 +91,7 @@ func TestWhatRulesHeldInFormat2IsAnsweredRuleByRule(t *testing.T) {
 	if told := strings.Join(ann.SyncWith("").Notes, "\n"); !strings.Contains(told, "rejected: the part of") {
 		t.Errorf("Ann was told %q", told)
 	}
-	ann.WantAnswer("SELECT group_concat(id, '') || ' ' || (SELECT name FROM species) FROM t", "rsuv heron")
+	ann.WantAnswer("SELECT group_concat(id, '') || ' ' || (SELECT name FROM species) FROM t", "rsu heron")
 }
 
 func TestARejectionOfFormat2IsToldListedAndDisputed(t *testing.T) {

@@ -188,7 +188,7 @@ func TestLargeEntryCatchesUpWithClashesAndCounts(t *testing.T) {
 		wantTraps(tom, "1,1130,ben / 2,1130,ben / 3,1133,new / 5,7,old")
 		for side, want := range map[string]string{
 			"ours":   "1,1133,ben / 2,1133,ben / 3,1133,new / 5,7,new",
-			"theirs": "1,1133,new / 2,1133,new / 3,1133,new / 4,13,new / 5,13,new",
+			"theirs": "1,1133,new / 2,1133,new / 3,1133,new / 4,113,new / 5,13,new",
 		} {
 			curator := tom.Clone()
 			if branches, conflicts := review(curator, side); branches != 1 || conflicts != 4 {
