@@ -38,6 +38,8 @@ func (a *auditor) take(ctx context.Context, arrival repo.Arrival) error {
 		if err := h.run(ctx); err != nil {
 			return err
 		}
+	} else if err := a.listEarlier(ctx, arrival.Commits); err != nil {
+		return err
 	}
 	if err := a.findPassed(ctx, arrival); err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge"
 	"tabletrail/internal/data/rules"
 	"tabletrail/internal/members"
 	"tabletrail/internal/storage/chunk"
@@ -54,6 +55,23 @@ func (h *hearing) excuse(excusable map[chunk.Hash]bool) {
 			h.earlier = append(h.earlier, c.Hash)
 		}
 	}
+}
+
+// listEarlier is for a survey that trusts names, where nobody is accused. Its curators too must learn which merges to look at.
+func (a *auditor) listEarlier(ctx context.Context, commits []*history.Commit) error {
+	for _, c := range commits {
+		if !a.remerges || !c.IsLanders() || !c.HasEarlierRules() {
+			continue
+		}
+		alike, err := rules.ComesOutAlike(ctx, a.graph, c, func(*merge.Merger, *history.Commit) error { return nil })
+		if err != nil {
+			return err
+		}
+		if !alike {
+			a.earlier = append(a.earlier, c.Hash)
+		}
+	}
+	return nil
 }
 
 // gate returns one for the arrival's commits, which knows those that main had before its first stamped commit.
