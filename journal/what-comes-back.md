@@ -19,6 +19,8 @@
 It now demands that a value which only an overruled deletion ended is back, and that a cascade's child is back whichever side was taken. The excuse for a parent that came from the base is gone.
 It no longer calls such a value a fault. It doesn't demand what was written in a query's copy that a tangle's answer turns down, or the children of an original of which only the copy is kept: those deletions stand.
 
+Four of 2,500 fresh seeds then failed. One was real: two inserts of one key didn't clash in a kept column. In three the new demands were wrong. They wanted a value that was overwritten before a file deleted its row, and one that a second answer had shown and dropped. And they refused an original that came back as it was shown.
+
 ## What stays
 
 Rows from before format 5 may share IDs, so beside such work the keeper's rows come back, as they used to.

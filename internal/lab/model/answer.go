@@ -219,7 +219,7 @@ func (m *Model) rowAsks(seen Events, a Answer, f Fault, truth bool) bool {
 		return f.Fact.Column == Key || f.Harm == Back
 	case len(a.Took) == 0:
 		return f.Harm != Strayed && m.suitsBase(a, f.Fact, truth)
-	case f.Harm == Back && m.endedWithItsPlace(f.Fact, f.by) && m.tookPlaceOf(a, f):
+	case f.Harm == Back && m.givesBack(a, f):
 		return true
 	case f.Harm == Back && m.wasDropped(seen, f.Fact.Column) && m.isTakenWhole(a, f.Fact):
 		return true // though the side that had the row lacks this column

@@ -43,9 +43,10 @@ func (m *Model) unreturned(at Viewpoint, got Version, answers []Answer, says map
 		}
 		stands := func(e event) bool {
 			isLeft := func(place Fact) bool { return !says[place] || m.wasDeletedAgain(at.Seen, e, place, f) }
-			return e.bit&latest.no != 0 && slices.ContainsFunc(m.placesEnded(e, f), isLeft)
+			// A file may delete a row in which the value has been overwritten since.
+			return e.bit&latest.no != 0 && (m.Said(e.past, f, false) || slices.ContainsFunc(m.placesEnded(e, f), isLeft))
 		}
-		drops := func(a Answer) bool { return m.mayDrop(a, f) }
+		drops := func(a Answer) bool { return m.mayDrop(a, f) || m.dropsAsShown(a, f) }
 		if !slices.ContainsFunc(m.events, stands) && !slices.ContainsFunc(answers, drops) {
 			faults = append(faults, Fault{Harm: Unreturned, Fact: f, by: latest.no})
 		}
@@ -76,6 +77,19 @@ func (m *Model) mayDrop(a Answer, f Fact) bool {
 	}
 	tookBase := a.Column == "" && len(a.Took) == 0 && !a.Both
 	return a.Column == f.Column && m.isOneOf(a.Rows, f.Row) || tookBase && m.Tangle(a.Rows)[f.Row] || m.isOneOf(a.Copies, f.Row)
+}
+
+// dropsAsShown reports whether a value was back before an answer, which took a side that it showed without that value.
+func (m *Model) dropsAsShown(a Answer, f Fact) bool {
+	showsRow := m.isOneOf(a.Rows, f.Row) && len(a.Chosen) > 0 && a.Only == "" && a.Column == ""
+	return showsRow && m.Has(a.Before, f) && !slices.Contains(a.Chosen, f.Value)
+}
+
+// givesBack reports whether an answer has overruled the deletion that ended a fault's fact. That may be the deletion of a
+// copy's original, which comes back as it was shown, whatever was written in the copy since.
+func (m *Model) givesBack(a Answer, f Fault) bool {
+	isOriginals := m.isOneOf(a.Copies, f.Fact.Row) && slices.Contains(a.Chosen, f.Fact.Value)
+	return isOriginals || m.endedWithItsPlace(f.Fact, f.by) && m.tookPlaceOf(a, f)
 }
 
 // tookPlaceOf reports whether an answer took a side that has something which went in one event with a fault's fact: its

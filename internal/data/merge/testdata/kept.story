@@ -209,3 +209,10 @@ want: SELECT * FROM t => 2,old ford,9
 do: UPDATE trail_conflicts SET take = 'theirs'
 done:
 want: SELECT * FROM t => 1,upper weir,9 / 2,old ford,9
+
+== two inserts of one key clash in a kept column too
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, depth INTEGER)
+ours: INSERT INTO t VALUES (1, 'weir', 9)
+ours: ALTER TABLE t DROP COLUMN depth
+theirs: INSERT INTO t VALUES (1, 'weir', 5)
+conflicts: schema,t,-,depth / cell,t,[1],depth

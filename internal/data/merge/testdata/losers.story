@@ -34,3 +34,13 @@ theirs: UPDATE t SET n = n + 3, note = 'dry'
 conflicts: delete,t,["wier"],-
 do: UPDATE trail_conflicts SET take = 'add'
 want: SELECT count(*) FROM trail_conflicts => 1
+
+== a tangle's ours has a row that one branch deleted and a later answer brought back
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL)
+ours: UPDATE t SET note = 'dry' WHERE id = 1
+ana: DELETE FROM t WHERE id = 2
+ben: UPDATE t SET id = id + 10; UPDATE t SET id = 13 - id
+cy: UPDATE t SET note = 'deep' WHERE id = 2
+conflicts of ana ben cy: tangle,t,[1],- / delete,t,[2],-
+do: UPDATE trail_conflicts SET take = 'theirs' WHERE kind = 'delete'
+want: SELECT ours LIKE '%deep%' FROM trail_conflicts => 1
