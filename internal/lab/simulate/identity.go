@@ -16,7 +16,7 @@ var identityRules = []rule{
 	without("older-is-another", movesPackage, "tracker.isOlderThanBase", "return false, nil"),
 	without("moved-is-another", movesPackage, "tracker.trackNamesakes", "return nil"),
 	without("reference-is-id", movesPackage, "row.canFollow", "return true"),
-	without("children-come-back", conflictPackage, "Open.rescueChildren", "return nil, nil"),
+	without("children-come-back", conflictPackage, "Open.giveBack", "return nil, nil"),
 	without("copies-clash", movesPackage, "tracker.copiesBy", "return nil, nil"),
 	without("copies-wait", splitPackage, "selection.followRefill", "return nil"),
 	without("cascades-wait", splitPackage, "selection.followEndings", "return nil"),
