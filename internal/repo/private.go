@@ -31,6 +31,11 @@ func errPublicAgain(column string) error {
 	return fmt.Errorf("that would make the private column %s public again: for that, a curator reverts the commit that made it private, or first drops it and syncs", column)
 }
 
+// RequireNothingBared returns the error, if any, with which a commit of the working set would be refused for a private column's sake.
+func (w *Work) RequireNothingBared(ctx context.Context, who Authorship) error {
+	return w.requireNothingBared(ctx, who, []*history.Commit{w.Head})
+}
+
 // requireNothingBared refuses a commit of the working set that would make a private column public, or that has a new plain
 // value in a column which is private in some version that this laptop has heard of.
 func (w *Work) requireNothingBared(ctx context.Context, who Authorship, parents []*history.Commit) error {
@@ -154,7 +159,7 @@ func (w *Work) requireNoNewValue(ctx context.Context, column string, parents []*
 			return err
 		}
 		delta, errDelta := table.Diff(ctx, before, w.Data)
-		written, err := ValuesWritten(delta, column)
+		written, err := valuesWritten(delta, column)
 		if err := errors.Join(errDelta, err); err != nil {
 			return err
 		}
@@ -168,8 +173,8 @@ func (w *Work) requireNoNewValue(ctx context.Context, column string, parents []*
 	return nil
 }
 
-// ValuesWritten returns the plain values that some changes write in a column, which is named as TABLE.COLUMN.
-func ValuesWritten(delta table.Delta, column string) (map[string]bool, error) {
+// valuesWritten returns the plain values that some changes write in a column, which is named as TABLE.COLUMN.
+func valuesWritten(delta table.Delta, column string) (map[string]bool, error) {
 	written := map[string]bool{}
 	for _, t := range delta.Tables {
 		name, isOfTable := strings.CutPrefix(column, t.Layout().Name+".")

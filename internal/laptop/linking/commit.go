@@ -105,6 +105,9 @@ func (ls Links) take(ctx context.Context, w *repo.Work, path string) (report *Re
 			return fmt.Errorf("they were made on the branch %s: switch to that, or import the file", f.Branch)
 		}
 		outcome, err := edits.Take(ctx, w, filepath.Base(path), who)
+		if err == nil {
+			err = w.RequireNothingBared(ctx, who) // or the file would stop every sync
+		}
 		report = &Report{Path: path, Header: f.Header, Taken: edits.Counts, Conflicts: outcome.Conflicts}
 		report.Doubts = edits.Doubts
 		return err
