@@ -10,4 +10,4 @@ Two equal whole numbers may be one fact or two. A lost count is worse than a que
 
 ## What is left
 
-Equal typed rows are one row in a table without a foreign key, or with children. Nothing tells them from one list that was entered twice.
+Equal typed rows are one row in a table without a foreign key, or with children and a key of its own. Nothing tells them from one list that was entered twice.

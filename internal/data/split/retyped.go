@@ -6,6 +6,7 @@ import (
 
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/tree"
 )
 
 // A person may move a row by deleting it and typing it in again. If only the new row waited, the shared branch would
@@ -22,10 +23,7 @@ func (s *selection) followRetyped(ctx context.Context, p *part) error {
 	for i := 0; i < len(s.work) && len(waiting) > 0 && err == nil; i++ {
 		c := s.work[i]
 		if c.MayDelete() && slices.ContainsFunc(c.Fields.Stems(), func(stem uint32) bool { return waiting[stem] != nil }) {
-			var own table.Delta
-			if own, err = s.graph.OwnDelta(ctx, c); err == nil {
-				err = p.findOriginals(own, c.Fields.Stems(), waiting, originals)
-			}
+			err = p.findOriginals(s.editsOf(ctx, c, p.To), c.Fields.Stems(), waiting, originals)
 		}
 	}
 	if len(originals) == 0 || err != nil {
@@ -62,13 +60,9 @@ func (p *part) waitingLikenesses() (likenesses, error) {
 }
 
 // findOriginals enters, by their first keys, the rows that one commit deleted and may have typed in again. Each gets the new row's key.
-func (p *part) findOriginals(own table.Delta, stems []uint32, waiting likenesses, originals map[string][]byte) error {
-	at := slices.IndexFunc(own.Tables, func(t table.TableDelta) bool { return table.SameSchema(t.To, p.To) })
-	if at < 0 {
-		return nil
-	}
+func (p *part) findOriginals(edits tree.Changes, stems []uint32, waiting likenesses, originals map[string][]byte) error {
 	reader := rowops.NewChangeReader(p.To)
-	for change, err := range own.Tables[at].Rows {
+	for change, err := range edits {
 		was, now, err := reader.Read(change, err)
 		if err != nil {
 			return err
