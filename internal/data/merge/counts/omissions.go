@@ -92,7 +92,7 @@ func (b *Book) readDecisions(c *history.Commit) error {
 		if !won.theirs && take != record.Ours.String() || r.Get("row_key").IsNull() {
 			continue
 		}
-		if won.theirs && onlyAddsToOurs(r) {
+		if won.theirs && onlyAddsToOurs(r) || keepsDeletedRow(r, take) && !c.HasEarlierRules() {
 			continue
 		}
 		if losers[won] == nil {
@@ -108,6 +108,13 @@ func (b *Book) readDecisions(c *history.Commit) error {
 // A review of several branches asks in that way about an addition to a count that an earlier answer has settled.
 func onlyAddsToOurs(r record.Resolution) bool {
 	return isNumber(r.Get("base")) && r.Get("base").Equal(r.Get("ours"))
+}
+
+// keepsDeletedRow reports whether an answer has overruled a deletion. The row comes back with the additions of both sides,
+// and a count that can't be merged gets an answer of its own.
+func keepsDeletedRow(r record.Resolution, take string) bool {
+	isOneSided := r.Get("ours").IsNull() != r.Get("theirs").IsNull()
+	return rowops.TextOf(r.Get("kind")) == record.Delete.String() && isOneSided && !r.Get(take).IsNull()
 }
 
 func (b *Book) omit(place []byte, o omission) {
