@@ -3,6 +3,7 @@ package tabletrail
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -125,11 +126,20 @@ type HomeOptions struct {
 	// Force goes on although the old home can't be told. If that is still in use, the survey has two homes until a copy
 	// that knows of the move syncs with it.
 	Force bool
+	// Also moves nothing, and says that the remote is the present home under another address. It needs no network. Never say
+	// so of a copy of the home's files: work that is saved there would not reach the survey.
+	Also bool
 }
 
 // SetHome makes a remote the survey's home. It answers ErrWhichHome, which needs no network, or moves the home: the new
 // one gets all that the old one has, and that takes no more work. The error may wrap ErrNotCurator.
 func (db *DB) SetHome(ctx context.Context, name string, o HomeOptions) error {
+	switch {
+	case o.Also && o.Force:
+		return errors.New("a remote is either the present home or a new one, so 'also' and 'force' don't go together")
+	case o.Also:
+		return hosts.NameAddress(ctx, db.laptop, name)
+	}
 	return hosts.SetHome(ctx, db.laptop, name, o.Force)
 }
 

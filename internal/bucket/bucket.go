@@ -71,8 +71,6 @@ type Object struct {
 	Now     time.Time // the host's clock; HTTP hosts round it down to a second
 	// Modified is when the file was stored, by that clock. It is zero if the host doesn't say.
 	Modified time.Time
-	// Replica says that the host marks the file as one that replication brought from another server.
-	Replica bool
 }
 
 // A Listing is the answer to a List.

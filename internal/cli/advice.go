@@ -40,7 +40,9 @@ var remedyAdvice = map[tabletrail.Remedy]string{
 	tabletrail.RemedyNameHome:        ". Name the one that everybody syncs with, with 'tabletrail remote home NAME'. 'tabletrail remote' lists them",
 	tabletrail.RemedyReachHome:       ": add that as a remote first. If it is gone for good, or SUBJECT is that very host, add --force",
 	tabletrail.RemedyFollowHome:      ". Point this laptop at the home with 'tabletrail remote set SUBJECT URL', or ask a curator for a new invitation",
-	tabletrail.RemedyLeaveCopy: ". Sync with the home, or fill an empty stick. If the home has been restored or moved, ask a curator to run " +
+	tabletrail.RemedyNameAddress:     ". If it is the home itself, run 'tabletrail remote home SUBJECT --also'",
+	tabletrail.RemedyLeaveCopy: ". If it is the home itself, run 'tabletrail remote home SUBJECT --also'. " +
+		"Otherwise sync with the home, or fill an empty stick. If the home has been restored or moved, ask a curator to run " +
 		"'tabletrail remote recover' or 'tabletrail remote home'",
 	tabletrail.RemedyRetry:  ": run the command again",
 	tabletrail.RemedyClean:  ": tabletrail gc gives space back",

@@ -58,20 +58,25 @@ func (a *app) listRemotes(_ context.Context, db *tabletrail.DB, _ []string) erro
 func (a *app) remoteHomeCommand() *cobra.Command {
 	var o tabletrail.HomeOptions
 	cmd := &cobra.Command{
-		Use:   "home NAME [--force]",
+		Use:   "home NAME [--also | --force]",
 		Short: "Name the survey's home, or move it",
 		Long: `Name the survey's home: the one host that applies its rules and holds rows back. Every other remote is a carrier.
 If the survey has a home already, this moves it. The new home gets all that the old one has, and that takes no more work.
-Once the rules name curators, only they move the home.`,
+Once the rules name curators, only they move the home.
+With --also, anybody can say that a remote is the present home under another address. Never say so of a copy or a backup.`,
 		Example: "  tabletrail remote home origin\n  tabletrail remote add new s3://archive/rivers && tabletrail sync new && tabletrail remote home new",
 		Args:    cobra.ExactArgs(1),
 		RunE: a.inDB(func(ctx context.Context, db *tabletrail.DB, args []string) error {
 			if err := db.SetHome(ctx, args[0], o); err != nil {
 				return err
 			}
+			if o.Also {
+				return a.report(map[string]any{"home": args[0]}, "%s now counts as an address of the survey's home", args[0])
+			}
 			return a.report(map[string]any{"home": args[0]}, "%s is the survey's home", args[0])
 		}),
 	}
+	cmd.Flags().BoolVar(&o.Also, "also", false, "say that the remote is the present home, under another address")
 	cmd.Flags().BoolVar(&o.Force, "force", false, "go on although the old home can't be told, since it is gone")
 	return cmd
 }

@@ -99,8 +99,8 @@ func (client *Client) errClosed(found *role) error {
 	name, address := client.Name, found.home.Address
 	switch {
 	case found.identity.IsAlike(found.home.Host):
-		copied := fmt.Errorf("%s %w, since it is a copy of the survey's home, which is at %s", name, ErrClosed, address)
-		return remedy.LeaveCopy.About(name, copied, ". Use the home or a new carrier. If the home has been restored or moved, ask a curator")
+		copied := fmt.Errorf("%s %w, since it may be a copy of the survey's home, which is at %s", name, ErrClosed, address)
+		return remedy.LeaveCopy.About(name, copied, ". If it is the home itself, name it as another address of that. Otherwise use the home or a new carrier. If the home has been restored or moved, ask a curator")
 	case wasHome(found.identity, found.home):
 		moved := fmt.Errorf("%s %w, since the survey's home has moved to %s", name, ErrClosed, address)
 		return remedy.FollowHome.About(name, moved, ". Give this remote that address, or ask a curator for a new invitation")

@@ -6,19 +6,18 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"tabletrail/internal/base/async"
-	"tabletrail/internal/bucket"
 	"tabletrail/internal/remote/format"
 )
 
-// A markerQuestion is whether the host has the home's own marker. Those who ask take turns, and so share one answer.
+// A markerQuestion is whether the host has the home's marker. Those who ask take turns, and so share one answer.
 type markerQuestion struct {
 	turn          *semaphore.Weighted
 	answered, has bool
 }
 
-// hasOwnMarker is hasStamps, but is false for a marker that the host calls a replica, since that keeps its stamps.
+// hasMarker reports whether the host has a home's marker, which one that was the home before that naming lacks.
 // A command asks only once for each record of the home.
-func (client *Client) hasOwnMarker(ctx context.Context, home format.Home) (_ bool, err error) {
+func (client *Client) hasMarker(ctx context.Context, home format.Home) (bool, error) {
 	stored, _ := client.markers.LoadOrStore(string(home.Encode()), &markerQuestion{turn: semaphore.NewWeighted(1)})
 	question := stored.(*markerQuestion)
 	if err := question.turn.Acquire(ctx, 1); err != nil {
@@ -26,20 +25,13 @@ func (client *Client) hasOwnMarker(ctx context.Context, home format.Home) (_ boo
 	}
 	defer question.turn.Release(1)
 	if !question.answered {
-		question.has, err = client.askForMarker(ctx, home)
-		question.answered = err == nil
+		stamps, err := client.stamps(ctx, home.MarkerName())
+		if err != nil {
+			return false, err
+		}
+		question.answered, question.has = true, len(stamps) > 0
 	}
-	return question.has, err
-}
-
-func (client *Client) askForMarker(ctx context.Context, home format.Home) (bool, error) {
-	reading := async.Start(func() (bucket.Object, error) { return client.Bucket.Get(ctx, home.MarkerName(), bucket.GetOptions{}) })
-	defer reading.Join()
-	if has, err := client.hasStamps(ctx, home); !has || err != nil {
-		return false, err
-	}
-	marker, err := reading.Wait()
-	return err == nil && !marker.Replica, err
+	return question.has, nil
 }
 
 // askAheadIfHome asks what a laptop at a new address would otherwise ask after its first read of the manifest, if that

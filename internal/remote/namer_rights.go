@@ -31,7 +31,11 @@ func (client *Client) requireRightToReplace(ctx context.Context, notes *repo.Met
 	if later.By.Author == "" || !later.Replaces(m.Home) || !m.NamesItself() {
 		return nil
 	}
-	if wasHome, err := client.isHome(ctx, notes, m, m.Home); !wasHome || err != nil {
+	mayBeHome, err := client.isHome(ctx, notes, m, m.Home)
+	if !mayBeHome && err == nil {
+		mayBeHome, err = client.hasMarker(ctx, m.Home)
+	}
+	if !mayBeHome || err != nil {
 		return err
 	}
 	refs := client.Mirror.Refs

@@ -17,6 +17,14 @@ import (
 // isUpgraded reports whether a view, which may be nil, is of a manifest in this release's format.
 func (v *View) isUpgraded() bool { return v != nil && v.Generation > 0 && !v.Outdated }
 
+// noteAge notes how far a host had come in a view, which may be nil.
+func (v *View) noteAge(stored *repo.Remote) {
+	stored.Upgraded = stored.Upgraded || v.isUpgraded()
+	if stored.Seen.IsZero() && v != nil {
+		stored.AfterNaming = v.Home.IsNamed()
+	}
+}
+
 // CheckUpgrade returns an error that wraps rules.ErrNotCurator if a swap of v would be the first to upgrade the survey,
 // and that is not for this laptop's author to do. An upgrade shuts out every laptop that has an earlier release.
 func (client *Client) CheckUpgrade(ctx context.Context, v *View) error {

@@ -15,11 +15,13 @@ A replica with the same name and times on another server can't be told from a se
 
 Two MinIO 2025-01-20 servers with site replication bore that out. The second took work as the home before the change, and is refused after it. Another name of the first server still works. `marked-replica-is-called-home` plays that on the mock.
 
-## Still open: a replica that is not marked
+## A replica that is not marked
 
-The tester of the fixes of moves and recovery, a model, found this. `replica-under-same-name-is-called-home` fails, and shows the case above.
+The tester of the fixes of moves and recovery, a model, found this. `replica-under-same-name-is-called-home` shows the case above.
 
 No rule can be right for both. Take a laptop that reaches one server, and not the address at which the home was named. Whether that server is the home or such a replica, it gives the same answer to every request, the laptop's own writes included. So the laptop calls both the home, or neither.
 
 - Calling neither the home until somebody confirms would stop every laptop that uses another node, a proxy or another name of the real server. hosts.md promises that those work.
 - Writing a file at the new address and looking for it at the recorded one helps only while both are in reach, and a replica is used when they are not. It would also send the laptop's key to a server that only the manifest names.
+
+The first of those was chosen in the end: [the home's addresses are named](../named-home.md).

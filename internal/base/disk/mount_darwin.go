@@ -17,6 +17,3 @@ func mountOf(dir string) (mount, error) {
 	isOwn := info.Flags&unix.MNT_LOCAL != 0 && !strings.Contains(kind, "fuse") // macFUSE can claim to be local
 	return mount{kind: kind + " on macOS", isOwn: isOwn, isSMB: kind == "smbfs"}, nil
 }
-
-// placeOnDrive fails, since macOS doesn't give a drive's serial number.
-func placeOnDrive(string) (serial uint32, within string, err error) { return 0, "", errNoSerial }

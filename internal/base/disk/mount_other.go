@@ -6,5 +6,3 @@ import "runtime"
 
 // mountOf knows no kinds on this system, so none is trusted.
 func mountOf(string) (mount, error) { return mount{kind: "any on " + runtime.GOOS}, nil }
-
-func placeOnDrive(string) (serial uint32, within string, err error) { return 0, "", errNoSerial }

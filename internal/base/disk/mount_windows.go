@@ -1,7 +1,6 @@
 package disk
 
 import (
-	"path/filepath"
 	"slices"
 	"strings"
 	"unsafe"
@@ -50,9 +49,8 @@ func speaksSMB(dir string) bool {
 
 // A volume is a drive or a share.
 type volume struct {
-	root   []uint16
-	kind   string
-	serial uint32
+	root []uint16
+	kind string
 }
 
 func volumeOf(path string) (volume, error) {
@@ -63,18 +61,8 @@ func volumeOf(path string) (volume, error) {
 		err = windows.GetVolumePathName(name, &v.root[0], uint32(len(v.root)))
 	}
 	if err == nil {
-		err = windows.GetVolumeInformation(&v.root[0], nil, 0, &v.serial, nil, nil, &kind[0], uint32(len(kind)))
+		err = windows.GetVolumeInformation(&v.root[0], nil, 0, nil, nil, nil, &kind[0], uint32(len(kind)))
 	}
 	v.kind = windows.UTF16ToString(kind)
 	return v, err
-}
-
-// placeOnDrive returns the serial number of the FAT or exFAT drive that has a file, and the file's path on that drive.
-func placeOnDrive(path string) (serial uint32, within string, err error) {
-	path = resolve(path)
-	v, err := volumeOf(path)
-	if err != nil || !strings.Contains(v.kind, "FAT") {
-		return 0, "", errNoSerial
-	}
-	return v.serial, "/" + filepath.ToSlash(strings.TrimPrefix(path, windows.UTF16ToString(v.root))), nil
 }

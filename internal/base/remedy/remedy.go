@@ -35,6 +35,7 @@ const (
 	ReachHome       Code = "reach-home"
 	FollowHome      Code = "follow-home"
 	LeaveCopy       Code = "leave-copy"
+	NameAddress     Code = "name-address"
 	Retry           Code = "retry"
 	Clean           Code = "clean"
 	Import          Code = "import"

@@ -128,7 +128,7 @@ func (b *Client) Get(ctx context.Context, name string, opt bucket.GetOptions) (b
 	}
 	c := Call{Op: Get, Key: b.prefix + name, Version: opt.IfNot}
 	a, err := b.do(ctx, c, rangeHeader(opt))
-	obj := bucket.Object{Now: a.Now, Replica: a.Header.Get("X-Amz-Replication-Status") == "REPLICA"}
+	obj := bucket.Object{Now: a.Now}
 	switch {
 	case a.Status == http.StatusRequestedRangeNotSatisfiable && err == nil:
 		return b.pastEnd(ctx, name, opt, a)

@@ -78,6 +78,9 @@ func (d *demo) play(ctx context.Context, host *bucket) error {
 		}
 		defer wire.Close()
 		l.endpoint = wire.URL()
+		if err := l.do(ctx, "remote", "home", "origin", "--also"); err != nil { // the link gives the bucket another address
+			return err
+		}
 	}
 	for _, act := range []func(context.Context) error{d.workOffline, d.storm, d.review, d.converge} {
 		if err := act(ctx); err != nil {

@@ -55,18 +55,14 @@ func (s *Store) load() error {
 	if err := s.folder.MakeDirs("objects", shards); err != nil {
 		return err
 	}
-	copiedAt, err := s.folder.CopiedAt()
-	if err != nil {
-		return err
-	}
 	var group errgroup.Group
 	for _, shard := range shards {
-		group.Go(func() error { return s.loadShard("objects/"+shard, copiedAt) })
+		group.Go(func() error { return s.loadShard("objects/" + shard) })
 	}
 	return group.Wait()
 }
 
-func (s *Store) loadShard(dir string, copiedAt int64) error {
+func (s *Store) loadShard(dir string) error {
 	files, err := fs.ReadDir(s.folder.FS(), dir)
 	if err != nil {
 		return err
@@ -80,7 +76,6 @@ func (s *Store) loadShard(dir string, copiedAt int64) error {
 		if err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
-		o.Modified = max(o.Modified, copiedAt)
 		s.catalog.Set(o)
 	}
 	// A process that was killed may have left a rename that is not yet durable.

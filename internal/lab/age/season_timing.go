@@ -98,6 +98,7 @@ func (w *Follower) clone(ctx context.Context, address string, cores int) error {
 	w.laptop.Cores = max(cores, 4)
 	_, err := w.time(ctx, Cloning, proc.Command{Args: []string{"clone", address, w.laptop.Dir}, Outside: true})
 	w.laptop.Cores = cores
+	w.laptop.NameAddress(ctx, w.laptop.Endpoint)
 	return err
 }
 

@@ -147,6 +147,11 @@ func CloneAs(t *testing.T, name, url, endpoint string) Person {
 	return Person{t, db}
 }
 
+// NameAddress says that a remote is the home under another address.
+func (p Person) NameAddress(remote string) {
+	must.Do(p.DB.SetHome(p.Context(), remote, tabletrail.HomeOptions{Also: true}))
+}
+
 // AddRemote names a host.
 func (p Person) AddRemote(name, url string) { must.Do(p.DB.AddRemote(p.Context(), name, url, "")) }
 

@@ -21,6 +21,9 @@ const entriesInSwap = 16
 // A Laptop is a database, with its host's URL and the endpoint at which it reaches that.
 type Laptop struct{ Dir, URL, Endpoint string }
 
+// Address returns that of the laptop's host, as the record of a home has it.
+func (l Laptop) Address() string { return l.URL + remote.ServerMark + l.Endpoint }
+
 // A Backlog is a laptop's last commit, and the pack that its sync would upload.
 type Backlog struct {
 	Tip  string
@@ -32,7 +35,7 @@ func (l Laptop) with(files bucket.Bucket, use func(*remote.Client) error) error 
 	if err != nil {
 		return err
 	}
-	client, err := remote.New(db, repo.Origin, files, remote.Options{Address: l.URL + remote.ServerMark + l.Endpoint, Environment: l.Endpoint})
+	client, err := remote.New(db, repo.Origin, files, remote.Options{Address: l.Address(), Environment: l.Endpoint})
 	if err == nil {
 		err = use(client)
 	}

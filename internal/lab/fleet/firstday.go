@@ -66,7 +66,7 @@ func (r *run) measureAll(ctx context.Context, s *site, settings link.Settings, s
 	defer func() { result.Machines = []Machine{stop()} }()
 	for _, step := range steps {
 		r.logf("first day: %s", step.name)
-		sample, err := measure(s, step.laptop, settings, step.do)
+		sample, err := measure(ctx, s, step.laptop, settings, step.do)
 		if err != nil {
 			return err
 		}
@@ -118,13 +118,14 @@ func (r *run) importSurvey(ctx context.Context, office *proc.Laptop, data string
 }
 
 // measure times one step of a laptop behind a link of its own.
-func measure(s *site, laptop *proc.Laptop, settings link.Settings, do func() error) (Sample, error) {
+func measure(ctx context.Context, s *site, laptop *proc.Laptop, settings link.Settings, do func() error) (Sample, error) {
 	wire, err := link.Listen(s.addrs, settings, nil)
 	if err != nil {
 		return Sample{}, err
 	}
 	defer wire.Close()
 	laptop.Endpoint = wire.URL()
+	laptop.NameAddress(ctx, wire.URL())
 	defer func() { laptop.Endpoint = s.direct }()
 	began := time.Now()
 	if err := do(); err != nil {

@@ -32,15 +32,9 @@ const janitor = "janitor" // the laptop that cleans the host
 
 func (c crew) laptop(name string) *proc.Laptop { return c.run.laptop(c.site, c.dir, name) }
 
-// clone makes a laptop from a copy in seed, through its own link.
+// clone makes a laptop from a copy in seed.
 func (c crew) clone(ctx context.Context, name, seed string) error {
-	wire, err := c.wires.of(name)
-	if err != nil {
-		return err
-	}
-	laptop := c.laptop(name)
-	laptop.Endpoint = wire.URL()
-	return laptop.Clone(ctx, c.site.url, seed)
+	return c.laptop(name).Clone(ctx, c.site.url, seed)
 }
 
 // plays reports whether the backlog at a position of the plan is this crew's to save.

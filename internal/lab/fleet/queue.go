@@ -45,7 +45,7 @@ func (r *run) queue(ctx context.Context, s *site, seed cache) (Result, error) {
 	lander.Cores = r.Cores
 	lander.TakeUsage()
 	_, stopWatching := watchMachine(ctx, r.Work, 0)
-	sample, err := measure(s, lander, r.Link, func() error { return lander.Do(ctx, "sync") })
+	sample, err := measure(ctx, s, lander, r.Link, func() error { return lander.Do(ctx, "sync") })
 	report := r.reportOfQueued(plan, backlogs)
 	report.Machine = stopWatching()
 	if err != nil {

@@ -184,6 +184,16 @@ func (l *Laptop) create(ctx context.Context, args ...string) error {
 	return err
 }
 
+// NameAddress tells the laptop that an endpoint, such as a link's, leads to its survey's home. That fails if it knows no home yet,
+// or has a release that doesn't ask. Where it was needed, the next sync says so.
+func (l *Laptop) NameAddress(ctx context.Context, endpoint string) {
+	used := l.TakeUsage()
+	_, _ = l.Run(ctx, Command{Args: []string{"remote", "home", "origin", "--also"}, Endpoint: endpoint})
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.usage = used
+}
+
 // Exec runs a SQL script.
 func (l *Laptop) Exec(ctx context.Context, script string) error {
 	_, err := l.Must(ctx, Command{Args: []string{"sql"}, Stdin: script})

@@ -39,6 +39,7 @@ const (
 // A plan is one command, and what will be done to it.
 type plan struct {
 	*judge.Call
+	usesHome bool
 	stdin    string
 	link     *link.Link
 	mishap   mishap
@@ -77,6 +78,7 @@ func (l *laptop) risky(args ...string) *plan {
 // online plans a command that uses the host, to which anything may happen.
 func (l *laptop) online(args ...string) *plan {
 	p := l.local(args...)
+	p.usesHome = true
 	if l.calm.Load() {
 		p.link = l.linkTo(l.host, false)
 		return p
@@ -113,6 +115,9 @@ func (l *laptop) execute(p *plan) []byte {
 				mishaps.Go(func() { l.strike(running, p, process, p.onceMerged, "merged sync") })
 			}
 		},
+	}
+	if p.usesHome && !command.Outside {
+		l.machine.NameAddress(running, p.link.URL())
 	}
 	if p.Offline {
 		l.fault("link down from the start")

@@ -39,6 +39,7 @@ func (l *laptop) onlineWith(c *carrier, verb string) *plan {
 	if c.server == nil {
 		p.Offline = false
 	} else {
+		p.usesHome = false
 		p.link = l.linkTo(c.server, !l.calm.Load())
 	}
 	return p

@@ -240,7 +240,10 @@ func MoveRemote(l *laptop.Laptop, name string, to repo.Remote, key dial.Key, set
 		moved := old
 		if to.URL != old.URL || to.Endpoint != old.Endpoint { // it may be a copy
 			moved.Naming = 0
+			moved.Invited = ""
+			moved.AfterNaming = true
 		}
+		moved.Invited = cmp.Or(to.Invited, moved.Invited)
 		moved.URL = to.URL
 		moved.Endpoint = to.Endpoint
 		moved.Key = to.Key

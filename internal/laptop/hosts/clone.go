@@ -94,6 +94,7 @@ func cloneInto(ctx context.Context, r *repo.Repo, stored repo.Remote, newcomer N
 			stored.Branches = earlier.Branches
 			stored.Tags = earlier.Tags
 			stored.Seen = earlier.Seen
+			stored.AfterNaming = earlier.AfterNaming
 			stored.Landings = earlier.Landings
 			stored.Cargo = earlier.Cargo
 			stored.Shipments = earlier.Shipments

@@ -37,6 +37,7 @@ func TestWorkThatIsSavedDuringAMoveIsCopiedOrRefused(t *testing.T) {
 	ana.AddRemote("new", next)
 	ana.SyncWith("new")
 	ben, caz := apitest.CloneAs(t, "ben", "s3://surveys/rivers", apitest.Serve(t, bucket)), apitest.CloneAs(t, "caz", next, "")
+	ben.NameAddress("origin")
 	beforeSwap.Store(new(sync.OnceFunc(func() {
 		ben.Exec("UPDATE t SET note = 'ben' WHERE k = 'a'")
 		ben.Sync()

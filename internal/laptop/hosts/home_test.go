@@ -45,14 +45,13 @@ func TestACopyOfTheHomeIsNotTheHomeAndAnotherPathToItIs(t *testing.T) {
 	}
 	wantClosed(ana, "stick")
 
-	for _, marker := range must.Get(filepath.Glob(filepath.Join(host, "home", "*"))) {
-		must.Do(os.Chmod(marker, 0o660))
-	}
 	must.Do(os.Rename(host, moved))
 	ben.AddRemote("town", moved)
+	wantClosed(ben, "town")
+	ben.NameAddress("town")
 	ben.WantRole("town", true)
 	must.Do(ana.DB.ChangeRemote(t.Context(), "origin", tabletrail.RemoteChange{URL: &moved}))
-	ana.WantRole("origin", true)
+	ana.WantRole("origin", true) // his swap has put the address in the home's record
 }
 
 func TestOneBucketIsTheHomeAtEachOfItsAddresses(t *testing.T) {
@@ -60,6 +59,7 @@ func TestOneBucketIsTheHomeAtEachOfItsAddresses(t *testing.T) {
 	_, crews := apitest.NewBucket(t)
 	ana := apitest.Founder(t, "s3://surveys/rivers", apitest.Serve(t, bucket))
 	ben := apitest.CloneAs(t, "ben", "s3://surveys/rivers", apitest.Serve(t, bucket))
+	ben.NameAddress("origin")
 	ana.SyncWith("origin")
 	ana.Exec("INSERT INTO t (k) VALUES ('x')")
 	usual := ana.SyncWith("origin").Requests
@@ -87,6 +87,7 @@ func TestACopyOfABucketServersFolderIsNotTheHome(t *testing.T) {
 			endpoint, stop := start(dir)
 			ben := apitest.CloneAs(t, "ben", "s3://surveys/rivers", endpoint)
 			if isHome {
+				ben.NameAddress("origin")
 				ben.WantRole("origin", true)
 			} else {
 				wantClosed(ben, "origin")
@@ -109,6 +110,7 @@ func TestASyncThatBeganAtHomeSplitsNothingOnceTheHomeHasMoved(t *testing.T) {
 	}))
 	ana := apitest.Founder(t, "s3://surveys/rivers", apitest.Serve(t, bucket))
 	ben := apitest.CloneAs(t, "ben", "s3://surveys/rivers", bensEndpoint)
+	ben.NameAddress("origin")
 	ana.Exec("UPDATE t SET note = 'ana' WHERE k = 'a'")
 	ana.Sync()
 	next := filepath.Join(t.TempDir(), "new")
@@ -147,7 +149,11 @@ func TestRecoveryLeavesEachHostItsRole(t *testing.T) {
 				must.Get(ana.DB.RecoverRemote(t.Context(), remote))
 				ana.WantRole(remote, isHome)
 				must.Do(os.Rename(host, host+".moved"))
-				apitest.CloneAs(t, "ben", host+".moved", "").WantRole("origin", isHome)
+				ben := apitest.CloneAs(t, "ben", host+".moved", "")
+				if err := ben.DB.SetHome(t.Context(), "origin", tabletrail.HomeOptions{Also: true}); (err == nil) != isHome {
+					t.Errorf("naming the new address of %s as the home's gave %v", remote, err)
+				}
+				ben.WantRole("origin", isHome)
 				must.Do(os.Rename(host+".moved", host))
 			}
 		})

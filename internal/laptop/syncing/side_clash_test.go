@@ -48,6 +48,7 @@ func TestSyncWhoseClashIsCuredMeanwhileReportsItsOwnCommit(t *testing.T) {
 			}
 			bucket.ServeHTTP(w, r)
 		})))
+		ben.NameAddress("origin")
 		must.Do(ana.DB.Switch(t.Context(), "side", true))
 		must.Do(ben.DB.Switch(t.Context(), "side", true))
 		ana.Commit("UPDATE notes SET v = 'dry'")

@@ -7,19 +7,18 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 	"time"
 
-	"tabletrail/internal/base/disk"
 	"tabletrail/internal/base/remedy"
 	"tabletrail/internal/bucket"
 	folders "tabletrail/internal/bucket/folder"
 	"tabletrail/internal/bucket/open"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/crypt"
+	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
 )
 
@@ -110,15 +109,13 @@ func IsRedirected(ctx context.Context, stored repo.Remote) bool {
 // FolderClock tells the time at a folder. Tests that play several days replace it.
 var FolderClock = folders.Now
 
-// placeOf returns the options that tell a host from a copy of its files.
+// placeOf returns the options that say where a host is.
 func placeOf(ctx context.Context, stored repo.Remote) remote.Options {
 	if open.IsFolder(stored.URL) {
-		stamps := func(name string) ([]string, error) {
-			return disk.Stamps(filepath.Join(stored.URL, filepath.FromSlash(name)))
-		}
+		isAt := func(address string) bool { return isSameFolder(address, stored.URL) }
 		clock := func() time.Time { return FolderClock(stored.URL) }
 		advance := func(to int64) int64 { return folders.Advance(stored.URL, to) }
-		return remote.Options{Address: stored.URL, Stamps: stamps, Clock: clock, Advance: advance}
+		return remote.Options{Address: stored.URL, IsAt: isAt, Invited: format.ParseID(stored.Invited), Clock: clock, Advance: advance}
 	}
 	kept, _ := KeyOf(stored) // opening the bucket tells of an error
 	endpoint := open.ConfiguredEndpoint(ctx, stored.URL, open.Options{Endpoint: stored.Endpoint, Key: kept})
@@ -134,6 +131,10 @@ func placeOf(ctx context.Context, stored repo.Remote) remote.Options {
 	}
 	if server := strings.TrimSpace(cmp.Or(endpoint, stored.Endpoint) + " " + account); server != "" {
 		o.Address += remote.ServerMark + server
+	}
+	o.IsAt = func(address string) bool { return isSameBucket(o.Address, address) }
+	if endpoint == "" { // or else the address is not the invitation's
+		o.Invited = format.ParseID(stored.Invited)
 	}
 	return o
 }

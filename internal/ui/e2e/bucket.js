@@ -76,6 +76,7 @@ export async function gatedBucket(tools, dir, delay = 0) {
    */
   async function clone(name, endpoint) {
     await runBehindGate(root, "clone", address, name, "--endpoint", endpoint);
+    run(join(root, name), "remote", "home", "origin", "--also");
     run(join(root, name), "config", "user.name", name);
     return join(root, name);
   }

@@ -1,12 +1,13 @@
 #!/usr/bin/env bash
 # N10. The home is replicated to a second server under the same bucket name. That keeps each file's time, and marks each as a replica, as MinIO does.
-# Expected: it takes no work. With CONTROL=1 nothing is marked, as at a second endpoint of the home, and the sync goes through.
+# Expected: it takes no work. With CONTROL=1 nothing is marked, as at a second endpoint of the home which Ana names, and the sync goes through.
 . "$(dirname "$0")/lib.sh"
 start_on_bucket "CREATE TABLE counts (id INTEGER PRIMARY KEY, n INTEGER)"
 cp -a host replica
 [ -n "${CONTROL:-}" ] || echo 'answer = apply(); answer[1]["X-Amz-Replication-Status"] = "REPLICA"' >replica.hook
 bucket replica; export AWS_ENDPOINT_URL=$endpoint
 q "$T" clone s3://survey/rivers ana || exit 2
+[ -z "${CONTROL:-}" ] || also ana
 on ana sql "INSERT INTO counts VALUES (1, 10)"
 on ana sync -m work >said 2>&1; ended=$?; cat said
 if [ -n "${CONTROL:-}" ]; then right="0 0"; else right="1 1"; fi

@@ -45,6 +45,7 @@ link.serve_forever()
 END
 PIDS="$PIDS $!"; for _ in $(seq 200); do [ -s link ] && break; sleep 0.05; done; [ -s link ] || exit 2
 
+AWS_ENDPOINT_URL=$(cat link) also tom || exit 2
 AWS_ENDPOINT_URL=$(cat link) TABLETRAIL_AUTHOR="tom <tom@example.org>" "$T" -C tom sync >tom.log 2>&1 &
 tom=$!; PIDS="$PIDS $tom"
 for _ in $(seq 500); do [ -e uploading ] && break; sleep 0.05; done; [ -e uploading ] || { cat tom.log; exit 2; }

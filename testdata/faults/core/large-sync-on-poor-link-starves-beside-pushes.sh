@@ -40,6 +40,7 @@ link.serve_forever()
 END
 PIDS="$PIDS $!"; for _ in $(seq 200); do [ -s link ] && break; sleep 0.05; done; [ -s link ] || exit 2
 
+AWS_ENDPOINT_URL=$(cat link) also ana || exit 2
 AWS_ENDPOINT_URL=$(cat link) TABLETRAIL_AUTHOR="ana <ana@example.org>" "$T" -C ana sync --json --timeout 35s >ana.json 2>ana.log &
 ana=$!; PIDS="$PIDS $ana"
 for _ in $(seq 400); do grep -qs ^saved ana.log && break; sleep 0.05; done; grep -q ^saved ana.log || exit 2

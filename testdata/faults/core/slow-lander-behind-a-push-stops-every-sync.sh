@@ -42,6 +42,7 @@ link.serve_forever()
 END
 PIDS="$PIDS $!"; for _ in $(seq 200); do [ -s link ] && break; sleep 0.05; done; [ -s link ] || exit 2
 
+AWS_ENDPOINT_URL=$(cat link) also tom || exit 2
 AWS_ENDPOINT_URL=$(cat link) TABLETRAIL_AUTHOR="tom <tom@example.org>" "$T" -C tom sync -m Monday >tom.log 2>&1 &
 PIDS="$PIDS $!"
 tom_says() { for _ in $(seq 1500); do grep -qs "$1" tom.log && return; sleep 0.01; done; exit 2; }

@@ -4,7 +4,7 @@
 # until she is saved, or each has synced 25 times. Right: she is saved before they stop. Control: she has not synced with the stick.
 . "$(dirname "$0")/lib.sh"
 start_bucket "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT)" ana; [ -n "$url" ] && [ -n "$via" ] || broke "no address"
-for n in ben c1 c2 c3; do must "$T" clone $S3 $n --endpoint "$url"; done
+for n in ben c1 c2 c3; do must "$T" clone $S3 $n --endpoint "$url"; must also $n; done
 for n in ana ben; do must on $n remote add stick "$W/stick"; done
 save ben "INSERT INTO t VALUES (1, 'ben')" stick
 triggered && must on ana sync stick

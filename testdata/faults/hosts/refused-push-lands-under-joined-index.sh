@@ -7,14 +7,14 @@ new=$T T=${OLD4:?give a build of 7b87ae2c}
 start_bucket "CREATE TABLE t (id TEXT PRIMARY KEY, v TEXT); INSERT INTO t VALUES ('site', $BIG)"
 lab=$(printf 'lab%0160d' 0); branches=80
 must on office branch $lab; must on office switch $lab; must on office push origin $lab
-must "$T" clone $S3 ben --endpoint "$url"; must on ben switch $lab
+must "$T" clone $S3 ben --endpoint "$url"; must also ben; must on ben switch $lab
 save office "UPDATE t SET v = hex(randomblob(9000))"
 for i in $(seq $branches); do must on ben fetch; cp -r ben ana; clash ana "UPDATE t SET v = 'ana $i'"; rm -rf ana; done
 T=$new; must on office sync
 # Index files come in sixteens, each with a seventeenth that lists them.
 indexes() { grep -rlaF TTIX bucket/objects | wc -l; }
 if triggered; then
-  must "$T" clone $S3 cy --endpoint "$url"; i=0
+  must "$T" clone $S3 cy --endpoint "$url"; must also cy; i=0
   until (($(indexes) % 17 == 15)); do ((i++ < 200)) || broke "the log doesn't grow"; save cy "INSERT INTO t VALUES ('cy $i', hex(randomblob(1500)))"; done
 fi
 must on office sync; quiet office review; must on office resolve --ours; edit office "INSERT INTO t VALUES ('refused', '')"

@@ -4,7 +4,7 @@
 . "$(dirname "$0")/lib.sh"
 start_bucket "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT)"
 must on office rule curators office@example.org,tom@example.org; must on office sync -m rules
-proxy slow; [ -n "$via" ] || broke "no proxy"; must "$T" clone $S3 tom --endpoint "$via"
+proxy slow; [ -n "$via" ] || broke "no proxy"; must "$T" clone $S3 tom --endpoint "$via"; must also tom
 must on office remote add north "$W/north"; must on office sync north
 must on tom remote add south "$W/south"; must on tom sync south
 if triggered; then rule slow hold 'PUT .*/manifest'; begin tom remote home south; caught slow; fi

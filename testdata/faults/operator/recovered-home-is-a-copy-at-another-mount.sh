@@ -7,6 +7,6 @@ cp -r host backup
 control || { mv host lost; cp -r backup host; }
 must on office remote recover
 mv host share
-must as ben clone "$W/share" ben
+must as ben clone "$W/share" ben; must also ben
 must on ben sql "INSERT INTO t VALUES (2)"
 want "whether Ben's sync was with the home" "$(field home "$(on ben sync -m work --json 2>/dev/null)")" True

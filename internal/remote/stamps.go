@@ -1,0 +1,59 @@
+package remote
+
+import (
+	"context"
+	"strconv"
+	"strings"
+	"time"
+
+	"tabletrail/internal/remote/format"
+)
+
+// A marker that was stored at another time than the record of the home says has been copied. Many copies keep the time,
+// so that is a reason to ask, and no proof of a home.
+
+// stamps says when one of the host's files was stored. It is empty if the file is missing.
+func (client *Client) stamps(ctx context.Context, name string) (stamps []string, err error) {
+	listing, err := client.Bucket.List(ctx, name)
+	for _, f := range listing.Files {
+		stamps = append(stamps, strconv.FormatInt(f.Modified.UnixMilli(), 16))
+	}
+	return stamps, err
+}
+
+// hasStamps reports whether the host's marker was stored when a record of the home says.
+func (client *Client) hasStamps(ctx context.Context, home format.Home) (bool, error) {
+	stamps, err := client.stamps(ctx, home.MarkerName())
+	return len(stamps) > 0 && len(home.Stamps) > 0 && client.isSameStamp(stamps[0], home.Stamps[0]), err
+}
+
+const (
+	// coarsestStamp is how far a drive may round a file's time.
+	coarsestStamp = 2 * time.Second
+	// zoneStep divides the difference between any two time zones. FAT keeps local times, which each machine reads in its own.
+	zoneStep     = 15 * time.Minute
+	farthestZone = 26 * time.Hour
+)
+
+func (client *Client) isSameStamp(one, other string) bool {
+	if one == other || bucketIn(client.Options.Address) != "" {
+		return one == other
+	}
+	first, second := timeIn(one), timeIn(other)
+	apart := first.Sub(second)
+	if apart.Abs() <= farthestZone {
+		apart -= apart.Round(zoneStep)
+	}
+	isRounded := first.Nanosecond() == 0 || second.Nanosecond() == 0
+	return apart == 0 || isRounded && apart.Abs() <= coarsestStamp
+}
+
+// timeIn reads a stamp. Up to format 5, a folder's has the file's number, and then its time in seconds.
+func timeIn(stamp string) time.Time {
+	if _, digits, isOld := strings.Cut(stamp, "-"); isOld {
+		seconds, _ := strconv.ParseInt(digits, 16, 64) // a bad one is no file's time
+		return time.Unix(seconds, 0)
+	}
+	milliseconds, _ := strconv.ParseInt(stamp, 16, 64)
+	return time.UnixMilli(milliseconds)
+}
