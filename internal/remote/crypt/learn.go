@@ -11,6 +11,7 @@ import (
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/members"
 	"tabletrail/internal/members/signature"
+	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
 )
@@ -19,7 +20,7 @@ import (
 func (b *Bucket) keyToRead(ctx context.Context, name string, id keyID) (*hostKey, error) {
 	key, err := b.learn(ctx, id)
 	if errors.Is(err, ErrNoKey) && name != format.ManifestName {
-		return nil, fmt.Errorf("%s: %w", name, err)
+		return nil, fmt.Errorf("%s %w: %w", name, remote.ErrOtherKey, err)
 	}
 	return key, err
 }
