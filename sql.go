@@ -34,11 +34,17 @@ func (db *DB) At(revision string) *sql.DB {
 // Exec runs one statement or several on the working set, all or nothing. What they change is on disk when it returns,
 // which takes a disk sync, so put many changes in one call or one transaction.
 func (db *DB) Exec(ctx context.Context, statements string, args ...any) (sql.Result, error) {
+	if LeavesTransactionOpen(statements) {
+		return nil, sqldriver.ErrLeftOpen
+	}
 	return db.SQL().ExecContext(ctx, statements, args...)
 }
 
 // Query reads the working set, as it is at the call. The caller closes the rows.
 func (db *DB) Query(ctx context.Context, query string, args ...any) (*sql.Rows, error) {
+	if LeavesTransactionOpen(query) {
+		return nil, sqldriver.ErrLeftOpen
+	}
 	return db.SQL().QueryContext(ctx, query, args...)
 }
 

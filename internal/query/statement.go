@@ -61,6 +61,7 @@ type script struct {
 	tooLong int
 	open    bool // it leaves a transaction open
 	locks   bool // it does that, or writes
+	writes  bool // it changes a table or a definition
 	changes bool // it has a statement that is no query
 }
 
@@ -76,7 +77,7 @@ func parseScript(sql string) (s script) {
 		s.changes = s.changes || k != reads
 		switch k {
 		case writes, defines:
-			s.locks = true
+			s.writes = true
 		case opens, closes:
 			dry := transaction{savepoints: savepoints}
 			if dry.control(context.Background(), sqltext.NewReader(statement.Text, sqltext.Tokens(statement.Text))) == nil {
@@ -85,12 +86,18 @@ func parseScript(sql string) (s script) {
 		}
 	}
 	s.open = len(savepoints) > 0
-	s.locks = s.locks || s.open
+	s.locks = s.writes || s.open
 	return s
 }
 
 // LeavesOpen reports whether a script begins a transaction that it doesn't end.
 func LeavesOpen(sql string) bool { return parseScript(sql).open }
+
+// LeavesWritesUnsaved reports whether it writes too.
+func LeavesWritesUnsaved(sql string) bool {
+	s := parseScript(sql)
+	return s.open && s.writes
+}
 
 // An Error says which statement of several failed.
 type Error struct {

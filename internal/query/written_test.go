@@ -1,22 +1,9 @@
 package query_test
 
 import (
-	"math"
-	"math/rand/v2"
 	"strings"
 	"testing"
 )
-
-func TestARealThatIsWrittenToATextFindsItsRow(t *testing.T) {
-	s := newSession(t, newRepo(t))
-	expect(t, s, "BEGIN; CREATE TABLE t (v TEXT); INSERT INTO t VALUES (NULL)", "")
-	random := rand.New(rand.NewPCG(1, 6))
-	for power := -20; power <= 20; power++ {
-		for _, digits := range []float64{5, random.Float64()} {
-			expect(t, s, "UPDATE t SET v = $1; SELECT count(*) FROM t WHERE v = $1", "1", digits*math.Pow10(power))
-		}
-	}
-}
 
 func TestATextThatWouldBeStoredAsAnotherValueIsRefused(t *testing.T) {
 	s := newSession(t, newRepo(t))

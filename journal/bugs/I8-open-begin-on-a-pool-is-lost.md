@@ -6,7 +6,7 @@
 
 **Cause.** The pool closed the connection after the call had returned. Only `DB.Exec` and `DB.Query` refused such a script.
 
-**Fix.** The driver refuses it, so every path does. The driver can't tell an `sql.Conn` from the pool, so that must use `BeginTx` too, as the manual already said.
+**Fix.** The driver refuses it, so every path does. The driver can't tell an `sql.Conn` from the pool, so it refused a bare `BEGIN` there too, which was [Q22](Q22-begin-on-a-conn-is-refused.md).
 
 **Test.** `begin-left-open-on-a-plain-pool-is-lost` and `TestNoFailedTransactionKeepsTheLock`.
 

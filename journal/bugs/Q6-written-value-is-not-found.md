@@ -4,10 +4,10 @@
 
 **How it showed.** After `SET tag = 'J17'` on a `BLOB`, or `SET mesh = 0.00005` on a `TEXT`, the same value matched no row.
 
-**Cause.** The text became a blob, which equals no text. The real was spelled in our way, while a comparison spells it in SQLite's.
+**Cause.** The text became a blob, which equals no text. The real is spelled in our way, while a comparison spells it in SQLite's.
 
-**Fix.** A statement's text is refused for a `BLOB`, as a blob is for a `TEXT`. SQLite spells its real. A change of type still converts as before, since old commits are rebuilt by that.
+**Fix.** A statement's text is refused for a `BLOB`, as a blob is for a `TEXT`. **The real is not mended.** I had SQLite spell a statement's real. But imports, changes of type and stored rows keep our spelling, so an upsert doubled a row (Q21). I then refused such a real in keys, and one value still made two groups (Q24). So I took both out. What is left to try is to spell a comparison's operand in our way.
 
-**Test.** `text-in-a-blob-column-is-not-found`, and the two tests in `query/written_test.go`.
+**Test.** `text-in-a-blob-column-is-not-found`, which still fails, and `TestATextThatWouldBeStoredAsAnotherValueIsRefused`.
 
-**Cost.** A Go program must give `[]byte` for a `BLOB`. Each real that goes into a `TEXT` is one more call of SQLite.
+**Cost.** A Go program must give `[]byte` for a `BLOB`, and blobs that `||` has joined need a `CAST`.

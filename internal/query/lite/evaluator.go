@@ -110,8 +110,3 @@ func (e *Evaluator) evaluate(query string, parameters ...value.Value) (v value.V
 	}
 	return v, stmt.Reset()
 }
-
-// AsText returns a number as SQLite spells it to compare it with a text.
-func AsText(number value.Value) (value.Value, error) {
-	return evaluate("SELECT CAST(? AS TEXT)", number)
-}

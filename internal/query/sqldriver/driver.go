@@ -85,12 +85,13 @@ func (c conn) Close() error {
 	return nil
 }
 
-var errLeftOpen = errors.New("the call begins a transaction and doesn't end it: add COMMIT, or use BeginTx")
+// ErrLeftOpen refuses a transaction that would end as soon as its connection went back to the pool.
+var ErrLeftOpen = errors.New("the call begins a transaction and doesn't end it: add COMMIT, or use BeginTx")
 
-// refuseLeftOpen refuses a transaction that database/sql doesn't know of. The pool would hand its connection to anybody.
+// refuseLeftOpen refuses writes that a pool would roll back once the call has returned. A bare BEGIN may be on an sql.Conn.
 func (c conn) refuseLeftOpen(text string) error {
-	if !c.session.InTransaction() && query.LeavesOpen(text) {
-		return errLeftOpen
+	if !c.session.InTransaction() && query.LeavesWritesUnsaved(text) {
+		return ErrLeftOpen
 	}
 	return nil
 }
