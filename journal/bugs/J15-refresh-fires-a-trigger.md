@@ -10,4 +10,6 @@
 
 **Test.** `refresh-fires-a-users-trigger`.
 
-**Cost.** A trigger that reaches the survey's tables only through another's still runs.
+**Cost.** None.
+
+At first only the patched table's triggers were dropped, and only for a patch. A tester, a model, got past that by a chain of triggers (J32), and by a refresh that adds a column (J34). Each has its script.

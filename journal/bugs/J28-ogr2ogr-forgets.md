@@ -10,4 +10,4 @@
 
 **Test.** `copy-by-ogr2ogr-forgets-what-was-refreshed`.
 
-**Cost.** Those questions, once. A copy that `link --copy` made has no list, and is not affected.
+**Cost.** Those questions, until `link --reloaded`. At first they ended with the next refresh, which a tester, a model, showed to be too soon (J30, `refresh-after-ogr2ogr-ends-the-doubt`). A copy that `link --copy` made has no list, and is not affected.

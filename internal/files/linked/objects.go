@@ -41,7 +41,7 @@ func (all objects) on(name string) (found []*object) {
 			found = append(found, o)
 		}
 	}
-	slices.SortFunc(found, func(a, b *object) int { return int(a.serial - b.serial) })
+	slices.SortFunc(found, oldestFirst)
 	return found
 }
 
@@ -56,6 +56,19 @@ func (all objects) carriedOff(l *table.Layout) []*object {
 }
 
 func (o *object) isOwn() bool { return strings.HasPrefix(o.name, "trail_") }
+
+// writingTo returns the user's triggers that write to one of some tables, oldest first.
+func (all objects) writingTo(tables []string) (found []*object) {
+	for _, o := range all {
+		if o.kind == "trigger" && !o.isOwn() && o.writesTo(tables) {
+			found = append(found, o)
+		}
+	}
+	slices.SortFunc(found, oldestFirst)
+	return found
+}
+
+func oldestFirst(a, b *object) int { return int(a.serial - b.serial) }
 
 // writesTo reports whether a trigger has a statement that writes to one of some tables.
 func (o *object) writesTo(tables []string) bool {

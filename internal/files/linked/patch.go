@@ -41,16 +41,21 @@ type patcher struct {
 // A lateRow has the values of the layer's columns, and then those of the table's others if it has been there before.
 type lateRow []value.Value
 
-// withoutMeddling calls write while a table lacks the user's triggers that write to the survey's tables. The file must end up as
+// withoutMeddling calls write while the file lacks the user's triggers that write to the survey's tables. It must end up as
 // the commit is.
-func (r *refresher) withoutMeddling(s *sheet, write func() error) error {
+func (r *refresher) withoutMeddling(write func() error) error {
 	tables := seq.Map(r.sheets, func(s *sheet) string { return s.name })
+	if len(r.objects.writingTo(tables)) == 0 {
+		return write()
+	}
+	now, err := readObjects(r.conn) // a table that is set aside has none
+	if err != nil {
+		return err
+	}
 	var drop, restore string
-	for _, o := range r.objects.on(s.name) {
-		if o.kind == "trigger" && !o.isOwn() && o.writesTo(tables) {
-			drop += "DROP TRIGGER " + sqltext.Quote(o.name) + ";"
-			restore += o.sql + ";"
-		}
+	for _, o := range now.writingTo(tables) {
+		drop += "DROP TRIGGER " + sqltext.Quote(o.name) + ";"
+		restore += o.sql + ";"
 	}
 	if err := r.conn.Exec(drop); err != nil {
 		return err

@@ -16,9 +16,7 @@ const handful = 5
 
 // doubtDeletions adds to unknown the rows that an unfinished table lacks.
 func (s *sheet) doubtDeletions() error {
-	if isUnfinished, err := s.looksUnfinished(); !isUnfinished || err != nil {
-		return err
-	}
+	var lacking [][]byte
 	for c, err := range table.DiffByID(tree.Diff(s.taken, s.held)) {
 		if err != nil {
 			return err
@@ -31,20 +29,24 @@ func (s *sheet) doubtDeletions() error {
 			return err
 		}
 		if !isFilled {
-			s.unknown = append(s.unknown, slices.Clone(c.OldKey))
-			s.lacking++
+			lacking = append(lacking, slices.Clone(c.OldKey))
 		}
 	}
-	return nil
+	isUnfinished, err := s.looksUnfinished(len(lacking))
+	if isUnfinished {
+		s.unknown = append(s.unknown, lacking...)
+		s.lacking += len(lacking)
+	}
+	return err
 }
 
 // looksUnfinished reports whether the table has lost half of its rows, or more than a handful by being written again.
 // It is also true if a new row waits, since that may be an old one which can't be read.
-func (s *sheet) looksUnfinished() (bool, error) {
+func (s *sheet) looksUnfinished(lacking int) (bool, error) {
 	before, beforeErr := s.taken.Count()
 	after, afterErr := s.held.Count()
 	isRewritten := s.watcher == nil || s.deletions >= before
 	isHalved := before > handful && 2*after <= before
 	hasUnread := slices.ContainsFunc(s.waiting(), func(r *row) bool { return r.from == nil })
-	return isHalved || isRewritten && before-after > handful || hasUnread, errors.Join(beforeErr, afterErr)
+	return isHalved || isRewritten && lacking > handful || hasUnread, errors.Join(beforeErr, afterErr)
 }

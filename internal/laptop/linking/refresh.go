@@ -8,6 +8,7 @@ import (
 	"tabletrail/internal/files"
 	"tabletrail/internal/files/linked"
 	"tabletrail/internal/files/setting"
+	"tabletrail/internal/repo"
 )
 
 // Refresh brings each linked file up to the head of the current branch, as far as it can.
@@ -61,7 +62,20 @@ func (ls Links) refresh(ctx context.Context, path string, o linked.RefreshOption
 	}
 	report.IsCurrent = report.Behind == nil
 	if report.IsCurrent {
+		ls.noteIfWhole(path, report.Header)
 		ls.noteIfSettled(ctx, path)
 	}
 	return report
+}
+
+// noteIfWhole completes the record of a link that an earlier release made.
+func (ls Links) noteIfWhole(path string, h linked.Header) {
+	known, isLinked, _ := ls.recall(path) // the refresh has just read it
+	if !isLinked || known.IsWhole || !h.Part.IsWhole() {
+		return
+	}
+	known.IsWhole = true
+	_ = ls.Repo.ChangeMetadata(func(notes *repo.Metadata) error { // or else the next refresh does
+		return notes.Remember(ls.recordName(path), known, h.Commit, h.Data)
+	})
 }
