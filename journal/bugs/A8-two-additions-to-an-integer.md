@@ -10,4 +10,4 @@ The tester of the merge, a model, found it.
 
 **Test.** `merge/two-additions-to-an-integer-count-once`, and two stories in `counts.story`.
 
-**The cost.** Such a commit has an entry for each row that it added to. Two people who run the same formula to correct a column are asked.
+**The cost.** Such a commit has an entry for each row that it added to. Adding to a million rows and committing took 3.9 s of user CPU time, against 2.2 s in 0.5.0, in one run each on a busy machine. Two people who run the same formula to correct a column are asked.
