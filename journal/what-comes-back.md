@@ -21,6 +21,8 @@ It no longer calls such a value a fault. It doesn't demand what was written in a
 
 Four of 2,500 fresh seeds then failed. One was real: two inserts of one key didn't clash in a kept column. In three the new demands were wrong. They wanted a value that was overwritten before a file deleted its row, and one that a second answer had shown and dropped. And they refused an original that came back as it was shown.
 
+The long tests of package `merge` found two more faults of the fix. A foreign key that the deleter never had brought children back. And a kept row's cell conflict was taken for one of the row that had had its key, so that `theirs` was refused.
+
 ## What stays
 
 Rows from before format 5 may share IDs, so beside such work the keeper's rows come back, as they used to.

@@ -221,6 +221,7 @@ func (r *rescue) askAbout(kept keptRow, i int, keepers, stands value.Value) (val
 		c.Sides[r.deleter.Other()].Data = rowops.EncodeCell(kept.values[i])
 	}
 	c.Key = kept.Key
+	c.Mark = table.WithID(nil, []byte{}, kept.ID()) // another row may have had the key when the merge opened
 	c.Revision = 1
 	c.Authors[r.deleter.Other()] = r.answering.Authors[r.deleter.Other()]
 	r.rescued = true

@@ -113,7 +113,7 @@ func (t *turn) noteAnswers(catalog *table.Catalog) {
 
 // identify tells a conflict in a cell which row it is in, since later turns may give that another key.
 func identify(c *record.Conflict, merged *versionReader) error {
-	if !c.InCell() {
+	if !c.InCell() || c.Mark != nil {
 		return nil
 	}
 	row, err := merged.row(c.Table, c.Key)

@@ -296,7 +296,11 @@ func (f *fieldwork) settle(laptop string) {
 	}
 	disputed := f.rows("SELECT column_name FROM trail_conflicts WHERE column_name IS NOT NULL")
 	tangled := f.rows("SELECT row_key ->> 0 FROM trail_conflicts WHERE kind = 'tangle'")
-	f.resolve(merge.Ours + merge.Side(f.random.IntN(2)))
+	side := merge.Ours + merge.Side(f.random.IntN(2))
+	f.resolve(side)
+	for _, key := range tangled { // a row that has come back may have cells that both sides wrote
+		f.exec(fmt.Sprintf("UPDATE trail_conflicts SET take = '%s' WHERE kind = 'cell' AND row_key = '[%s]'", side, key))
+	}
 	t, columns := f.names()
 	for _, key := range tangled { // a tangle takes no value, so the row is written afterwards
 		f.removeRow(laptop, key)

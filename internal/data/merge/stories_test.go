@@ -140,7 +140,7 @@ func finishWith(l *lab, side merge.Side) {
 	if !l.view().Merge.IsZero() {
 		const cells = "SELECT table_name, row_key, column_name FROM trail_conflicts WHERE kind = 'cell'"
 		asked := l.rows(cells)
-		deletions := l.rows("SELECT 1 FROM trail_conflicts WHERE kind IN ('delete', 'schema') AND ours IS NULL")
+		deletions := l.rows("SELECT 1 FROM trail_conflicts WHERE kind = 'tangle' OR kind IN ('delete', 'schema') AND ours IS NULL")
 		left := l.resolve(side)
 		// A second answer is needed for values for which the chosen type has no room, and for cells of what has come back.
 		arisen := l.rows("SELECT 1 FROM trail_conflicts WHERE kind = 'schema' AND row_key IS NOT NULL")

@@ -216,3 +216,26 @@ ours: INSERT INTO t VALUES (1, 'weir', 9)
 ours: ALTER TABLE t DROP COLUMN depth
 theirs: INSERT INTO t VALUES (1, 'weir', 5)
 conflicts: schema,t,-,depth / cell,t,[1],depth
+
+== a foreign key that the deleter never had brings no child back
+main: CREATE TABLE visits (id INTEGER PRIMARY KEY, site TEXT); INSERT INTO visits VALUES (1, 'wier');
+  CREATE TABLE counts (id INTEGER PRIMARY KEY, visit INTEGER); INSERT INTO counts VALUES (1, 1)
+ours: DELETE FROM counts; DELETE FROM visits
+theirs: UPDATE visits SET site = 'weir'; ALTER TABLE counts ADD CONSTRAINT at FOREIGN KEY (visit) REFERENCES visits
+conflicts: delete,visits,[1],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT count(*) FROM counts => 0
+
+== a cell of a kept row takes either answer, though another row had its key
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, depth INTEGER); INSERT INTO t VALUES (1, 'weir', 1)
+ours: UPDATE t SET depth = 9
+ours: DELETE FROM t
+ours: INSERT INTO t VALUES (1, 'ford', 2)
+theirs: UPDATE t SET depth = 5
+conflicts: tangle,t,[1],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+want: SELECT {ours}, {theirs} FROM trail_conflicts => 9,5
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM t => 1,weir,5
