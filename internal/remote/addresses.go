@@ -39,6 +39,11 @@ func (client *Client) NameAddress() error {
 		case client.Identity != format.ID{} && !client.Identity.IsAlike(home.Host) && notes.Remotes[client.Name].Role != repo.Home:
 			return fmt.Errorf("%s is another host than the survey's home, which is at %s", client.Name, home.Address)
 		}
+		if stored := notes.Remotes[client.Name]; stored.Role == repo.Carrier && client.Identity.IsAlike(home.Host) {
+			stored.Role, stored.Naming = repo.Home, 0 // the next visit bears that out, or takes it back
+			notes.Remotes[client.Name] = stored
+			notes.SearchAgain()
+		}
 		var named []namedAddress
 		if _, err := notes.Recall(namedAddresses, &named); err != nil {
 			return err

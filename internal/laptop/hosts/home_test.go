@@ -49,6 +49,9 @@ func TestACopyOfTheHomeIsNotTheHomeAndAnotherPathToItIs(t *testing.T) {
 	ben.AddRemote("town", moved)
 	wantClosed(ben, "town")
 	ben.NameAddress("town")
+	if s := must.Get(ben.DB.Status(t.Context())); s.Home != "town" {
+		t.Errorf("once its address is named, the home is %q", s.Home)
+	}
 	ben.WantRole("town", true)
 	must.Do(ana.DB.ChangeRemote(t.Context(), "origin", tabletrail.RemoteChange{URL: &moved}))
 	ana.WantRole("origin", true) // his swap has put the address in the home's record
