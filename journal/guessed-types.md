@@ -1,6 +1,6 @@
 # Later files in a guessed type
 
-A first file keeps `+44`, `12E3`, `1,2` and a time with an offset as text. A later file used to put them into a guessed type if they parsed. Now a cell fits a guess only if a first file with that cell would have got it (`isCode` in `internal/files/codes.go`).
+A first file keeps `+44`, `12E3`, `1,2` and a time with an offset as text. A later file used to put them into a guessed type if they parsed. Now such a code does not fit a guess (`isCode` in `internal/files/codes.go`). The first form of the rule refused all that a first file would have kept as text, and so [took `1.0E7` for a code](bugs/F29-exponent-makes-text.md).
 
 A source widens the column by itself, and any other import says how. A key, or a column that a constraint rests on, is never widened by an import, so there the cell is refused. `--type` with the present type confirms the guess.
 
@@ -15,7 +15,7 @@ When a guessed `REAL` becomes `TEXT`, the old 2 becomes `2.0`, while the server 
 
 The price of the second is that the night's commit edits those cells, so a colleague's unsynced correction of one clashes with it.
 
-Making every key like 1.1 `TEXT` was tried too. It would turn depths of 0.5 and 1.5 into text, so only a key that ends in a zero, such as 1.10, is now kept or refused.
+Making every key like 1.1 `TEXT` was tried too. It would turn depths of 0.5 and 1.5 into text, so only a key that ends in a zero, such as 1.10, is in doubt, and [only if the column does not look measured](bugs/F28-depths-become-text.md).
 
 ## The generator
 

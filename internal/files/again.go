@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -14,7 +15,7 @@ import (
 // Rows without a key would come in twice if their file did. The history has no digest of a file, but it names the first rows
 // that each import added. So a file is recognised by those, on any laptop, and even if it has grown.
 
-// askAddedAgain returns a Question if a file without a base begins with the rows that an earlier import began with.
+// askAddedAgain returns a Question if a file without a base has the rows that an earlier import began with.
 func (im *importer) askAddedAgain(ctx context.Context, d *draft) error {
 	if d.madeUp == 0 || im.hasBase() || d.deletes || d.fresh || slices.Contains(splitSaves(im.SameAs), SameAsNone) {
 		return nil
@@ -23,69 +24,107 @@ func (im *importer) askAddedAgain(ctx context.Context, d *draft) error {
 	if err != nil {
 		return err
 	}
-	hasRow, err := d.newRowTest()
+	imports = slices.DeleteFunc(imports, func(i repo.Import) bool {
+		return len(i.Sample) == 0 || len(i.Sample) > len(d.madeUpKeys) || len(i.Sample) == 1 && im.wasAnotherFile(i)
+	})
+	if len(imports) == 0 {
+		return nil
+	}
+	added, err := d.readAdded()
 	if err != nil {
 		return err
 	}
 	for _, i := range slices.Backward(imports) {
-		rows, err := d.describeRepeated(i, hasRow)
+		rows, err := d.describeRepeated(i, added)
 		if err != nil {
 			return err
 		}
 		if rows != nil {
 			earlier := save{imports: []repo.Import{i}}
-			why := fmt.Sprintf("the file begins with the rows that came in with %s, and would add them again: if it has grown, import only its new rows", earlier.describe())
+			why := fmt.Sprintf("the file has the rows that came in with %s, and would add them again: if it has grown, import only its new rows", earlier.describe())
 			return &Question{Kind: AskRepeat, Why: why, Rows: rows[:min(len(rows), mostShown)], Choices: []Choice{separateFile(nil)}}
 		}
 	}
 	return nil
 }
 
-// A rowTest reports whether a draft adds the row that has some place in an import's sample.
-type rowTest func(place int, row []value.Value) bool
+// wasAnotherFile reports whether this laptop knows that an import read other bytes from another path. One equal row is then chance.
+func (im *importer) wasAnotherFile(i repo.Import) bool {
+	r := im.records.Last(func(r *origin.Record) bool { return r.ID == i.ID })
+	return r != nil && r.Path != im.path && r.Lone != "" && !slices.Contains([]string{"", r.Lone}, stampOf(im.path))
+}
 
-// newRowTest returns one that looks at the same place, unless the table's keys are random and say nothing of the file's order.
-func (d *draft) newRowTest() (rowTest, error) {
-	isInOrder := d.layout.Keyless() || d.layout.MadeUpKey() >= 0
+// An addedRow is the contentHash of a row that a draft adds without a key, and its place among those.
+type addedRow struct {
+	hash  uint64
+	place int
+}
+
+func (a addedRow) compare(b addedRow) int {
+	return cmp.Or(cmp.Compare(a.hash, b.hash), a.place-b.place)
+}
+
+// readAdded returns them all, sorted.
+func (d *draft) readAdded() (added []addedRow, err error) {
 	columns := d.contentColumns()
-	var hashes []uint64
 	for p, err := range d.pairs(d.base, false) {
 		if err == nil && p.madeUp {
 			var row []value.Value
 			if row, err = origin.Decode(d.layout, p.key, p.cells); err == nil {
-				hashes = append(hashes, contentHash(row, columns))
+				added = append(added, addedRow{contentHash(row, columns), len(added)})
 			}
 		}
 		if err != nil {
 			return nil, err
 		}
-		if isInOrder && len(hashes) == history.MostSampled {
-			break
-		}
 	}
-	if isInOrder {
-		return func(place int, row []value.Value) bool { return hashes[place] == contentHash(row, columns) }, nil
-	}
-	slices.Sort(hashes)
-	return func(_ int, row []value.Value) bool {
-		_, found := slices.BinarySearch(hashes, contentHash(row, columns))
-		return found
-	}, nil
+	slices.SortFunc(added, addedRow.compare)
+	return added, nil
 }
 
-// describeRepeated describes the sampled rows of an import, if most are the draft's too.
-func (d *draft) describeRepeated(i repo.Import, hasRow rowTest) (rows []string, err error) {
-	if len(i.Sample) > len(d.madeUpKeys) {
-		return nil, nil
-	}
+// describeRepeated describes the sampled rows of an import, if the draft has most of them, all moved down equally far.
+func (d *draft) describeRepeated(i repo.Import, added []addedRow) (most []string, err error) {
+	byShift := map[int][]string{}
+	seen := map[uint64]bool{}
 	for place, key := range i.Sample {
 		row, err := origin.Row(d.layout, d.current, key)
-		if row != nil && hasRow(place, row) {
-			rows = append(rows, origin.Describe(d.layout, row))
-		}
-		if others := place + 1 - len(rows); err != nil || 2*others >= len(i.Sample) {
+		if err != nil {
 			return nil, err
 		}
+		if row != nil {
+			sampled := addedRow{contentHash(row, d.contentColumns()), place}
+			for _, shift := range d.shiftsOf(sampled, added, len(i.Sample), seen[sampled.hash]) {
+				byShift[shift] = append(byShift[shift], origin.Describe(d.layout, row))
+				if len(byShift[shift]) > len(most) {
+					most = byShift[shift]
+				}
+			}
+			seen[sampled.hash] = true
+		}
+		if others := place + 1 - len(most); 2*others >= len(i.Sample) {
+			return nil, nil
+		}
 	}
-	return rows, nil
+	return most, nil
+}
+
+// shiftsOf returns how far new rows at the top of a file may have pushed a row of a sample. A sample that is not full was a
+// whole file, which must then be the end of this one. A common row, or a lone one, is somewhere in any file and shows no shift.
+func (d *draft) shiftsOf(row addedRow, added []addedRow, sampled int, isRepeated bool) (shifts []int) {
+	first, _ := slices.BinarySearchFunc(added, addedRow{row.hash, 0}, addedRow.compare)
+	end, _ := slices.BinarySearchFunc(added, addedRow{row.hash, len(added)}, addedRow.compare)
+	equal := added[first:end]
+	isInOrder := d.layout.Keyless() || d.layout.MadeUpKey() >= 0 // random keys say nothing of the file's order
+	if _, isInPlace := slices.BinarySearchFunc(equal, row, addedRow.compare); isInPlace || !isInOrder && len(equal) > 0 {
+		shifts = append(shifts, 0)
+	}
+	if !isInOrder || isRepeated || sampled == 1 || len(equal) > history.MostSampled {
+		return shifts
+	}
+	for _, other := range equal {
+		if shift := other.place - row.place; shift > 0 && (sampled == history.MostSampled || shift+sampled == len(added)) {
+			shifts = append(shifts, shift)
+		}
+	}
+	return shifts
 }

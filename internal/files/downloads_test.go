@@ -38,8 +38,8 @@ func TestAListOfCodesIsNoNumber(t *testing.T) {
 	d.refuse("farms", spaced, ImportOptions{Decimal: "point"}, "101 205")
 	d.refuse("farms", commas, ImportOptions{}, "101,205", "--decimal point")
 	d.load("farms", spaced, ImportOptions{Thousands: "space"})
-	d.load("farms", commas, ImportOptions{Decimal: "point", SameAs: SameAsNone})
-	d.load("farms", d.write("c.csv", "crops,size\n101\u202f205,1 234.5\n"), ImportOptions{SameAs: SameAsNone})
+	d.load("farms", commas, ImportOptions{Decimal: "point"})
+	d.load("farms", d.write("c.csv", "crops,size\n101\u202f205,1 234.5\n"), ImportOptions{})
 	d.expect("SELECT DISTINCT crops FROM farms", "101205")
 }
 

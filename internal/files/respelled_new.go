@@ -45,7 +45,7 @@ func (o *overlay) spelledFrom(w word) (was []byte, found bool) {
 
 // refuseRespelledNew refuses a new cell that is what the file has made of an old one, unless its column has both.
 func (im *importer) refuseRespelledNew(_ context.Context, d *draft) error {
-	if len(d.overlay.spellings) == 0 || d.Added+d.Changed == 0 {
+	if len(d.overlay.spellings) == 0 || im.Verbatim || d.Added+d.Changed == 0 {
 		return nil
 	}
 	lines := map[word]int64{}

@@ -1,11 +1,15 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"strings"
+	"sync/atomic"
 
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/files/grid"
+	"tabletrail/internal/files/origin"
 	"tabletrail/internal/files/setting"
 )
 
@@ -13,7 +17,9 @@ import (
 var centralHeadings = []string{"SubmitterID", "SubmitterName", "AttachmentsPresent", "AttachmentsExpected", "Status", "ReviewState", "DeviceID", "Edits", "FormVersion"}
 
 // withheldStatuses are those of a submission whose answers Central can't give. Its row is there, but empty.
-var withheldStatuses = []string{"not decrypted", "missing encrypted form data"}
+var withheldStatuses = []string{notDecrypted, "missing encrypted form data"}
+
+const notDecrypted = "not decrypted"
 
 // centralPlace returns the place of one of Central's own headings, or -1. A question of the same name comes before KEY.
 func centralPlace(headings []string, heading string) int {
@@ -31,22 +37,45 @@ func (im *importer) passOverWithheld(ctx context.Context) error {
 	if f.name != "" || status < 0 {
 		return nil
 	}
-	isWithheld := func(cells []grid.Cell) bool { return slices.Contains(withheldStatuses, string(cells[status].Bytes())) }
-	count := 0
+	var needsPassphrase atomic.Bool
+	isWithheld := func(cells []grid.Cell) bool {
+		if string(cells[status].Bytes()) == notDecrypted {
+			needsPassphrase.Store(true)
+		}
+		return slices.Contains(withheldStatuses, string(cells[status].Bytes()))
+	}
+	withheld := map[string]bool{}
+	f.source.withheld = withheld
 	err := eachText(ctx, onlyRows(s.File, isWithheld), s.Names[key:key+1], func(_ int64, texts []string) {
 		delete(f.submissions, texts[0])
-		count++
+		withheld[texts[0]] = true
 	})
-	switch {
-	case err != nil || count == 0:
+	count := len(withheld)
+	if err != nil || count == 0 {
 		return err
-	case im.deletes():
+	}
+	if im.deletes() && s.places[key] < 0 && needsPassphrase.Load() { // without KEY, nothing shows which rows are theirs
 		return setting.Errorf("the server has not decrypted some submissions (%d), which %v would delete: download them with the passphrase, or use %v",
 			count, setting.Replace, setting.Update)
 	}
 	s.Scan = onlyRows(s.File, func(cells []grid.Cell) bool { return !isWithheld(cells) }).Scan
 	s.Notes = append(s.Notes, setting.Messagef("passed over the submissions that the server has not decrypted (%d): a download with the form's passphrase has their answers", count))
 	return nil
+}
+
+// mayBeWithheld reports whether a row that a download lacks may be of such a submission.
+func (d *draft) mayBeWithheld(key []byte) bool {
+	if d.feed == nil || len(d.feed.source.withheld) == 0 {
+		return false
+	}
+	at := slices.Index(d.feed.headings, keyHeading)
+	row, err := origin.Row(d.layout, d.base, key)
+	d.err = cmp.Or(d.err, err)
+	if row == nil || at < 0 || d.places[at] < 0 {
+		return false
+	}
+	submission, _, _ := strings.Cut(string(row[d.places[at]].AppendText(nil)), "/")
+	return d.feed.source.withheld[submission]
 }
 
 // renameNamesakes gives another name to a question, such as deviceid, that is called as one of Central's own columns is.

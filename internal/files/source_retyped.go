@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
+	"sync"
 
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
@@ -16,6 +18,83 @@ import (
 
 // A column's type may change between two downloads. A cell that the server has not touched is no edit, however the new
 // type reads it.
+
+// noteTakenCodes finds the columns in which an earlier release has read a code as a number or an instant. They go on like that.
+func (im *importer) noteTakenCodes(ctx context.Context) error {
+	s, f := im.sheet, im.feed
+	if f == nil || f.past == nil || !slices.ContainsFunc(f.past.downloads, func(d *download) bool { return !d.KeepsCodes }) {
+		return nil
+	}
+	needs, err := s.readNeeds(ctx, s.kindForCode)
+	if err != nil || len(needs) == 0 {
+		return err
+	}
+	if err := im.loadLastDownload(ctx); err != nil {
+		return err
+	}
+	var mu sync.Mutex
+	return s.scan(ctx, func() grid.Visitor {
+		return func(_ int64, cells []grid.Cell) (err error) {
+			mu.Lock()
+			defer mu.Unlock()
+			for at, i := range s.places {
+				if err == nil && s.spoils(i, &cells[at]) {
+					g := s.guesses[i]
+					g.takesCodes, err = im.wasDownloaded(cells, i)
+					s.guesses[i] = g
+				}
+			}
+			return err
+		}
+	})
+}
+
+// wasDownloaded reports whether the last download had a row's value in one column.
+func (im *importer) wasDownloaded(cells []grid.Cell, column int) (bool, error) {
+	s, l := im.sheet, im.table.Layout
+	row := make([]value.Value, len(l.Columns))
+	for at, i := range s.places {
+		if i == column || i >= 0 && l.InKey(i) {
+			row[i], _ = s.read(&cells[at], l.Columns[i].Type) // the load reports what can't be read
+		}
+	}
+	key, _ := l.AppendKey(nil, row) // a part of a key is no row's
+	was, err := origin.Row(l, im.feed.rows, key)
+	return was != nil && !was[column].IsNull() && was[column].Equal(row[column]), err
+}
+
+// spellCorrectedTimes is for columns that were TIMESTAMP until now. The office's own cells get the T that the server's will
+// have, so that all sort together.
+func (im *importer) spellCorrectedTimes(ctx context.Context, columns []int) (err error) {
+	if len(columns) == 0 || im.feed.past == nil {
+		return nil
+	}
+	if err := im.loadLastDownload(ctx); err != nil {
+		return err
+	}
+	l, rows := im.table.Layout, im.table.Rows.Edit()
+	for change, err := range tree.Diff(im.feed.rows, im.table.Rows) {
+		downloaded, row, _, decodeErr := decodeChange(l, change, im.table.Rows)
+		if err := cmp.Or(err, decodeErr); err != nil {
+			return err
+		}
+		if row == nil {
+			continue
+		}
+		for _, i := range columns {
+			if !row[i].IsNull() && (downloaded == nil || !downloaded[i].Equal(row[i])) {
+				row[i] = value.Text(strings.Replace(string(row[i].Bytes()), " ", "T", 1) + "Z")
+			}
+		}
+		if err := rows.Put(change.Key, l.Recode(change.New, row)); err != nil {
+			return err
+		}
+	}
+	if im.table.Rows, err = rows.Flush(ctx); err == nil {
+		im.work.Data, err = im.work.Data.With(im.table)
+	}
+	return err
+}
 
 // noteNarrower remembers the types under which the last download had the columns that have become TEXT.
 func (s *sheet) noteNarrower(last table.Schema) {

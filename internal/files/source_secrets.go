@@ -82,7 +82,7 @@ func (j *sourceImport) secrets() []string {
 }
 
 // askMovedSecret returns a Question if a download lacks a secret and has a new heading. A question that is renamed, or moved
-// into a group, looks just like that.
+// into a group, looks just like that. A download with the headings of all versions has it under both.
 func (j *sourceImport) askMovedSecret() error {
 	isOffered := func(name string) bool {
 		return findHeading(j.offered, name) >= 0 || slices.Contains(j.given.Ignore, name) && isNumber(name)
@@ -93,12 +93,49 @@ func (j *sourceImport) askMovedSecret() error {
 		lost = joinLists(lost, im.lostPrivateHeadings())
 		gained = append(gained, im.gainedHeadings()...)
 	}
-	if len(lost) == 0 || len(gained) == 0 || j.hasAnswer(answerNotSecret) {
+	lost = j.settleSecrets(lost, isOffered)
+	namesakes := slices.DeleteFunc(slices.Clone(gained), func(name string) bool { return j.pasts[""] == nil || !hasNamesake(j.secrets(), name) })
+	if len(lost)+len(namesakes) == 0 || len(gained) == 0 || j.hasAnswer(answerNotSecret) {
 		return nil
 	}
 	why := setting.Messagef("the download lacks %s, which is private or left out, and has gained %s: if that has the same answers, name it with %v or %v",
 		some(lost), some(gained), setting.Type, setting.Ignore)
+	if len(lost) == 0 {
+		why = setting.Messagef("the download has gained %s, and a question of that name is private or left out: if it is the same, name it with %v or %v",
+			some(namesakes), setting.Type, setting.Ignore)
+	}
 	return &Question{Kind: AskRepeat, Why: j.Spell.Text(why), Choices: []Choice{j.choice("Everybody may read what it has gained", answerNotSecret)}}
+}
+
+// settleSecrets records the lost secrets that the user answers for, and returns those that nobody had answered for before.
+func (j *sourceImport) settleSecrets(lost []string, isOffered func(string) bool) (open []string) {
+	past := j.pasts[""]
+	if past == nil {
+		return lost
+	}
+	offered := slices.DeleteFunc(j.secrets(), func(name string) bool { return !isOffered(name) })
+	known := slices.DeleteFunc(slices.Clone(offered), func(name string) bool {
+		return isNumber(name) || !slices.Contains(past.last.Options.Ignore, name) && !isPrivateType(past.last.Options.Types[name])
+	})
+	named := slices.DeleteFunc(offered, func(name string) bool { return isNumber(name) || slices.Contains(known, name) })
+	next := &j.parts[0].feed.next
+	for _, name := range lost {
+		// A download of 0.5.0 records no answers, so a secret of the same name must show where it went.
+		wasSettled := slices.Contains(past.last.Settled, name) || !past.last.KeepsCodes && hasNamesake(known, name)
+		if !wasSettled {
+			open = append(open, name)
+		}
+		if wasSettled || len(named) > 0 || j.hasAnswer(answerNotSecret) {
+			next.Settled = append(next.Settled, name)
+		}
+	}
+	return open
+}
+
+// hasNamesake reports whether one of some headings differs from another only by its groups.
+func hasNamesake(headings []string, heading string) bool {
+	question := func(name string) string { return table.Fold(name[strings.LastIndexAny(name, "-/.")+1:]) }
+	return slices.ContainsFunc(headings, func(other string) bool { return question(other) == question(heading) })
 }
 
 func isNumber(name string) bool {

@@ -320,7 +320,10 @@ func TestASubmissionThatIsNotDecryptedStays(t *testing.T) {
 	d := newDB(t, "SELECT 1")
 	d.download("Status,KEY,Status wed,a, single,b,", fromServer)
 	later := d.write("later.csv", "Status,KEY,Status\n,a,not decrypted\nwed,b,\n,c,missing encrypted form data\n")
-	d.refuse("", later, ImportOptions{Source: "people", Mode: Replace}, "passphrase")
-	d.load("", later, fromServer)
-	d.expect("SELECT KEY, Status_answer, Status FROM people", "'a','wed',NULL 'b','wed',NULL")
+	for _, o := range []ImportOptions{fromServer, {Source: "people", Mode: Replace}} {
+		d.load("", later, o)
+		d.expect("SELECT KEY, Status_answer, Status FROM people", "'a','wed',NULL 'b','wed',NULL")
+	}
+	d.load("", d.write("last.csv", "Status,KEY,Status\n,a,not decrypted\nwed,d,\n"), ImportOptions{Source: "people", Mode: Replace})
+	d.expect("SELECT KEY FROM people", "'a' 'd'")
 }

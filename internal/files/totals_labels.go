@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
+	"unicode"
 
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
@@ -24,6 +26,9 @@ type label struct {
 }
 
 func (s *sheet) labelsOf(cells []grid.Cell) (found labels) {
+	if key := s.numberedKey(cells); key != nil {
+		return key
+	}
 	for at, i := range s.places {
 		if i < 0 || s.layout.Columns[i].Type.Kind != value.KindText && !cells[at].Blank() {
 			continue
@@ -34,6 +39,19 @@ func (s *sheet) labelsOf(cells []grid.Cell) (found labels) {
 		found = append(found, label{at: at, text: string(cells[at].AppendText(nil)), known: refers && !cells[at].Blank()})
 	}
 	return found
+}
+
+// numberedKey returns the key of a download's row as known labels, if it is whole and has a digit, as that of totals has not.
+func (s *sheet) numberedKey(cells []grid.Cell) (key labels) {
+	for at, i := range s.places {
+		if s.isDownload && i >= 0 && s.layout.InKey(i) {
+			key = append(key, label{at: at, text: string(cells[at].AppendText(nil)), known: !cells[at].Blank()})
+		}
+	}
+	if key.areOrdinary() && slices.ContainsFunc(key, func(l label) bool { return strings.ContainsFunc(l.text, unicode.IsDigit) }) {
+		return key
+	}
+	return nil
 }
 
 func (all labels) filled() (n int) {

@@ -4,7 +4,7 @@
 
 **Cause.** Nothing read `Status`.
 
-**Fix.** `passOverWithheld` takes those rows out of the download, and says so. Under `--replace` they would then be deleted, so that is refused.
+**Fix.** `passOverWithheld` takes those rows out of the download, and says so. Their rows stay under `--replace` too ([F34](F34-incomplete-submission.md)).
 
 **Test.** `odk-rows-that-are-not-decrypted-empty-the-table.sh` and `TestASubmissionThatIsNotDecryptedStays`.
 
