@@ -109,3 +109,36 @@ func TestARuleNeverGoesBySealedText(t *testing.T) {
 	l.Exec("UPDATE trail_conflicts SET value = max(reveal(ours), reveal(theirs)) WHERE column_name = 'lat'")
 	l.WantAnswer("SELECT count(*) FROM nests WHERE reveal(lat) = 7 AND note = 'b'", "19")
 }
+
+func TestAPrivateColumnElsewhereChangesNoAnswer(t *testing.T) {
+	l := newOffice(t).Carla
+	l.Commit("CREATE TABLE plots (id INTEGER PRIMARY KEY, code TEXT COLLATE NOCASE, n INTEGER); INSERT INTO plots VALUES (1, '5', 1), (2, 'a', 2), (3, 'b', 3)")
+	l.Commit("UPDATE plots SET n = 5, code = 'A' WHERE id = 3")
+	sources := []string{`json_each('[5, "A", null, [1]]')`, "(SELECT new_value AS value FROM trail_diff('HEAD~1', 'HEAD'))"}
+	queries := []string{
+		"SELECT count(*) FROM plots, @ WHERE code = value",
+		"SELECT count(*) FROM plots, @ WHERE value = code",
+		"SELECT count(*) FROM plots, @ WHERE (code, 1) = (value, 1)",
+		"SELECT count(*) FROM plots, @ WHERE value BETWEEN code AND code",
+		"SELECT count(CASE code WHEN value THEN 1 END) FROM plots, @",
+		"SELECT count(*) FROM plots WHERE code IN (SELECT value FROM @)",
+		"SELECT count(*) FROM plots WHERE code IN (SELECT DISTINCT value FROM @ ORDER BY 1)",
+		"SELECT count(*) FROM plots WHERE code = (SELECT value FROM @ ORDER BY value NULLS LAST)",
+		"SELECT max(value) AS most FROM @ GROUP BY value HAVING most > 5 ORDER BY most",
+		"SELECT rank() OVER (ORDER BY value) FROM @ ORDER BY 1 DESC",
+		"SELECT json_group_array(value) FROM @",
+	}
+	beside := map[string]string{}
+	for _, source := range sources {
+		for _, query := range queries {
+			query = strings.ReplaceAll(query, "@", source)
+			beside[query] = outcome(l, query)
+		}
+	}
+	l.Exec("DROP TABLE nests")
+	for query, got := range beside {
+		if want := outcome(l, query); got != want || got == "refused" {
+			t.Errorf("%s: %q beside a private column, and %q without", query, got, want)
+		}
+	}
+}

@@ -32,6 +32,8 @@ type origin struct {
 	isQuoted bool
 	// isComputed says that a function or an operator gives it, with no collation.
 	isComputed bool
+	// isReturned says that a function or a CASE gives it, and so that it has no affinity.
+	isReturned bool
 	// plain is the kind of the values that a private column hides, if it has one.
 	plain value.Kind
 	// mayBeSealed says that it has the cells of any column, as trail_conflicts does.
@@ -103,6 +105,7 @@ func (r *resolver) returned(e *syntax.Expr, scope *syntax.Scope) (o origin) {
 	}
 	o = o.withPrivacyOf(all)
 	o.mayBeSealed = o.mayBeSealed || r.extractsSealed(e, scope)
+	o.isReturned = true
 	o.isComputed = o.collation == "" && !hasCollate(e)
 	return o
 }

@@ -30,13 +30,18 @@ func (p *guarding) sealedOperands(e *syntax.Expr, scope *syntax.Scope) {
 	if e.Kind == syntax.Case || e.Kind == syntax.Function && !slices.Contains([]string{"min", "max", "nullif"}, name) {
 		operands = slices.DeleteFunc(slices.Clone(operands), func(arg *syntax.Expr) bool { return slices.Contains(passedThrough(e), arg) })
 	}
-	p.needValues(operands, scope)
+	as := asOperand
+	if e.Kind == syntax.Function {
+		as = asArgument
+	}
+	p.keepCollation(e, scope)
+	p.needValues(operands, scope, as)
 	if e.Kind == syntax.In && e.Query != nil {
-		p.needResults(e.Query, scope)
+		p.needResults(e.Query, scope, as)
 	}
 	for _, operand := range operands {
 		if operand.Kind == syntax.Subquery { // which may give a row
-			p.needResults(operand.Query, scope)
+			p.needResults(operand.Query, scope, as)
 		}
 	}
 }
@@ -61,11 +66,11 @@ func (p *guarding) needsNoValue(e *syntax.Expr, scope *syntax.Scope) bool {
 // sealedClauses refuses to filter, group, sort or tell rows apart by a sealed cell.
 func (p *guarding) sealedClauses(q *syntax.Query, c *syntax.Core, scope *syntax.Scope) {
 	inner := &syntax.Scope{Outer: scope, Core: c}
-	p.needValues(slices.Concat(c.Where.Terms(), c.Having.Terms(), c.Windows), inner)
+	p.needValues(slices.Concat(c.Where.Terms(), c.Having.Terms(), c.Windows), inner, asArgument)
 	p.sealedJoins(c.Sources, inner)
 	if c.Distinct || q.Compares {
 		p.refuseSealed(p.knownResults(inner))
-		p.needValues(yielded(c), inner)
+		p.needValues(yielded(c), inner, asOperand)
 	}
 	for _, term := range c.GroupBy {
 		p.refuseSealed(p.termOrigins(term, inner))
@@ -81,7 +86,7 @@ func (p *guarding) sealedClauses(q *syntax.Query, c *syntax.Core, scope *syntax.
 func (p *guarding) sealedJoins(sources []*syntax.Source, inner *syntax.Scope) {
 	for at, s := range sources {
 		p.sealedJoins(s.Nested, inner)
-		p.needValues(s.On.Terms(), inner)
+		p.needValues(s.On.Terms(), inner, asArgument)
 		if !s.Join.Natural && s.Using == nil {
 			continue
 		}
