@@ -100,7 +100,10 @@ func (w *Work) requirePrivateAsIn(ctx context.Context, version chunk.Hash, isMai
 		switch {
 		case err != nil:
 		case !slices.Contains(onceHad, column):
-			err = w.requireNoNewValue(ctx, column, parents)
+			var binds bool
+			if binds, err = w.sealingBinds(ctx, column, other); binds && err == nil {
+				err = w.requireNoNewValue(ctx, column, parents)
+			}
 		case isMain:
 			err = w.requireMeantPublic(column, ahead)
 		}
@@ -166,7 +169,7 @@ func (w *Work) requireNoNewValue(ctx context.Context, column string, parents []*
 		for cell := range written {
 			if lackedBy[cell]++; lackedBy[cell] == len(parents) {
 				return fmt.Errorf("%s has been made private by work that this branch doesn't have yet, so its new values would be sent in the clear: "+
-					"take them out until it has that work, or make the column private here too", column)
+					"take them out until it has that work, or make the column private here too, or fetch if that work has been turned down", column)
 			}
 		}
 	}
