@@ -5,4 +5,4 @@
 - **Cause.** Only her own sync compared the rows, and only after the approval had landed.
 - **Fix.** The lander compares them with those of her commit, and holds her approvals if any differ. She then accepts or rejects them in a review.
 - **Tests.** `carried-approval-covers-an-unseen-edit`, and `TestAnApprovalWaitsIfItWouldCoverUnseenEdits`.
-- **Cost.** All approvals of that sync wait, and not only those above the changed rows. A sync with approvals is merged twice. An edit that lands during her review is still covered, and her sync tells her of it.
+- **Cost.** A sync with approvals is merged twice. An edit that lands during her review is still covered, and her sync tells her of it.

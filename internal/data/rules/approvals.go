@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/rules/fence"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
 )
@@ -15,7 +16,7 @@ import (
 // An approval is a curator's change that makes a row meet a condition of Frozen. It vouches for the rows as she saw them, so
 // it waits if others have changed those meanwhile.
 
-// unseenApprovals returns the breaches that hold all approvals of such a backlog.
+// unseenApprovals returns the breaches that hold such approvals.
 func (r Rules) unseenApprovals(ctx context.Context, g *history.Graph, commits []*history.Commit, delta func() (table.Delta, error), try Trial) ([]Breach, error) {
 	last := r.lastOfCurators(commits)
 	if last == nil {
@@ -29,39 +30,63 @@ func (r Rules) unseenApprovals(ctx context.Context, g *history.Graph, commits []
 	if len(breaches) == 0 || err != nil {
 		return nil, err
 	}
-	tables, err := r.changedUnder(ctx, g, partedAt(commits, last), last, try)
+	tables, sound, err := r.changedUnder(ctx, g, partedAt(commits, last), last, try)
 	if len(tables) == 0 {
 		return nil, err
 	}
-	for i := range breaches {
+	for i, b := range breaches {
+		breaches[i].Keys = slices.DeleteFunc(b.Keys, func(key string) bool { return sound[fence.Place{Table: b.To.ID, Key: key}] })
 		breaches[i].Reason = fmt.Sprintf("freezes rows of %s that others had changed meanwhile", strings.Join(tables, " and "))
 	}
-	return breaches, err
+	return slices.DeleteFunc(breaches, func(b Breach) bool { return len(b.Keys) == 0 }), err
 }
 
 // changedUnder names the tables in which others have changed rows that a curator's work, since it parted from theirs, would freeze.
-func (r Rules) changedUnder(ctx context.Context, g *history.Graph, since chunk.Hash, work *history.Commit, try Trial) ([]string, error) {
+// It also returns those of her approvals that are above no such row.
+func (r Rules) changedUnder(ctx context.Context, g *history.Graph, since chunk.Hash, work *history.Commit, try Trial) (tables []string, sound map[fence.Place]bool, err error) {
 	effect, err := try(work)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	landing, err := table.Diff(ctx, effect.Before, effect.After)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if approvals, err := r.approvalsIn(g.Env, landing); len(approvals) == 0 { // they are held, or have landed before
-		return nil, err
+		return nil, nil, err
 	}
 	parted, err := g.Load(since)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	base, errBase := g.Snapshot(ctx, parted)
 	seen, errSeen := g.Snapshot(ctx, work)
 	if err := cmp.Or(errBase, errSeen); err != nil {
+		return nil, nil, err
+	}
+	if tables, err = r.FrozenUnseen(ctx, base, seen, effect.After); len(tables) == 0 || err != nil {
+		return nil, nil, err
+	}
+	sound, err = r.untouchedApprovals(ctx, base, fence.Effect{Before: seen, After: effect.After})
+	return tables, sound, err
+}
+
+// untouchedApprovals returns the rows that were approved between a base and an effect, and in or under which that changes nothing.
+func (r Rules) untouchedApprovals(ctx context.Context, base table.Snapshot, unseen fence.Effect) (map[fence.Place]bool, error) {
+	work, err := table.Diff(ctx, base, unseen.Before)
+	if err != nil {
 		return nil, err
 	}
-	return r.FrozenUnseen(ctx, base, seen, effect.After)
+	approvals, errApprovals := r.approvalsIn(base.Env, work)
+	touched, errTouched := r.Fence(base.Env, unseen.Before.Catalog).Touched(ctx, unseen)
+	untouched := map[fence.Place]bool{}
+	for _, b := range approvals {
+		for _, key := range b.Keys {
+			place := fence.Place{Table: b.To.ID, Key: key}
+			untouched[place] = !touched[place]
+		}
+	}
+	return untouched, cmp.Or(errApprovals, errTouched)
 }
 
 // lastOfCurators returns a backlog's last plain commit by a curator, if that may approve anything. A backlog that ends a
