@@ -18,9 +18,9 @@ import (
 
 // unseenApprovals returns the breaches that hold such approvals.
 func (r Rules) unseenApprovals(ctx context.Context, g *history.Graph, commits []*history.Commit, delta func() (table.Delta, error), try Trial) ([]Breach, error) {
-	last := r.lastOfCurators(commits)
+	last, err := r.lastOfCurators(g, commits)
 	if last == nil {
-		return nil, nil
+		return nil, err
 	}
 	change, err := delta()
 	if err != nil {
@@ -89,18 +89,29 @@ func (r Rules) untouchedApprovals(ctx context.Context, base table.Snapshot, unse
 	return untouched, cmp.Or(errApprovals, errTouched)
 }
 
-// lastOfCurators returns a backlog's last plain commit by a curator, if that may approve anything. A backlog that ends a
-// review has none, since its curator has had her second look.
-func (r Rules) lastOfCurators(commits []*history.Commit) *history.Commit {
-	if len(r.Frozen) == 0 || !r.Guarded() || slices.ContainsFunc(commits, isDecision) {
-		return nil
+// lastOfCurators returns a backlog's last plain commit by a curator, if that may approve anything. One that a review has
+// brought in doesn't count, since it has had its second look.
+func (r Rules) lastOfCurators(g *history.Graph, commits []*history.Commit) (*history.Commit, error) {
+	if len(r.Frozen) == 0 || !r.Guarded() {
+		return nil, nil
 	}
+	reviewed := map[chunk.Hash]bool{}
 	for _, c := range slices.Backward(commits) {
-		if len(c.Parents) == 1 && c.Holding() == nil && !r.isSuspect(c) {
-			return c
+		switch {
+		case reviewed[c.Hash] || r.isSuspect(c):
+		case isDecision(c):
+			brought, err := g.BroughtBy(c)
+			if err != nil {
+				return nil, err
+			}
+			for _, other := range brought {
+				reviewed[other.Hash] = true
+			}
+		case len(c.Parents) == 1 && c.Holding() == nil:
+			return c, nil
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 // approvalsIn returns a breach, without its reason, for the approvals in each table.
