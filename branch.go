@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/laptop/gate"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/repo/inspect"
 )
@@ -20,7 +21,16 @@ func (s *State) Branches() map[string]Hash {
 
 // AddBranch makes a branch at a revision, and returns its commit.
 func (db *DB) AddBranch(ctx context.Context, name, revision string) (Hash, error) {
-	return db.addName(ctx, name, revision, (*repo.Work).AddBranch)
+	return db.addName(ctx, name, revision, func(w *repo.Work, name string, start *history.Commit) error {
+		return db.addBranch(ctx, w, name, start)
+	})
+}
+
+func (db *DB) addBranch(ctx context.Context, w *repo.Work, name string, start *history.Commit) error {
+	if err := w.AddBranch(name, start); err != nil {
+		return err
+	}
+	return gate.RequireMayBranch(ctx, db.laptop, w, name, start)
 }
 
 // DeleteBranch removes a branch of this copy. Unless forced, it refuses one with commits that nothing else has.
@@ -33,7 +43,7 @@ func (db *DB) Switch(ctx context.Context, branch string, create bool) error {
 	defer db.links().Refresh(ctx)
 	return db.repo.Edit(ctx, func(w *repo.Work) error {
 		if create {
-			if err := w.AddBranch(branch, w.Head); err != nil {
+			if err := db.addBranch(ctx, w, branch, w.Head); err != nil {
 				return err
 			}
 		}
