@@ -35,12 +35,10 @@ func (v *View) Local(hostTime int64) time.Time {
 // Now estimates the host's clock.
 func (v *View) Now() time.Time { return v.hostTime.Add(time.Since(v.ReadAt)) }
 
-// exactNow is the time by this laptop's clock, as far as the host's bears that out. It only makes up for the host's
-// rounding: a landing that is dated too early is found out by when it was stored, but one that is dated too late is not.
+// exactNow is the time by this laptop's clock, as far as the host's bears that out.
 func (v *View) exactNow() time.Time {
-	const rounding = time.Second
 	earliest := v.Now()
-	return earliest.Add(min(max(time.Since(earliest.Round(0)), 0), v.lag, rounding))
+	return earliest.Add(min(max(time.Since(earliest.Round(0)), 0), v.lag))
 }
 
 const (

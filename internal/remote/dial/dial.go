@@ -39,6 +39,9 @@ func host(ctx context.Context, r *repo.Repo, name string, stats *bucket.Stats, m
 		return nil, err
 	}
 	stored, err := Stored(r, name)
+	if err == nil {
+		err = refuseFormerEndpoint(ctx, name, stored)
+	}
 	if err == nil && !stored.Emptied && LooksEmptied(stored) {
 		err = noteEmptied(r, name)
 	}
@@ -63,6 +66,20 @@ func host(ctx context.Context, r *repo.Repo, name string, stats *bucket.Stats, m
 		options.Trace = newTrace()
 	}
 	return remote.New(r, name, b, options)
+}
+
+// refuseFormerEndpoint is for a remote that an earlier release reached by a variable, which then won over its own endpoint.
+// That may be of a server which has been retired.
+func refuseFormerEndpoint(ctx context.Context, name string, stored repo.Remote) error {
+	if stored.Endpoint == "" || stored.Environment == "" {
+		return nil
+	}
+	noted, _, _ := strings.Cut(stored.Environment, " ")
+	if open.IsAmong(noted, stored.Endpoint) || !open.IsAmong(noted, open.ConfiguredEndpoint(ctx, stored.URL, open.Options{})) {
+		return nil
+	}
+	return fmt.Errorf("%s was last reached at %s, by a variable, but its own endpoint %s now wins over that: set the remote's endpoint to the first, or unset the variable",
+		name, noted, stored.Endpoint)
 }
 
 // LooksEmptied reports whether a remote is a folder that had a survey, and is now there with nothing in it.

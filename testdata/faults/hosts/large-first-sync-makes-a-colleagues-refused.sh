@@ -8,6 +8,6 @@ for n in ana ben; do must on $n remote add camp s3://surveys/camp --endpoint "$v
 rows=30; triggered && rows=3000
 for k in 1 2 3; do edit ana "WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < $rows) INSERT INTO t SELECT i + $k * 10000, randomblob(4000) FROM s"; done
 rule link drop 'PUT .*/manifest'; begin ana sync camp; caught link; stop $pid; lift link
-edit ben "INSERT INTO t VALUES (1, 'ben')"
+edit ben "INSERT INTO t VALUES (1, CAST('ben' AS BLOB))"
 works ben sync camp; works ana sync camp
 want "Ana's rows" "$(ask ana "SELECT count(*) FROM t")" $((3 * rows + 1))
