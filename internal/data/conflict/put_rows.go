@@ -108,7 +108,7 @@ func (o *Open) placementsOf(ctx context.Context, c *record.Conflict, members []r
 		case chosen.side == Ours && p.Was.Data != nil && p.Now.Data != nil: // what was done to it since then stands
 			p.Now.Data, err = rowops.WithMisfits(m.Table, p.Was.Data, p.Now)
 			p.Now.Key = p.Was.Key
-		case chosen.how != record.ByValue:
+		case chosen.how != record.ByValue && c.Subject != record.UnderKeptParent:
 			following = append(following, p)
 		}
 		if err != nil {

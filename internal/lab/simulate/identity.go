@@ -18,6 +18,7 @@ var identityRules = []rule{
 	without("reference-is-id", movesPackage, "row.canFollow", "return true"),
 	without("children-come-back", conflictPackage, "Open.giveBack", "return nil, nil"),
 	without("copies-clash", movesPackage, "tracker.copiesBy", "return nil, nil"),
-	without("copies-wait", splitPackage, "selection.followRefill", "return nil"),
+	without("copies-wait", splitPackage, "selection.followRefill", "return nil").
+		and(splitPackage, "selection.holdReturning", "return nil"),
 	without("cascades-wait", splitPackage, "selection.followEndings", "return nil"),
 }

@@ -35,6 +35,10 @@ func (c *Conflict) OverTrackedRow() bool {
 	return c.Kind == Delete && strings.HasPrefix(c.Subject, "r")
 }
 
+// UnderKeptParent is the subject of such a conflict whose row refers to its parents as an answer has put them, and not as the
+// merged tables have them.
+const UnderKeptParent = "returned"
+
 // UnlikeRows is the subject of a delete conflict with a side that has only the start of its key in common with the base's row.
 const UnlikeRows = "unlike"
 
