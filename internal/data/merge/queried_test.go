@@ -59,3 +59,10 @@ func TestRowsThatAQueryOnlyAddsMergeLikeTypedOnes(t *testing.T) {
 		}
 	}
 }
+
+func TestARefillWaitsWholeIfOneOfItsRowsClashes(t *testing.T) {
+	fleet := newFleet(t, "CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO t VALUES (1, 'weir'), (2, 'ford')", "ana")
+	fleet["curator"].sync("INSERT INTO t VALUES (11, 'bay')", "landed")
+	fleet["ana"].sync("CREATE TABLE keep AS SELECT * FROM t; DELETE FROM t; INSERT INTO t SELECT id + 10, upper(name) FROM keep", "in-review")
+	fleet["ana"].want("SELECT * FROM t", "1,weir / 2,ford / 11,bay")
+}
