@@ -75,29 +75,37 @@ func (r *run) endCarriers(crews []*laptop) {
 	r.note(func(rec *judge.Record) { rec.FinalCarriers = final })
 }
 
-// longestStall is how much of even a short storm may be refused as stalled, since a busy machine can hold a swap that long.
-// The judge demands a cause for each refusal.
+// longestStall is how much of even a short storm may be refused as stalled, since a busy machine can hold one swap that long.
 const longestStall = 25 * time.Second
 
-// askDates records what main was at ten moments of the storm. Stalls may hide half of those at most, or longestStall.
+// datesAsked is how many moments of a storm are asked about.
+const datesAsked = 10
+
+// askDates records what main was at some moments of the storm. Stalls may hide half of those at most, or longestStall.
+// Apart from the worst stall, they must hide less than half.
 func (l *laptop) askDates() {
-	var hidden time.Duration
-	for i := range 10 {
-		second := l.began.Add(l.stormBegan + l.For/10*time.Duration(i)).Truncate(time.Second).Add(time.Second)
-		if wasRefused := l.askDate(second); wasRefused {
-			hidden += l.For / 10
+	step := l.For / datesAsked
+	hiddenBy := map[string]int{}
+	hidden, worst := 0, 0
+	for i := range datesAsked {
+		second := l.began.Add(l.stormBegan + step*time.Duration(i)).Truncate(time.Second).Add(time.Second)
+		if stalled := l.askDate(second); stalled != "" {
+			hidden++
+			hiddenBy[stalled]++
+			worst = max(worst, hiddenBy[stalled])
 		}
 	}
-	if hidden > max(l.For/2, longestStall) {
-		l.must(fmt.Errorf("%s refuses the dates of %v of the storm as stalled", l.machine.Name, hidden))
+	if step*time.Duration(hidden) > max(l.For/2, longestStall) || hidden-worst >= datesAsked/2 {
+		l.must(fmt.Errorf("%s refuses %d of %d dates, for %d stalls", l.machine.Name, hidden, datesAsked, len(hiddenBy)))
 	}
 }
 
 // stalledSwap finds the commit and the end of a stalled swap in the refusal of a time within it.
 var stalledSwap = regexp.MustCompile(`commit ([0-9a-z]+) .* may not have landed until (\S+),`)
 
-// askDate records what main was at the end of a second, or at the end of the stalled swap that this falls in.
-func (l *laptop) askDate(second time.Time) (wasRefused bool) {
+// askDate records what main was at the end of a second, or at the end of the stalled swap that this falls in. It then
+// returns the commit of that swap.
+func (l *laptop) askDate(second time.Time) (stalled string) {
 	var answer struct{ Commits [1]struct{ Commit string } }
 	p := l.local("log", "-n", "1", "origin/main@"+second.UTC().Format(time.RFC3339))
 	out := l.execute(p)
@@ -107,7 +115,7 @@ func (l *laptop) askDate(second time.Time) (wasRefused bool) {
 			stall := judge.Stall{Laptop: l.machine.Name, Commit: found[1], At: second.Sub(l.began), Until: end.Sub(l.began)}
 			l.note(func(r *judge.Record) { r.Stalls = append(r.Stalls, stall) })
 			l.askDate(end)
-			return true
+			return found[1]
 		}
 	}
 	if p.Exit == judge.Done { // any other refusal names no commit, which the judge then misses
@@ -115,7 +123,7 @@ func (l *laptop) askDate(second time.Time) (wasRefused bool) {
 	}
 	past := judge.Past{Laptop: l.machine.Name, Head: answer.Commits[0].Commit, At: second.Add(time.Second).Sub(l.began)}
 	l.note(func(r *judge.Record) { r.Pasts = append(r.Pasts, past) })
-	return false
+	return ""
 }
 
 // viewSplits has these laptops read the first commit of every split on main, which shows the rows that it put back.
