@@ -41,3 +41,16 @@ The model still reads no authors or news, and never demands that a bystander's r
 - The demand that a deletion gives all back failed three right stories. In two, the author had deleted the row a second time, when it no longer had the value. In the third, it wanted two names for one table.
 - Since G120's fix, a member's merge of a side branch makes a curator's commits there hers. The ledger called that hold needless, in 20 of the simulation's 2,000 seeds. It now demands the hold.
 - Since an invitation's endpoint wins over the environment, the invited laptops of a storm all used the curator's link. The storm now takes the endpoint out of its invitations.
+
+## Runs
+
+The product changed between these, as other fixes landed.
+
+| step | results |
+| --- | --- |
+| `.ci/promises`, 14 times | Nine passed. One failed by B13, and four by the invitations' endpoint. None failed on a date or by the ledger's stricter rule. Only the last two had the bound on stalls. |
+| The simulation's 2,000 seeds, twice | The first had the 20 failures above. The second passed. |
+| The sweeps of `.ci/merge-model`, twice | One failure, which was A28. |
+| Its `exhaust`, once to the end | One of 26,669 stories failed, which was A29. |
+| 1,000 seeds of the four new sweeps | Two failed, both by the wrong demand above. |
+| The long storm with rejections and drops, once | It passed. |
