@@ -50,7 +50,7 @@ The product changed between these, as other fixes landed.
 | --- | --- |
 | `.ci/promises`, 14 times | Nine passed. One failed by B13, and four by the invitations' endpoint. None failed on a date or by the ledger's stricter rule. Only the last two had the bound on stalls. |
 | The simulation's 2,000 seeds, twice | The first had the 20 failures above. The second passed. |
-| The sweeps of `.ci/merge-model`, twice | One failure, which was A28. |
+| The sweeps of `.ci/merge-model`, once whole and once in part | One failure, which was A28. |
 | Its `exhaust`, once to the end | One of 26,669 stories failed, which was A29. |
 | 1,000 seeds of the four new sweeps | Two failed, both by the wrong demand above. |
 | The long storm with rejections and drops, once | It passed. |

@@ -18,7 +18,10 @@ var identityRules = []rule{
 	without("reference-is-id", movesPackage, "row.canFollow", "return true"),
 	without("children-come-back", conflictPackage, "Open.giveBack", "return nil, nil"),
 	without("copies-clash", movesPackage, "tracker.copiesBy", "return nil, nil"),
-	without("copies-wait", splitPackage, "selection.followRefill", "return nil").
-		and(splitPackage, "selection.holdReturning", "return nil"),
 	without("cascades-wait", splitPackage, "selection.followEndings", "return nil"),
+}
+
+// mergeRules are more of those. The merge's own tests hold them.
+var mergeRules = []rule{
+	without("copies-wait", splitPackage, "selection.followRefill", "return nil"),
 }

@@ -72,6 +72,8 @@ func (o Options) catch(name string) (string, error) {
 		return findTest(dir, name, remotePackage)
 	case slices.ContainsFunc(identityRules, isNamed):
 		return findTest(dir, name, playPackage)
+	case slices.ContainsFunc(mergeRules, isNamed):
+		return findTest(dir, name, mergePackage)
 	default:
 		return o.findSeed(dir, name)
 	}

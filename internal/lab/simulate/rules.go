@@ -12,7 +12,7 @@ type rule struct {
 	functions []function
 }
 
-func allRules() []rule { return slices.Concat(rules, plainRules, identityRules) }
+func allRules() []rule { return slices.Concat(rules, plainRules, identityRules, mergeRules) }
 
 func findRule(name string) (rule, error) {
 	rules := allRules()
