@@ -1,6 +1,6 @@
 # Nothing of the losing side goes unshown
 
-**The rule.** `conflicts` and `resolve` name the work that an answer overrules outside its conflict row. It ends Y1, Y2, A10, A20 and I11, and covers what is left of A12.
+**The rule.** `conflicts` and `resolve` name the work that an answer overrules outside its conflict row. It ends Y1, Y2, A10 and A20, and covers part of I11 and what is left of A12.
 
 | option | what came of it |
 | --- | --- |

@@ -27,3 +27,5 @@ The long tests of package `merge` found two more faults of the fix. A foreign ke
 
 Rows from before format 5 may share IDs, so beside such work the keeper's rows come back, as they used to.
 In a review, `ours` for a held deletion also gives back what that laptop wrote in the row before it. The conflict row shows that, but no rule is asked about it.
+
+Two of the next 2,000 seeds fail, and are not understood yet. In 6246, a child that the deleter had put under another's key stays gone after `ours` on a tangle. In 6315, a file's tangle brings a site back with its sample, which looks right, and the model calls both a fault.

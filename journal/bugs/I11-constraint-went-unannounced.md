@@ -6,7 +6,7 @@ The model of the merge found it.
 
 **The cause.** `conflicts` named only the rows that would come back.
 
-**The fix.** It names all that each side would do.
+**The fix.** It names all that each side would do, on standard error. The conflict row itself still doesn't, so `kept-orphan-drops-a-not-null-unshown` still fails.
 
 **Tests.** `conflicts_reach.txt` in package `cli`.
 
