@@ -9,29 +9,32 @@ import (
 	"tabletrail/internal/remote/format"
 )
 
-// A markerQuestion is whether the host has the home's marker. Those who ask take turns, and so share one answer.
+// A markerQuestion is what the host says of the home's marker. Those who ask take turns, and so share one answer.
 type markerQuestion struct {
-	turn          *semaphore.Weighted
-	answered, has bool
+	turn     *semaphore.Weighted
+	answered bool
+	stamps   []string
 }
 
 // hasMarker reports whether the host has a home's marker, which one that was the home before that naming lacks.
-// A command asks only once for each record of the home.
 func (client *Client) hasMarker(ctx context.Context, home format.Home) (bool, error) {
+	stamps, err := client.askOfMarker(ctx, home)
+	return len(stamps) > 0, err
+}
+
+// askOfMarker returns the stamps of a home's marker. A command asks only once for each record of the home.
+func (client *Client) askOfMarker(ctx context.Context, home format.Home) (_ []string, err error) {
 	stored, _ := client.markers.LoadOrStore(string(home.Encode()), &markerQuestion{turn: semaphore.NewWeighted(1)})
 	question := stored.(*markerQuestion)
 	if err := question.turn.Acquire(ctx, 1); err != nil {
-		return false, err
+		return nil, err
 	}
 	defer question.turn.Release(1)
 	if !question.answered {
-		stamps, err := client.stamps(ctx, home.MarkerName())
-		if err != nil {
-			return false, err
-		}
-		question.answered, question.has = true, len(stamps) > 0
+		question.stamps, err = client.stamps(ctx, home.MarkerName())
+		question.answered = err == nil
 	}
-	return question.has, nil
+	return question.stamps, err
 }
 
 // askAheadIfHome asks what a laptop at a new address would otherwise ask after its first read of the manifest, if that

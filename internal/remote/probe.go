@@ -3,14 +3,17 @@ package remote
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"tabletrail/internal/base/async"
 	"tabletrail/internal/bucket"
+	"tabletrail/internal/remote/format"
 )
 
 // A host's conditional writes are tested before it first takes work: when it is empty, is recovered, is named as the
-// home, or has a manifest that was copied to it. They are tested again if it refuses true conditions.
+// home, or has files that were copied to it. They are tested again if it refuses true conditions.
 
 const (
 	// probePrefix starts the name of a test's file. Its folder is the one in which a key for syncing may replace and delete.
@@ -29,6 +32,33 @@ type trust struct {
 
 // wasCopied reports whether something other than a swap has stored the manifest, such as the restoring of a backup.
 func (v *View) wasCopied() bool { return v.stored.Sub(time.Unix(v.Time, 0)) > copyLag }
+
+// testIfCopied tests a host whose files have been copied to it. A copy that came soon after a swap shows only in the
+// marker's stamps. It returns those, if it has asked, for the next swap to record.
+func (client *Client) testIfCopied(ctx context.Context, v *View) (stamps []string, err error) {
+	if v.NamesItself() && client.hasStampedMarker(v.Home) {
+		if stamps, err = client.askOfMarker(ctx, v.Home); err != nil {
+			return nil, err
+		}
+	}
+	if v.wasCopied() || len(stamps) > 0 && !slices.Equal(stamps, v.Home.Stamps) {
+		err = client.TestHost(ctx)
+	}
+	return stamps, err
+}
+
+// hasStampedMarker reports whether a home has a marker, and this host is a bucket. A folder's swap is tabletrail's own.
+func (client *Client) hasStampedMarker(home format.Home) bool {
+	return home.IsMarked() && bucketIn(client.Options.Address) != ""
+}
+
+// askAheadIfCopied starts the request of testIfCopied, so that a swap need not wait for it. It goes on until it or ctx ends.
+func (client *Client) askAheadIfCopied(ctx context.Context) {
+	notes, known, err := client.knownHome()
+	if err == nil && client.hasStampedMarker(known) && notes.Remotes[client.Name].IsSurelyHome() {
+		async.Start(func() ([]string, error) { return client.askOfMarker(ctx, known) })
+	}
+}
 
 // TestHost tests the host's conditional writes, unless this command has done so. The error wraps bucket.ErrUnsafeHost if it fails.
 func (client *Client) TestHost(ctx context.Context) error {

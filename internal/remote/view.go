@@ -59,6 +59,7 @@ func (client *Client) ReadManifest(ctx context.Context) (*View, error) {
 // ReadManifestTwice is ReadManifest by two requests, of which the first to be answered counts. So a failure costs no
 // time, and two connections are open afterwards. The other request goes on until it or ctx ends.
 func (client *Client) ReadManifestTwice(ctx context.Context) (*View, error) {
+	client.askAheadIfCopied(ctx)
 	return client.readManifest(ctx, client.getManifestTwice, true)
 }
 
