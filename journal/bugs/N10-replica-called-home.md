@@ -24,4 +24,4 @@ No rule can be right for both. Take a laptop that reaches one server, and not th
 - Calling neither the home until somebody confirms would stop every laptop that uses another node, a proxy or another name of the real server. hosts.md promises that those work.
 - Writing a file at the new address and looking for it at the recorded one helps only while both are in reach, and a replica is used when they are not. It would also send the laptop's key to a server that only the manifest names.
 
-The first of those was chosen in the end: [the home's addresses are named](../named-home.md).
+The first of those was chosen in the end: [the home's addresses are named](../named-home.md). A laptop no longer reads the mark, since it takes no unnamed address for the home.

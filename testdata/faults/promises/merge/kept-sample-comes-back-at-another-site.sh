@@ -13,3 +13,4 @@ for _ in 1 2 3 4; do [ "$(ask ann "SELECT count(*) FROM trail_conflicts")" = 0 ]
 [ "$(ask ann "SELECT count(*) FROM trail_conflicts")" = 0 ] || must on ann resolve --ours # his sample has its key
 must on ann commit -m answers
 want "the samples at the ford" "$(ask ann "SELECT who FROM samples JOIN sites ON site = sites.id WHERE name = 'ford'")" ""
+want "his sample" "$(ask ann "SELECT name, n FROM samples JOIN sites ON site = sites.id WHERE who = 'bob'")" weir,5
