@@ -6,7 +6,7 @@ The stricter model of the merge found it.
 
 **The cause.** The split tied rows by the sync's net change, in which the sample was deleted from its first site.
 
-**The fix.** A row that was edited and then deleted is also tied to the parents that it had in the end (`split/rehomed.go`).
+**The fix.** A row that was edited and then deleted is also tied to the parents that it had in the end (`split/rehomed.go`). That goes for a foreign key with no action. The first version tied it under a cascade too, where a deletion by hand is meant by itself, and the control of R79's script caught that.
 
 **Test.** `merge/kept-site-loses-a-sample-that-was-moved-there`.
 

@@ -13,14 +13,15 @@ import (
 
 // A row may have got another parent, and then been deleted with that one. The net change shows it only under the first.
 
-// followLastParents picks the deletion of a row if the parent that it had in the end waits.
+// followLastParents picks the deletion of a row if the parent that it had in the end waits, and could not go without that.
 func (s *selection) followLastParents(ctx context.Context, p *part, change tree.Change, ties []tie) error {
 	if len(s.claimed) == 0 {
 		return nil
 	}
 	last, err := s.lastVersion(ctx, p, change)
 	if last != nil && err == nil {
-		s.followChange(p, change, ties, last, nil)
+		forced := slices.DeleteFunc(slices.Clone(ties), func(t tie) bool { return !t.clearedByHand })
+		s.followChange(p, change, forced, last, nil)
 	}
 	return err
 }
