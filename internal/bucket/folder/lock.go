@@ -148,10 +148,7 @@ func (b *Bucket) stopOlderReleases() {
 // swapsInLock lists the lock. It has several swaps only if backups were copied over each other.
 // litter is all else, such as what a file manager leaves.
 func (b *Bucket) swapsInLock() (swaps []swap, litter []string, err error) {
-	entries, err := os.ReadDir(b.path(lockName))
-	if err != nil && (missing(err) || !isDir(b.path(lockName))) {
-		return nil, nil, nil
-	}
+	entries, err := b.listLock()
 	for _, e := range entries {
 		suffix := path.Ext(e.Name())
 		s := swap{b, strings.TrimSuffix(e.Name(), suffix)}
@@ -163,6 +160,20 @@ func (b *Bucket) swapsInLock() (swaps []swap, litter []string, err error) {
 		}
 	}
 	return swaps, litter, err
+}
+
+// listLock tries again for a while, since Windows opens no folder while a rival renames it or tries to remove it.
+func (b *Bucket) listLock() ([]os.DirEntry, error) {
+	for failures := 1; ; failures++ {
+		entries, err := os.ReadDir(b.path(lockName))
+		if err != nil && (missing(err) || !isDir(b.path(lockName))) {
+			return nil, nil
+		}
+		if err == nil || errors.Is(err, os.ErrPermission) || failures == mostFailures {
+			return entries, err
+		}
+		time.Sleep(time.Duration(failures) * time.Millisecond)
+	}
 }
 
 func (b *Bucket) clearLock(swaps []swap, litter []string) error {
