@@ -31,4 +31,6 @@ Nothing changes in a host at rest, so nothing is converted. A swap makes four re
 
 Between steps 2 and 3 there is no file `manifest`. A snapshot from that moment works, since it has the lock. A copy by `cp -r` that passes the name just then, and `.work` at another time, has no manifest. The guide's check of a backup finds that. In that moment 0.5.0 says that the host has lost changes, and its recovery fails without a change.
 
+Under Wine, listing the lock failed while a rival renamed it, so a listing is tried again.
+
 No real share was run. The scripts use a FUSE mount with one habit each. `TestSwapsOfSleepersLoseNothing` has four laptops sleep and fail at random steps on a share with both habits.

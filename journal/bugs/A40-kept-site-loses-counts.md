@@ -6,7 +6,7 @@
 
 **Cause.** Since [A1's fix](A1-kept-site-lacked-landed-work.md), a kept row has the deleting side's additions. The book of counts still took the answer to have left those out, so the count looked set.
 
-**Fix.** An answer that overrules a deletion leaves no addition out. Those of earlier releases still do.
+**Fix.** An answer that overrules a deletion leaves no addition out. Those of earlier releases still do, and so do those that a merge of several branches only assumes. The first version missed the latter, and `TestEveryEditIsKeptUnderBothRules` found a needless clash of counts.
 
 **Test.** `kept-site-with-two-additions-loses-counts` and `addition-is-held-after-a-site-was-kept`.
 

@@ -68,7 +68,7 @@ func (b *batch) commit(ctx context.Context, g *history.Graph) (_ *history.Commit
 	for _, c := range b.parents {
 		o.Parents = append(o.Parents, c.Hash)
 	}
-	o.Logged = assumedSerial
+	o.Logged = record.AssumedSerial
 	for c, err := range b.conflicts.All(nil) {
 		if err == nil && !c.Kind.IsConstraint() {
 			err = o.logResolution(c, Ours.String(), c.Sides[Ours])
@@ -96,6 +96,3 @@ func (b *batch) commit(ctx context.Context, g *history.Graph) (_ *history.Commit
 	}
 	return g.Write(ctx, d)
 }
-
-// assumedSerial is where the serial numbers of such resolutions start, so that they follow all real ones.
-const assumedSerial = 1 << 30

@@ -114,7 +114,7 @@ func onlyAddsToOurs(r record.Resolution) bool {
 // and a count that can't be merged gets an answer of its own.
 func keepsDeletedRow(r record.Resolution, take string) bool {
 	isOneSided := r.Get("ours").IsNull() != r.Get("theirs").IsNull()
-	return rowops.TextOf(r.Get("kind")) == record.Delete.String() && isOneSided && !r.Get(take).IsNull()
+	return rowops.TextOf(r.Get("kind")) == record.Delete.String() && isOneSided && !r.Get(take).IsNull() && !r.Assumed
 }
 
 func (b *Book) omit(place []byte, o omission) {

@@ -2,6 +2,7 @@ package record
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"iter"
 	"slices"
@@ -60,6 +61,8 @@ type Resolution struct {
 	Amended bool
 	// Void says that an answer for an earlier branch took the conflict away, so that this one decided nothing.
 	Void bool
+	// Assumed says that nobody has answered yet. A merge of several branches goes on as if ours were taken.
+	Assumed bool
 	// Keys are those that the conflict's row had on any side. Before format 3, only the one in Place is known.
 	Keys [][]byte
 	// Object and Aspects are those of a conflict over a definition. Before format 3 they are not known.
@@ -89,6 +92,9 @@ var resolutionColumns = ResolutionColumns()
 
 // SerialSize is the length of the count that ends a resolution's key.
 const SerialSize = 4
+
+// AssumedSerial is where the counts of assumed resolutions start, so that they follow all real ones.
+const AssumedSerial = 1 << 30
 
 // Encode returns a resolution as it is stored. If its values are too long for that, they are cut short.
 func (r Resolution) Encode() []byte {
@@ -243,6 +249,7 @@ func DecodeResolution(key, entry []byte) (r Resolution, ok bool) {
 		return r, false
 	}
 	r.Place = key[:len(key)-SerialSize]
+	r.Assumed = binary.BigEndian.Uint32(key[len(r.Place):]) >= AssumedSerial
 	r.TheirCommit = chunk.Hash(entry)
 	entry = entry[chunk.HashSize:]
 	r.Values = make([]value.Value, 0, ResultColumn+1)
