@@ -56,7 +56,7 @@ func (w *Work) joinOvertaken(ctx context.Context, sources []Source, branches his
 		return MergeOutcome{}, err
 	}
 	for _, src := range sources {
-		reviews, err := s.Overtaken(ctx, src.Commit, w.Head)
+		reviews, err := w.reviewsToJoin(ctx, s, src.Commit, who)
 		if err != nil {
 			return MergeOutcome{}, err
 		}
@@ -68,6 +68,19 @@ func (w *Work) joinOvertaken(ctx context.Context, sources []Source, branches his
 		}
 	}
 	return MergeOutcome{}, nil
+}
+
+// reviewsToJoin returns the reviews that go before a merge of theirs. A member gets none that would ask about held rows.
+// His later edits then meet the shared version, as if he had heard of the hold, and the first ones go on waiting.
+func (w *Work) reviewsToJoin(ctx context.Context, s *split.Splitter, theirs *history.Commit, who Authorship) ([]*history.Commit, error) {
+	reviews, err := s.Overtaken(ctx, theirs, w.Head)
+	if len(reviews) == 0 || err != nil {
+		return nil, err
+	}
+	if inForce, err := w.RulesAt(ctx, theirs); inForce.Trusts(who.Author) || err != nil {
+		return reviews, err
+	}
+	return s.Unasked(ctx, theirs, w.Head, reviews)
 }
 
 // join takes held rows in again.

@@ -18,10 +18,9 @@ import (
 // An edit writes over waiting work if it sets a cell in which it had somebody else's waiting write. Adding to a count
 // leaves that write in it, and so does an edit of another cell, or of a new row under the key that it freed.
 
-// overwrittenHolds returns the splits whose held rows some edits write over, which had not heard of them. The edits are
-// among the commits of a backlog.
+// overwrittenHolds returns the splits whose held rows some edits write over. The edits are among the commits of a backlog.
 func (s *Splitter) overwrittenHolds(ctx context.Context, reader writeReader, edits, commits []*history.Commit) (reviews []chunk.Hash, err error) {
-	if near, err := s.behind.MayBeIn(s.Graph, s.reviews, commits[len(commits)-1]); !near {
+	if near, err := s.behind.MayBeIn(s.Graph, s.reviews, commits[len(commits)-1]); err != nil || !near && !slices.ContainsFunc(commits, (*history.Commit).WaitsForReview) {
 		return nil, err
 	}
 	for _, review := range s.reviews {
@@ -43,7 +42,7 @@ func (s *Splitter) overwritesHold(ctx context.Context, reader writeReader, edits
 	}
 	var unheard []*history.Commit
 	for _, c := range outside(work, edits) {
-		if has, err := dispute.StillHas(s.Graph, s.Graph.Ancestry(c), review); err != nil {
+		if has, err := s.showsRowsOf(c, review); err != nil {
 			return false, err
 		} else if has {
 			unheard = append(unheard, c)
@@ -199,9 +198,14 @@ func sameAuthor(a, b *history.Commit) bool {
 
 // outside returns those of some commits that a list lacks.
 func outside(list, commits []*history.Commit) []*history.Commit {
-	listed := map[chunk.Hash]bool{}
-	for _, c := range list {
-		listed[c.Hash] = true
-	}
+	listed := hashesOf(list)
 	return slices.DeleteFunc(slices.Clone(commits), func(c *history.Commit) bool { return listed[c.Hash] })
+}
+
+func hashesOf(commits []*history.Commit) map[chunk.Hash]bool {
+	hashes := map[chunk.Hash]bool{}
+	for _, c := range commits {
+		hashes[c.Hash] = true
+	}
+	return hashes
 }

@@ -16,9 +16,7 @@ import (
 
 // Withdrawn returns the waiting work from which some commits take rows without leave. A curator gives that by reviewing them.
 func (s *Splitter) Withdrawn(ctx context.Context, commits []*history.Commit) (reviews []chunk.Hash, err error) {
-	edits := slices.DeleteFunc(unreviewed(s.Rules, commits), func(c *history.Commit) bool {
-		return s.Rules.Trusts(c.Author) || !isByHand(c)
-	})
+	edits := s.editsByMembers(commits)
 	if len(edits) == 0 {
 		return nil, nil
 	}
@@ -45,6 +43,22 @@ func (s *Splitter) Withdrawn(ctx context.Context, commits []*history.Commit) (re
 	return slices.Concat(reviews, holds, whole), err
 }
 
+// editsByMembers returns those of some commits that no curator has made or reviewed, and that are not the program's.
+func (s *Splitter) editsByMembers(commits []*history.Commit) []*history.Commit {
+	return slices.DeleteFunc(unreviewed(s.Rules, commits), func(c *history.Commit) bool {
+		return s.Rules.Trusts(c.Author) || !isByHand(c)
+	})
+}
+
+// showsRowsOf reports whether a commit has the rows that a review holds: it has not heard of the split, or has joined them again.
+func (s *Splitter) showsRowsOf(c, review *history.Commit) (bool, error) {
+	own := s.Graph.Ancestry(c)
+	if joined, err := own.Contains(review); joined || err != nil {
+		return joined, err
+	}
+	return dispute.StillHas(s.Graph, own, review)
+}
+
 // isByHand reports whether a commit has anything that a person wrote or chose.
 func isByHand(c *history.Commit) bool {
 	if len(c.Parents) != 1 {
@@ -55,7 +69,7 @@ func isByHand(c *history.Commit) bool {
 
 // withdraws reports whether a revert or a restore undoes somebody else's work in the rows that a review holds.
 func (s *Splitter) withdraws(ctx context.Context, c, review *history.Commit) (bool, error) {
-	if unheard, err := dispute.StillHas(s.Graph, s.Graph.Ancestry(c), review); !unheard {
+	if shows, err := s.showsRowsOf(c, review); !shows {
 		return false, err
 	}
 	held, err := dispute.HoldingsOf(s.Graph, review)

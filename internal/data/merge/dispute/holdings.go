@@ -87,6 +87,22 @@ func (h *Holdings) has(ctx context.Context, d bases.Doubt) (held bool, err error
 	return held, err
 }
 
+// HasPlace reports whether an answer may be about anything that waits.
+func (h *Holdings) HasPlace(ctx context.Context, p Place) (held bool, err error) {
+	if p.Table == nil {
+		return h.HasTable(p.Name)
+	}
+	if named, err := h.HasTable(p.Table.Name); err != nil {
+		return false, err
+	} else if !named || len(p.Keys) == 0 {
+		return h.hasVersionOf(ctx, p.Table)
+	}
+	for i := 0; i < len(p.Keys) && !held && err == nil; i++ {
+		held, err = h.hasAlong(ctx, p.Table, p.Keys[i])
+	}
+	return held, err
+}
+
 func (h *Holdings) keysIn(t table.TableDelta) ([]uint64, error) {
 	if keys, known := h.keys[t.To]; known {
 		return keys, nil
