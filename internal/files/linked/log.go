@@ -142,15 +142,14 @@ func watch(conn *sqlite3.Conn, l *table.Layout, layer *sqlitefile.Layer) error {
 	if err := fitLog(conn, l, layer); err != nil {
 		return err
 	}
-	var statements []string
+	statements := countTriggers(l, layer.Columns)
 	bodies := triggerBodies(l, layer.Columns)
 	for _, event := range events {
 		when := event
 		if event == beforeUpdate {
 			when += " OF " + commas(slices.DeleteFunc(append(pick(layer.Columns, slices.Concat(uniqueColumns(l)...)), layer.FeatureID), isEmpty))
 		}
-		statements = append(statements, fmt.Sprintf("CREATE TRIGGER %s %s ON %s WHEN (SELECT recording FROM %s) BEGIN %s; END",
-			triggerName(l, event), when, sqltext.Quote(l.Name), headerTable, bodies[event]))
+		statements = append(statements, createTrigger(l, triggerName(l, event), when, bodies[event]))
 	}
 	// With the index last in the schema, a trigger that is dropped and made again can't get its serial back.
 	statements = append(statements, "DROP INDEX IF EXISTS "+replacedIndex, "CREATE INDEX "+replacedIndex+" ON "+replacedTable+" (tbl)")
@@ -158,6 +157,10 @@ func watch(conn *sqlite3.Conn, l *table.Layout, layer *sqlitefile.Layer) error {
 		statements = append(statements, fmt.Sprintf("CREATE INDEX IF NOT EXISTS %s_%x ON %s (%[1]s)", grid.LabelColumn, string(l.ID), sqltext.Quote(l.Name)))
 	}
 	return conn.Exec(strings.Join(statements, ";\n"))
+}
+
+func createTrigger(l *table.Layout, name, event, body string) string {
+	return fmt.Sprintf("CREATE TRIGGER %s %s ON %s WHEN (SELECT recording FROM %s) BEGIN %s; END", name, event, sqltext.Quote(l.Name), headerTable, body)
 }
 
 func isEmpty(name string) bool { return name == "" }
@@ -195,5 +198,18 @@ func (s *sheet) eachEdit(entries []entry, visit func(e entry, op string, key, va
 		e := entries[0]
 		entries = entries[1:]
 		return visit(e, string(row[0].Bytes()), cells[:len(s.key)], cells[len(s.key):])
+	})
+}
+
+// eachKey passes to visit the stored key of the row that each of some entries wrote or ended, if that can be read.
+func (s *sheet) eachKey(entries []entry, visit func(e entry, op string, key []byte) error) error {
+	return s.eachEdit(entries, func(e entry, op string, key, values []value.Value) error {
+		if op == opUpdated {
+			key = pick(values, s.key)
+		}
+		if stored, isStored := strings.CutPrefix(s.nameOf(key), storedKey); isStored {
+			return visit(e, op, []byte(stored))
+		}
+		return nil
 	})
 }

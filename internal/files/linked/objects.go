@@ -57,6 +57,10 @@ func (all objects) carriedOff(l *table.Layout) []*object {
 
 func (o *object) isOwn() bool { return strings.HasPrefix(o.name, "trail_") }
 
+func (o *object) isOfLog() bool {
+	return strings.HasPrefix(o.name, logTable) || strings.HasPrefix(o.name, countPrefix)
+}
+
 // writingTo returns the user's triggers that write to one of some tables, oldest first.
 func (all objects) writingTo(tables []string) (found []*object) {
 	for _, o := range all {

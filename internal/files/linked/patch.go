@@ -73,8 +73,8 @@ func (r *refresher) patch(ctx context.Context, s *sheet, changes tree.Changes) e
 		p.all = append(p.all, i)
 	}
 	// The log's triggers cost time even while they record nothing. Any others must run, such as those of a spatial index.
-	triggers := slices.DeleteFunc(r.objects.on(s.name), func(o *object) bool { return o.kind != "trigger" })
-	if _, err := r.conn.Config(sqlite3.DBCONFIG_ENABLE_TRIGGER, len(triggers) > len(events)); err != nil {
+	triggers := slices.DeleteFunc(r.objects.on(s.name), func(o *object) bool { return o.kind != "trigger" || o.isOfLog() })
+	if _, err := r.conn.Config(sqlite3.DBCONFIG_ENABLE_TRIGGER, len(triggers) > 0); err != nil {
 		return err
 	}
 	if err := p.tidy(r.Discard); err != nil {

@@ -1,6 +1,7 @@
 package linked
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -127,6 +128,29 @@ func (s *sheet) lastDigests(records []history.Intake) (map[string][]byte, error)
 		}
 	}
 	return digests, nil
+}
+
+// doubtCopied is for the records that lastDigests leaves out. Such a copy may have been made of this file, edits and all. So
+// nothing says what was taken of a row that both have edited.
+func (s *sheet) doubtCopied(records []history.Intake) (err error) {
+	for _, r := range records {
+		if !r.IsRewritten || s.watcher == nil || err != nil {
+			continue
+		}
+		var former map[string]string
+		if former, err = s.formerKeys(); err != nil {
+			return err
+		}
+		digests := s.env.Trees.Open(r.Unlogged)
+		err = s.eachKey(s.entries[s.takenEntries:], func(_ entry, op string, key []byte) error {
+			_, wasTaken, err := digests.Get(key)
+			if wasTaken && op != opAtRisk && !isCounted(op) {
+				s.unknown = append(s.unknown, []byte(cmp.Or(former[string(key)], string(key))))
+			}
+			return err
+		})
+	}
+	return err
 }
 
 // unloggedBirth returns that of the new rows of which the log says nothing.

@@ -113,3 +113,28 @@ func TestSeparateCopiesOnTwoLaptopsMerge(t *testing.T) {
 		o.want(o.ben, "name, basin", "sites WHERE id = 1", "dam Verde")
 	})
 }
+
+func TestAFileAfterItsCopyWithoutALogBringsNothingAgain(t *testing.T) {
+	for name, script := range map[string]string{
+		"a cell":     "UPDATE sites SET basin = 'Verde' WHERE id = 1",
+		"a new row":  "INSERT INTO sites (id) VALUES (4)",
+		"a key":      "UPDATE visits SET day = '2026-04-01' WHERE site = 3",
+		"a deletion": "DELETE FROM visits WHERE site = 3",
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBoth(t, func(o *office) {
+				const all, from = "id, basin, day", "sites LEFT JOIN visits ON id = site"
+				before := answer(o.ben.DB, all, from)
+				away := o.copyOf(o.path)
+				edit(away, script)
+				mail := o.copyOf(away)
+				edit(mail, "PRAGMA foreign_keys = OFF; DROP TABLE trail_edits;"+rewrite("sites", "SELECT * FROM sites")+rewrite("visits", "SELECT * FROM visits"))
+				o.importAll(o.ben, mail)
+				o.ben.Commit("")
+				must.Get(o.ben.DB.Revert(o.Context(), "HEAD", 0))
+				o.importAll(o.ben, away)
+				o.want(o.ben, all, from, before)
+			})
+		})
+	}
+}
