@@ -167,8 +167,10 @@ func (g *gauge) take(wanted Extent) flight {
 		size = min(size, g.largest)
 	}
 	size = g.withTheGrain(wanted, size)
-	if size >= window/partsAtOnce { // parts that start together end together, and the link then idles for a round trip
-		g.nextAt = time.Now().Add(g.conditions.Latency() / 2)
+	// Parts that start together end together, and the link then idles. But the third must start well before the first
+	// ends, or the window would never be full, and so never grow.
+	if size >= window/partsAtOnce {
+		g.nextAt = time.Now().Add(g.conditions.Latency() * 9 / 20)
 	}
 	return g.launch(size)
 }
@@ -229,10 +231,10 @@ func (g *gauge) land(f flight, how ending) {
 		g.droppedAt.Store(&now)
 		g.measured = leastPart
 	case how != crossed || g.wasThrottled(f):
+	case g.isUplink && g.conditions.WriteLatency() == 0 && f.size <= leastPart && took*3/2 > atStake:
+		g.measured = leastPart // the window could hardly grow, so the next goes alone, and shows how slow the host itself is
 	case took < atStake:
 		g.measured = max(g.window(), windowFor(f.shared))
-	case g.isUplink && g.conditions.WriteLatency() == 0 && f.size <= leastPart:
-		g.measured = leastPart // the next goes alone, and so shows how slow the host itself is
 	default:
 		shared := max(f.shared, g.sharedWith(f.size)) // those that started later have slowed it too
 		g.measured = max(min(g.window(), windowFor(shared)), leastPart)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"hash/crc32"
 	"math/rand/v2"
 	"testing"
 	"testing/synctest"
@@ -161,5 +162,38 @@ func TestAFileThatIsNeverCutIsSizedByWhatHasCrossed(t *testing.T) {
 				t.Errorf("at %d bytes a second it may have %d bytes at first, and then %d", rate, first, next)
 			}
 		})
+	}
+}
+
+// An uneven bucket is a busy one whose times differ by a few milliseconds from one name to the next.
+type uneven struct {
+	busy
+	seed uint64
+}
+
+func (b uneven) Put(ctx context.Context, name string, data []byte) error {
+	r := rand.New(rand.NewPCG(b.seed, uint64(crc32.ChecksumIEEE([]byte(name)))))
+	b.delay += time.Duration(r.IntN(9)-4) * time.Millisecond
+	return b.busy.Put(ctx, name, data)
+}
+
+func TestTheWindowOfAWideLinkGrowsWhateverTheLatency(t *testing.T) {
+	data := noise(1_600_000)
+	for latency := time.Second; latency < 5*time.Second; latency += 100 * time.Millisecond {
+		for seed := range uint64(8) {
+			synctest.Test(t, func(t *testing.T) {
+				host := bucket.Retry(uneven{busy{bucket.NewMemory(), latency}, seed}, bucket.RetryOptions{Seed: 1})
+				link := New(host, Conditions{
+					Latency:      func() time.Duration { return latency },
+					WriteLatency: func() time.Duration { return bucket.WriteLatency(host) },
+					LeastTrip:    func() time.Duration { return latency / 3 },
+					ThrottledAt:  func() time.Time { return time.Time{} },
+				})
+				must.Do(link.Put(t.Context(), Absent("f"), data, func(int64) {}))
+				if stored := must.Get(host.List(t.Context(), "")).Files; len(stored) > 40 {
+					t.Errorf("seed %d: at a latency of %v, 1.6 MB went in %d slices", seed, latency, len(stored))
+				}
+			})
+		}
 	}
 }
