@@ -97,7 +97,7 @@ func (l *Lineage) pastOf(ctx context.Context, keys [][]value.Value) (*past, erro
 }
 
 // editing returns, each after its parents, at least the stages that edit the rows whose keys start with some values, or
-// are among some encoded ones. Only those that hold the table whole are sure to know their parents.
+// are among some encoded ones. Only those that reshape the table, or hold it whole, are sure to know their parents.
 func (l *Lineage) editing(ctx context.Context, key []value.Value, encoded [][]byte) ([]*stage, error) {
 	eras, err := l.walk(ctx, history.Reshaping())
 	if err != nil {
@@ -112,7 +112,7 @@ func (l *Lineage) editing(ctx context.Context, key []value.Value, encoded [][]by
 		if s == nil || s.Hash != c.Hash {
 			s = l.newStage(c)
 		}
-		if !s.own.IsZero() {
+		if !s.own.IsZero() || l.rewrites(s) {
 			stages = append(stages, s)
 		}
 	}

@@ -108,15 +108,18 @@ func TestVersionsHoldEveryEditWithOrWithoutAKey(t *testing.T) {
 			if found, _ := list(k, value.Int(k)); !slices.Equal(found, scanned) {
 				t.Fatalf("seed %d, row %d: by key %q, by scan %q", seed, k, found, scanned)
 			}
+			requireEveryValue(t, lineage, head, k)
 			for _, v := range all {
 				if !head.Ancestors[v.Commit.Hash] || len(v.Commit.Parents) != 1 {
 					continue
 				}
 				parent := all[slices.IndexFunc(all, func(p historytest.Version) bool { return p.Commit.Hash == v.Commit.Parents[0] })]
-				edited := false
+				key := value.AppendKey(nil, value.Int(k))
+				was, now := cellsOf(parent, key), cellsOf(v, key)
+				edited := slices.ContainsFunc(lineage.Layout.Columns, func(c table.Column) bool { return was[c.ID] != now[c.ID] })
 				for _, d := range must.Get(table.Diff(t.Context(), parent.Data, v.Data)).Tables {
 					for c, err := range d.Rows {
-						edited = edited || slices.Equal(must.Get(c, err).Key, value.AppendKey(nil, value.Int(k)))
+						edited = edited || slices.Equal(must.Get(c, err).Key, key)
 					}
 				}
 				if edited != slices.Contains(commits, v.Commit.Hash) {
@@ -124,6 +127,22 @@ func TestVersionsHoldEveryEditWithOrWithoutAKey(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// requireEveryValue demands that each of a row's values in head is in one of its versions.
+func requireEveryValue(t *testing.T, lineage *Lineage, head historytest.Version, k int64) {
+	t.Helper()
+	missing := cellsOf(head, value.AppendKey(nil, value.Int(k)))
+	for v, err := range lineage.Versions(t.Context(), []value.Value{value.Int(k)}) {
+		for i, cell := range must.Get(v, err).New {
+			if id := lineage.Layout.Columns[i].ID; missing[id] == cell.String() {
+				delete(missing, id)
+			}
+		}
+	}
+	if len(missing) > 0 {
+		t.Fatalf("no version of row %d has %v", k, missing)
 	}
 }
 

@@ -74,6 +74,9 @@ func (v versions) all(ctx context.Context) iter.Seq2[Version, error] {
 			if v.mayMatter(v.stages[i]) {
 				more, err = v.visit(ctx, i, yield)
 			}
+			if s := v.stages[i]; err == nil && more && v.wantsRewritten(s) {
+				more, err = v.visitRewritten(ctx, s, yield)
+			}
 		}
 		if err != nil {
 			yield(Version{}, err)
@@ -90,6 +93,11 @@ func (v *versions) mayMatter(s *stage) bool {
 		return !v.hidden // a hidden key means nothing where keys are encoded in another way
 	}
 	return v.row == nil || v.row.states[s.place].edit != nil
+}
+
+// wantsRewritten reports whether the question is also about rows that a stage's schema has altered.
+func (v *versions) wantsRewritten(s *stage) bool {
+	return v.filter == nil && v.rewrites(s) && (!v.hidden || s.sameKeys && s.base().sameKeys)
 }
 
 func (v *versions) visit(ctx context.Context, i int, yield func(Version, error) bool) (more bool, err error) {
@@ -109,6 +117,7 @@ func (v *versions) visit(ctx context.Context, i int, yield func(Version, error) 
 		if version.Old, err = v.present(s.era, c.Key, c.Old); err != nil {
 			return false, err
 		}
+		s.emptyNewColumns(version.Old)
 		if version.New, err = v.present(s.era, c.Key, c.New); err != nil {
 			return false, err
 		}
@@ -119,16 +128,25 @@ func (v *versions) visit(ctx context.Context, i int, yield func(Version, error) 
 	return true, nil
 }
 
+// emptyNewColumns takes from a row, as a commit found it, the defaults of the columns that the commit itself added.
+func (s *stage) emptyNewColumns(old []value.Value) {
+	if len(s.parents) != 1 || s.base().layout == nil {
+		return
+	}
+	for i := range old {
+		if s.base().sources[i] < 0 && s.sources[i] >= 0 && !s.layout.InKey(s.sources[i]) {
+			old[i] = value.Value{}
+		}
+	}
+}
+
 // changes returns what stage i itself did to the wanted rows, and perhaps to others.
 func (v *versions) changes(ctx context.Context, i int) (tree.Changes, error) {
 	s := v.stages[i]
 	if v.row != nil && s.sameKeys {
 		return v.row.change(ctx, i), nil
 	}
-	prefix := v.hiddenKey
-	if s.sameKeys && !v.hidden {
-		prefix = v.encodeKey(s.era, v.key)
-	}
+	prefix := v.prefixIn(s.era)
 	own := v.graph.Env.Trees.Open(s.own.Root)
 	if !s.own.Whole {
 		return editsUnder(prefix, own), nil
@@ -138,6 +156,14 @@ func (v *versions) changes(ctx context.Context, i int) (tree.Changes, error) {
 		own = start
 	}
 	return diffUnder(prefix, start, own), err
+}
+
+// prefixIn returns how the keys of the wanted rows start in an era.
+func (v *versions) prefixIn(e *era) []byte {
+	if e.sameKeys && !v.hidden {
+		return v.encodeKey(e, v.key)
+	}
+	return v.hiddenKey
 }
 
 // change yields what stage i, which has an edit, did to the row.

@@ -3,6 +3,7 @@
 package inspect
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/tree"
 )
 
 // Working is the revision that stands for the working set, as does the empty one.
@@ -97,7 +99,7 @@ func Snapshots(ctx context.Context, from, to table.Snapshot) (*Diff, error) {
 	if err != nil {
 		return nil, err
 	}
-	d, err := newDiff(delta, func() (table.Snapshot, error) { return from, nil }, func() (table.Snapshot, error) { return to, nil })
+	d, err := newDiff(ctx, delta, func() (table.Snapshot, error) { return from, nil }, func() (table.Snapshot, error) { return to, nil })
 	if err == nil {
 		d.findFilled(from, to)
 	}
@@ -120,7 +122,7 @@ func Commits(ctx context.Context, g *history.Graph, from, to *history.Commit) (*
 	if err != nil {
 		return nil, err
 	}
-	d, err := newDiff(delta, builder(ctx, g, from), builder(ctx, g, to))
+	d, err := newDiff(ctx, delta, builder(ctx, g, from), builder(ctx, g, to))
 	if err != nil || from == nil || !g.Built(from) || !g.Built(to) {
 		return d, err
 	}
@@ -149,10 +151,13 @@ func builder(ctx context.Context, g *history.Graph, c *history.Commit) func() (t
 	return func() (table.Snapshot, error) { return g.Snapshot(ctx, c) }
 }
 
-func newDiff(delta table.Delta, from, to func() (table.Snapshot, error)) (*Diff, error) {
+func newDiff(ctx context.Context, delta table.Delta, from, to func() (table.Snapshot, error)) (*Diff, error) {
 	d := &Diff{Views: diffViews(delta.From.Views, delta.To.Views), delta: delta}
 	for _, changes := range delta.Tables {
 		t := TableDiff{TableDelta: changes}
+		if err := t.leaveOutLaterDefaults(ctx, from, to); err != nil {
+			return nil, err
+		}
 		t.Rows = table.Visible(t.Rows)
 		switch t.Kind() {
 		case Added:
@@ -170,6 +175,35 @@ func newDiff(delta table.Delta, from, to func() (table.Snapshot, error)) (*Diff,
 		d.Tables = append(d.Tables, t)
 	}
 	return d, nil
+}
+
+// leaveOutLaterDefaults compares the rows again if a new column's default is no longer the one that it was added with. A delta
+// gives older rows the present default, which they never had. Here they have NULL.
+func (t *TableDiff) leaveOutLaterDefaults(ctx context.Context, from, to func() (table.Snapshot, error)) error {
+	if t.Kind() != Changed || t.From == t.To || from == nil {
+		return nil
+	}
+	schema, anyLater := t.To.Clone(), false
+	for i, source := range table.MatchColumns(t.From, t.To) {
+		if c := &schema.Columns[i]; source < 0 && len(c.Fill) > 0 && len(c.Backfill) > 0 && !t.To.InKey(i) {
+			c.Fill = nil
+			anyLater = true
+		}
+	}
+	if !anyLater {
+		return nil
+	}
+	bare, compileErr := table.Compile(schema)
+	was, fromErr := from()
+	now, toErr := to()
+	if err := cmp.Or(compileErr, fromErr, toErr); err != nil {
+		return err
+	}
+	old, err := now.Env.Carry(ctx, was.At(was.Catalog.Position(t.From.Name)), bare)
+	if err == nil {
+		t.Rows = tree.Diff(old, now.At(now.Catalog.Position(t.To.Name)).Rows)
+	}
+	return err
 }
 
 // empty reports whether nothing differs after all, as when one commit undoes another.
