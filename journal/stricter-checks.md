@@ -9,7 +9,7 @@ All runs were on 32 cores that others shared, at a load of 60 to 140.
 | --- | --- | --- |
 | A short storm could refuse every date. | Each refusal needs a call that lasted for the whole stall, or a commit that no read saw before its end. That alone passed a planted program that called every landing four seconds late, since some call always runs that long. So all stalls but the worst must also hide fewer than half of the dates. | One long stall may hide most of a short storm. |
 | The ledger believed the program that a base was ours. | It works out for itself whether a merge would change an earlier answer in that very cell. A sum stands only if the conflict row showed the ledger's own sum. | |
-| The model excused I11. | Only an answer for an orphan may drop the constraint, and only if its report names one. | I11, which `kept-orphan-drops-a-not-null-unshown` always shows |
+| The model excused I11. | No answer for an orphan may drop the constraint. | |
 | The simulation allowed G60's wait. | Somebody else must have merged, by name or with an answer, a commit whose own author has it in a sync that waits whole. | G60, which `merge-of-side-branch-waits-beside-a-colleagues` always shows |
 | The storm with drops lost its rejections. | It has them again. A storm with rejections adds no columns, so the one without stays too. | |
 | The upgrade's crowd left the shared cell alone. | Everybody writes it. | A crowd of 6 passes. One of 12 gives up after 200 answers, by A26. CI has no crowd. |
@@ -32,7 +32,7 @@ These are the failures with the product code of edda767b, from seed 1 on. Each s
 The plan was a fact for each birth in the model itself. But a row's name is one of its cells there, so two equal rows have one name, and both may rightly stay. The equal rows therefore have a table of their own, with a short rule, in `play/entries.go`.
 It has no children, so nothing checks yet where the children of a joined row go.
 
-One demand is left out, in [stricter-checks.patch](stricter-checks.patch): a child that had to be deleted by hand waits with its parent. It found A28, in seed 355 of `--about actions,collations,pairs`, which CI plays. With the fix of A28 that story passes, but the rest of the step has not been run with both.
+One demand came later: a child that had to be deleted by hand waits with its parent. It found A28, in seed 355 of `--about actions,collations,pairs`.
 
 The model still reads no authors or news, and never demands that a bystander's row lands beside a hold.
 

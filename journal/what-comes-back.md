@@ -26,6 +26,9 @@ The long tests of package `merge` found two more faults of the fix. A foreign ke
 ## What stays
 
 Rows from before format 5 may share IDs, so beside such work the keeper's rows come back, as they used to.
-In a review, `ours` for a held deletion also gives back what that laptop wrote in the row before it. The conflict row shows that, but no rule is asked about it.
+In a review, `ours` for a held deletion also gives back what that laptop wrote in the row before it. The conflict row shows that. An edit of a frozen row or a locked column [asks by itself](bugs/A70-kept-row-brought-a-guarded-edit.md).
 
-Two of the next 2,000 seeds fail, and are not understood yet. In 6246, a child that the deleter had put under another's key stays gone after `ours` on a tangle. In 6315, a file's tangle brings a site back with its sample, which looks right, and the model calls both a fault.
+Two of the next 2,000 seeds failed, and in both the answer gave just what its tangle showed.
+In 6246 the model wanted a child back that the losing side had typed over ours, and had never deleted. It no longer demands a new row that the tangle showed for the losing side alone.
+In 6315 somebody imported a file and deleted a site in one commit. The model took the file's later edits to follow that deletion, and so called the site a bystander. It now knows that a file has seen no edit by hand.
+The excuse for an original that comes back as it was shown covered tables that clash whole too. It now covers only tangles.

@@ -64,7 +64,10 @@ func (a *app) conflicts(ctx context.Context, db *tabletrail.DB, filter tabletrai
 	case formatName == listFormat:
 		list := &conflictList{page: a.page(), width: a.width(), wholeRows: map[[2]string]bool{}}
 		list.rowless = sync.OnceValues(func() (map[string]bool, error) { return rowlessCells(ctx, state) })
-		if _, err = session.Run(ctx, script, list.print); err == nil && list.reaching > 0 {
+		if list.locks, err = state.Locks(ctx); err != nil {
+			return err
+		}
+		if _, err = session.Run(ctx, script, list.print); err == nil && list.reaching+list.guarded > 0 {
 			a.tellOfReach(ctx, db, filter, list)
 		}
 		if list.cut {
@@ -97,6 +100,11 @@ const mostTried = 100
 func (a *app) tellOfReach(ctx context.Context, db *tabletrail.DB, filter tabletrail.ConflictFilter, list *conflictList) {
 	if list.reaching > mostTried {
 		a.tell("An answer may also bring back rows that are not listed here: resolve --dry-run names them.")
+	}
+	if list.reaching > mostTried || list.reaching == 0 && list.guarded > mostTried {
+		if list.guarded > 0 {
+			a.tell("Some of these rows may be frozen or locked: resolve --dry-run names them.")
+		}
 		return
 	}
 	isListed := func(row tabletrail.RowName) bool { return list.wholeRows[[2]string{row.Table, string(row.Key)}] }

@@ -43,6 +43,9 @@ type conflictList struct {
 	wholeRows map[[2]string]bool
 	// reaching counts the printed conflicts whose answers may reach other rows.
 	reaching int
+	// locks has what the rules guard in each table, and guarded counts the printed conflicts that may be about any of that.
+	locks   map[string]tabletrail.Locks
+	guarded int
 }
 
 func (l *conflictList) print(rows *tabletrail.Rows) error {
@@ -80,6 +83,9 @@ func (l *conflictList) conflict(row map[string]tabletrail.Value) error {
 	}
 	if kind != "rule" && (!isCell || row["base"].IsNull()) {
 		l.reaching++
+	}
+	if locks := l.locks[row["table_name"].Text()]; !row["row_key"].IsNull() && (locks.MayFreeze || len(locks.Columns) > 0) {
+		l.guarded++
 	}
 	rowIsGone := false
 	if isCell && row["ours"].IsNull() {

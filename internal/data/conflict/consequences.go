@@ -27,6 +27,7 @@ func (o *Open) Notes(ctx context.Context, final table.Snapshot) (chunk.Hash, err
 	if o.Reaching && len(o.Parents) > 1 {
 		f := &consequenceFinder{Open: o, notes: notes, final: final, decided: map[string]bool{}, kept: map[string][][]byte{}, tables: map[*table.Layout]*tableOutcome{}}
 		f.inDoubt = map[string]bool{}
+		f.oursKept = map[string]bool{}
 		f.untangled = map[rowName][]rowops.Row{}
 		f.committed = o.viewOf(final)
 		if err := f.find(ctx); err != nil {
@@ -48,6 +49,8 @@ type consequenceFinder struct {
 	decidedKeys [][]byte
 	// inDoubt holds those of the rows that had one over more than a cell. Only there can an answer have overruled a deletion.
 	inDoubt map[string]bool
+	// oursKept says, by the place of each conflict, whether all that ours had is in the result.
+	oursKept map[string]bool
 	// kept has all the keys of each row that a decision kept under one of several, by the place of each.
 	kept map[string][][]byte
 	// untangled has the rows that are committed under the keys of a settled tangle.
@@ -118,9 +121,14 @@ func (f *consequenceFinder) reviseResults(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		soFar, known := f.oursKept[string(r.Place)]
+		f.oursKept[string(r.Place)] = (soFar || !known) && keepsOurs(rowops.TextOf(r.Get("take")))
 	}
 	return log.Err()
 }
+
+// keepsOurs reports whether an answer leaves in a count all that was added to ours.
+func keepsOurs(take string) bool { return take == Ours.String() || take == TakeAdd }
 
 // finalCell returns what the cell of a resolution is committed with, which is NULL if its row has been deleted. Where
 // there is no such cell for another reason, it returns the result as it was logged.
@@ -373,11 +381,11 @@ func (f *consequenceFinder) readCells(author string, t *tableOutcome, edit tree.
 	}
 	for _, i := range rowops.CellColumns(l) {
 		written := old == nil && !own[i].IsNull() || old != nil && !old[i].Equal(own[i])
-		stood := own[i].Equal(opened[i]) || l.Columns[i].Type.Kind == value.KindCounter
-		if !written || !stood || opened[i].Equal(final[i]) {
+		c := &record.Conflict{Kind: record.Cell, Table: l, Key: edit.Key, Column: i}
+		stood := own[i].Equal(opened[i]) || isCount(c)
+		if !written || !stood || opened[i].Equal(final[i]) || isCount(c) && f.oursKept[string(c.Place())] {
 			continue
 		}
-		c := &record.Conflict{Kind: record.Cell, Table: l, Key: edit.Key, Column: i}
 		if err := f.note(c, author, t.fateOfColumn(i), own[i], final[i]); err != nil {
 			return err
 		}

@@ -71,7 +71,7 @@ func (e *enforcer) doWithout(ctx context.Context, v *table.Violation, columns []
 		}
 	}
 	replaced := e.replacedBy(v, columns)
-	if err := e.dropConstraint(ctx, v); err != nil || replaced == nil {
+	if err := e.dropConstraint(ctx, v); err != nil || replaced == nil || e.following {
 		return err
 	}
 	schema := e.currentTable(v.Table).Clone()
@@ -175,8 +175,11 @@ func (o *Open) rulesIn(from *versionReader, l *table.Layout) []schemaops.Rule {
 	return from.rules[l]
 }
 
-// dropConstraint removes the constraint of a violation.
+// dropConstraint removes the constraint of a violation, if that is the one that was asked about.
 func (e *enforcer) dropConstraint(ctx context.Context, v *table.Violation) error {
+	if e.following {
+		return nil
+	}
 	e.steps++
 	schema := v.Table.Clone()
 	if v.Kind == table.NotNullViolation {

@@ -16,12 +16,15 @@ import (
 // An enforcer mends broken constraints by putting what they involve as one version has it: the cells that the
 // constraint reads, a row that only one of them has, or else the constraint itself. It goes on with whatever that
 // breaks in turn. Each step brings the tables nearer to that version, which is valid, so it should come to an end.
+// It drops only the constraint that was asked about. Any other that is in its way gets a conflict row.
 // If it goes round in a circle all the same, the answer is refused.
 type enforcer struct {
 	*Open
 	from *versionReader
 	// insists says that the version is ours, and that rows in its way must yield.
 	insists bool
+	// following says that the violation in hand is not the one that was asked about.
+	following bool
 	// pending are the changes whose effects are yet to be checked.
 	pending []pendingChange
 	// steps counts the changes that were made, which tells whether there is progress.
@@ -148,6 +151,8 @@ func (o *Open) mendWithValue(ctx context.Context, stored *record.Conflict, v val
 
 // follow deals with the violations that the pending changes have caused, but for those that have conflict rows.
 func (e *enforcer) follow(ctx context.Context) error {
+	e.following = true
+	defer func() { e.following = false }()
 	var queue []*record.Conflict
 	for {
 		found, err := e.newViolations(ctx)

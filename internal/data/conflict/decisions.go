@@ -36,6 +36,10 @@ type Decision struct {
 	Side Side
 	// Won says that the result is what they had.
 	Won bool
+	// Matched says that the other side was taken, which had come to the same as they had. Won is then false.
+	Matched bool
+	// WithdrawnBy is set if the decision accepted work, unaware that this commit had reverted some of it.
+	WithdrawnBy *history.Commit
 	// Fate is set if the decision is that the row was deleted, or brought back.
 	Fate Fate
 
@@ -85,7 +89,7 @@ func Decisions(g *history.Graph, was, now *history.Commit, isOwn func(author str
 				continue
 			}
 			told[row] = told[row] || v.Fate != ""
-			if !yield(*v, nil) {
+			if err := v.findWithdrawal(g, now); !yield(*v, err) || err != nil {
 				return
 			}
 		}
@@ -93,7 +97,8 @@ func Decisions(g *history.Graph, was, now *history.Commit, isOwn func(author str
 }
 
 // withoutEchoes leaves one decision for each row that a person gave a value which had to be unique. It leaves out that
-// about the other side's row, and the consequence which says the same as their own.
+// about the other side's row. It also leaves out a consequence which says the same as a conflict row of their own, or which
+// says only that a count has a number that it once had for them.
 func withoutEchoes(all []*Decision) []*Decision {
 	type topic struct {
 		commit             *history.Commit
@@ -108,6 +113,8 @@ func withoutEchoes(all []*Decision) []*Decision {
 	for _, v := range all {
 		if isUnique(v) && isWritten(v) {
 			written[topicOf(v, "")] = v
+		}
+		if !v.IsConsequence() && (isWritten(v) || !isUnique(v)) {
 			written[topicOf(v, string(v.RowPlace()))] = v
 		}
 	}
@@ -116,7 +123,8 @@ func withoutEchoes(all []*Decision) []*Decision {
 			return !isWritten(v) && written[topicOf(v, "")] != nil
 		}
 		own := written[topicOf(v, string(v.RowPlace()))]
-		return own != nil && v.Get("source").IsNull() && own.Get("result").Equal(v.Get("result"))
+		isRepeated := own != nil && own.Get("result").Equal(v.Get("result"))
+		return v.IsConsequence() && v.Resolution.Fate() == "" && (isRepeated || v.Won && v.Commit == v.noted)
 	})
 }
 
@@ -211,14 +219,30 @@ func (d *decisionList) enter(r record.Resolution, c *history.Commit) error {
 		}
 	} else if v != nil {
 		v.Commit = c
-		v.Values[record.ResultColumn] = record.Brief(r.Values[record.ResultColumn])
-		v.Won = v.own == chunk.Sum(rowops.EncodeCell(r.Values[record.ResultColumn]))
-		if own := v.Get(v.Side.String()); keptBoth(r) && !own.IsNull() {
-			v.Values[record.ResultColumn] = own
-			v.Won = true
-		}
+		v.takeResult(r, side)
 	}
 	return nil
+}
+
+// takeResult ends the decision as a resolution in its place has it. side is the person's own in that.
+func (v *Decision) takeResult(r record.Resolution, side Side) {
+	v.Values[record.ResultColumn] = record.Brief(r.Values[record.ResultColumn])
+	v.Won = v.own == chunk.Sum(rowops.EncodeCell(r.Values[record.ResultColumn]))
+	v.Matched = v.Won && (v.Matched || tookEqualOfOther(r, side))
+	v.Won = v.Won && !v.Matched
+	if own := v.Get(v.Side.String()); keptBoth(r) && !own.IsNull() {
+		v.Values[record.ResultColumn] = own
+		v.Won = true
+	}
+}
+
+// tookEqualOfOther reports whether both sides made changes that look alike, as two equal additions do, and the other's was taken.
+func tookEqualOfOther(r record.Resolution, side Side) bool {
+	if side == Base || rowops.TextOf(r.Get("take")) != side.Other().String() {
+		return false
+	}
+	own := r.Get(side.String())
+	return !own.IsNull() && own.Equal(r.Get(side.Other().String())) && !own.Equal(r.Get(Base.String()))
 }
 
 func keptBoth(r record.Resolution) bool {

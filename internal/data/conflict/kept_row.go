@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"tabletrail/internal/base/seq"
 	"tabletrail/internal/data/merge/counts"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
@@ -75,8 +76,9 @@ func (r *rescue) mergeEnding(ctx context.Context, kept *keptRow, endings []endin
 			return err
 		}
 	}
-	undone, err := r.undoneValues(ctx, l, kept.Row)
-	if err != nil {
+	undone, errUndone := r.undoneValues(ctx, l, kept.Row)
+	guarded, err := r.guardedColumns(ctx, endings[len(endings)-1], l, kept.Key)
+	if err := errors.Join(errUndone, err); err != nil {
 		return err
 	}
 	for i := range l.Columns {
@@ -84,7 +86,7 @@ func (r *rescue) mergeEnding(ctx context.Context, kept *keptRow, endings []endin
 			continue
 		}
 		cell.Column = i
-		if err := r.mergeCell(ctx, kept, met, cell); err != nil {
+		if err := r.mergeCell(ctx, kept, met, cell, guarded); err != nil {
 			return err
 		}
 	}
@@ -124,19 +126,12 @@ func (r *rescue) rowInPresentTerms(ctx context.Context, from *versionReader, l *
 }
 
 // mergeCell decides one cell of a kept row. The key changes as one value, and so does a reference of several columns.
-func (r *rescue) mergeCell(ctx context.Context, kept *keptRow, met meeting, cell counts.Cell) error {
+// The deleter's edit of a guarded column clashes.
+func (r *rescue) mergeCell(ctx context.Context, kept *keptRow, met meeting, cell counts.Cell, guarded []int) error {
 	l, i := cell.Table, cell.Column
 	clash := &record.Conflict{Kind: record.Cell, Table: l, Column: i}
-	together := []int{i}
-	for _, link := range r.editor.Catalog().Links() {
-		if link.Child.ID == l.ID && len(link.ChildColumns) > 1 && slices.Contains(link.ChildColumns, i) {
-			together = link.ChildColumns
-			clash.Subject = record.ReferenceSubject(link)
-		}
-	}
-	if l.InKey(i) {
-		together = l.KeyColumns
-	}
+	together, subject := r.changingWith(l, i)
+	clash.Subject = subject
 	differ := func(a, b Side) bool {
 		return slices.ContainsFunc(together, func(n int) bool { return !bytes.Equal(cell.Rows[a].Raw(n), cell.Rows[b].Raw(n)) })
 	}
@@ -149,6 +144,8 @@ func (r *rescue) mergeCell(ctx context.Context, kept *keptRow, met meeting, cell
 	switch {
 	case !differ(Base, r.deleter):
 	case misfit != nil && !table.NeedsFit(cell.Values[r.deleter], l.Columns[i].Type):
+		kept.clashes[i] = clash
+	case seq.Overlap(guarded, together) && (cell.Counter || differ(Ours, Theirs)):
 		kept.clashes[i] = clash
 	case !differ(Base, r.deleter.Other()):
 		kept.values[i] = cell.Values[r.deleter]
@@ -166,6 +163,21 @@ func (r *rescue) mergeCell(ctx context.Context, kept *keptRow, met meeting, cell
 		return err
 	}
 	return nil
+}
+
+// changingWith returns the columns that change as one value with column i, and the subject of a conflict over them.
+func (r *rescue) changingWith(l *table.Layout, i int) (together []int, subject string) {
+	together = []int{i}
+	for _, link := range r.editor.Catalog().Links() {
+		if link.Child.ID == l.ID && len(link.ChildColumns) > 1 && slices.Contains(link.ChildColumns, i) {
+			together = link.ChildColumns
+			subject = record.ReferenceSubject(link)
+		}
+	}
+	if l.InKey(i) {
+		together = l.KeyColumns
+	}
+	return together, subject
 }
 
 // restoreWork gives a row of the working set what its deletions removed. It returns the row as it then is, and what that has placed.

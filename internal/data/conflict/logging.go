@@ -31,7 +31,7 @@ type settlement struct {
 // logResolution logs a settlement.
 func (o *Open) logResolution(c *record.Conflict, how string, result rowops.Row) error {
 	o.Logged++
-	o.Reaching = o.Reaching || c.Kind != record.Cell
+	o.Reaching = o.Reaching || c.Kind != record.Cell || isCount(c) && !keepsOurs(how)
 	s := settlement{c, how, result, o.Logged}
 	size := max(len(c.Sides[Base].Data), len(c.Sides[Ours].Data), len(c.Sides[Theirs].Data), len(result.Data))
 	if o.mayPutOff && c.Kind == record.Cell && size <= smallCell {

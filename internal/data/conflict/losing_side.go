@@ -33,7 +33,8 @@ func (o *Open) TakeOverruled() []Overruled {
 }
 
 // noteOverruled enters what an answer is about to do to each side that it doesn't take.
-func (o *Open) noteOverruled(ctx context.Context, c *record.Conflict, a Answer) (err error) {
+func (o *Open) noteOverruled(ctx context.Context, c *record.Conflict, a Answer) error {
+	err := o.noteGuarded(ctx, c, a)
 	for side := Ours; side <= Theirs && err == nil; side++ {
 		chosen, isSide := a.side()
 		switch {

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
@@ -77,16 +78,21 @@ type parting struct {
 	all   []*placement
 }
 
+func (o *Open) newParting(ctx context.Context) (p *parting, err error) {
+	p = &parting{Open: o}
+	for side := Base; side <= Theirs && err == nil; side++ {
+		p.sides[side], err = o.side(ctx, side)
+	}
+	return p, err
+}
+
 // part carries out such an answer.
-func (o *Open) part(ctx context.Context, stored *record.Conflict, newKey value.Value) (err error) {
+func (o *Open) part(ctx context.Context, stored *record.Conflict, newKey value.Value) error {
 	c, ok := stored.In(o.toCurrent)
 	if !ok {
 		return nil
 	}
-	p := &parting{Open: o}
-	for side := 0; side < len(p.sides) && err == nil; side++ {
-		p.sides[side], err = o.side(ctx, Side(side))
-	}
+	p, err := o.newParting(ctx)
 	key, errKey := parseKey(c.Table, newKey)
 	row, errRow := o.rowOf(ctx, c)
 	if err := errors.Join(err, errKey, errRow); err != nil {
@@ -120,11 +126,16 @@ func (p *parting) split(ctx context.Context, l *table.Layout, row rowops.Row, mo
 		return err
 	}
 	p.all = append(p.all, &placement{table: l, Change: rowops.Change{Was: row, Now: ours}, parted: true}, &placement{table: l, Change: rowops.Change{Now: moved}})
+	return p.takeAllChildren(ctx, l, theirs, rowops.Change{Was: theirs, Now: moved})
+}
+
+// takeAllChildren is takeChildren for each link to a table.
+func (p *parting) takeAllChildren(ctx context.Context, l *table.Layout, theirs rowops.Row, parent rowops.Change) error {
 	for _, link := range p.editor.Catalog().Links() {
 		if link.Target != l || link.Broken != nil {
 			continue
 		}
-		if err := p.takeChildren(ctx, link, rowops.Change{Was: theirs, Now: moved}); err != nil {
+		if err := p.takeChildren(ctx, link, theirs, parent); err != nil {
 			return err
 		}
 	}
@@ -191,19 +202,39 @@ func (o *Open) hasResolutionAt(place []byte) (bool, error) {
 	return hasPrefix(o.log.Cursor(), place)
 }
 
-// takeChildren has the children that theirs gave a parent follow it.
-func (p *parting) takeChildren(ctx context.Context, link *table.Link, parent rowops.Change) error {
-	was, now, err := rowops.TargetsOf(link, parent)
-	if err != nil || rowops.HasNull(was) || rowops.EqualValues(was, now) {
+// takeChildren has the children that theirs gave its row follow that. The change leads from the parent that the merge gave
+// them to the one that they get.
+func (p *parting) takeChildren(ctx context.Context, link *table.Link, theirs rowops.Row, parent rowops.Change) error {
+	was, now, errNow := rowops.TargetsOf(link, parent)
+	_, own, err := rowops.TargetsOf(link, rowops.Change{Now: theirs})
+	if err := errors.Join(errNow, err); err != nil || rowops.HasNull(was) || rowops.HasNull(own) || rowops.EqualValues(was, now) {
 		return err
 	}
-	children, err := p.sides[Theirs].childrenOf(ctx, reference{link, was})
+	children, err := p.sides[Theirs].childrenOf(ctx, reference{link, own})
 	for i := 0; i < len(children) && err == nil; i++ {
-		if link.Child != link.Target || !children[i].Is(parent.Was.ID()) {
+		var stays bool
+		if stays, err = p.isLeftAsInBase(ctx, link, theirs, children[i]); !stays && err == nil {
 			err = p.takeChild(ctx, reference{link, was}, now, children[i])
 		}
 	}
 	return err
+}
+
+// isLeftAsInBase reports whether a child had their parent in the base already, and theirs has written nothing else in it.
+// So is a row that is its own parent, which is put with that.
+func (p *parting) isLeftAsInBase(ctx context.Context, link *table.Link, parent, child rowops.Row) (bool, error) {
+	if link.Child == link.Target && child.Is(parent.ID()) {
+		return true, nil
+	}
+	oldParent, errParent := p.rowThen(ctx, p.sides[Base], link.Target, parent)
+	old, errOld := p.rowThen(ctx, p.sides[Base], link.Child, child)
+	_, values, err := rowops.TargetsOf(link, rowops.Change{Now: oldParent})
+	if err := errors.Join(errParent, errOld, err); err != nil || values == nil || !(reference{link, values}).isOf(old) {
+		return false, err
+	}
+	written := slices.DeleteFunc(rowops.CellColumns(link.Child), func(i int) bool { return p.refers(link.Child, i) })
+	edited, err := withColumnsOf(link.Child, rowops.Change{Was: old, Now: child}, written)
+	return table.SameCells(old.Data, edited.Data), err
 }
 
 // takeChild is takeChildren for one. If both sides have added it, and its parent is part of its key, it is two rows too.
@@ -216,7 +247,7 @@ func (p *parting) takeChild(ctx context.Context, from reference, to []value.Valu
 	}
 	ours, errOurs := p.rowThen(ctx, p.sides[Ours], l, row)
 	base, errBase := p.rowThen(ctx, p.sides[Base], l, row)
-	clashes, errClashes := hasPrefix(p.conflicts.IDs(), record.RowPlace(l.Name, theirs.Key))
+	clashes, errClashes := p.clashes(from, theirs, row)
 	moved, errMoved := row, error(nil)
 	if from.isOf(row) {
 		moved, errMoved = follow(row)
@@ -236,6 +267,15 @@ func (p *parting) takeChild(ctx context.Context, from reference, to []value.Valu
 	}
 	p.all = append(p.all, &placement{table: l, Change: rowops.Change{Was: row, Now: moved}})
 	return nil
+}
+
+// clashes reports whether one of their children has a conflict row, under their key for it or the one that it has by now.
+func (p *parting) clashes(parent reference, theirs, now rowops.Row) (bool, error) {
+	name := parent.link.Child.Name
+	merged, errMerged := rowops.WithReference(parent.link, theirs, parent.values)
+	there, errThere := hasPrefix(p.conflicts.IDs(), record.RowPlace(name, theirs.Key))
+	here, errHere := hasPrefix(p.conflicts.IDs(), record.RowPlace(name, firstOf(now, merged).Key))
+	return there || here, errors.Join(errMerged, errThere, errHere)
 }
 
 // isTheirsAlone reports whether a child that theirs has under a parent is not ours too. If both added it, its answer has said whose it is.

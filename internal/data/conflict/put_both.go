@@ -56,9 +56,10 @@ func (o *Open) keepBoth(ctx context.Context, stored *record.Conflict) error {
 		return err
 	}
 	placements, err := o.placementsOf(ctx, c, members, choiceOf(c, Theirs))
-	if err != nil {
+	if len(placements) == 0 || err != nil {
 		return err
 	}
+	ours := placements[0].Was
 	if c.Kind == record.Delete { // theirs is another row
 		placements[0].Was = rowops.Row{Key: placements[0].Now.Key}
 	}
@@ -66,11 +67,30 @@ func (o *Open) keepBoth(ctx context.Context, stored *record.Conflict) error {
 	if err := o.requireAllUnedited(ctx, placements); err != nil {
 		return err
 	}
+	if c.Kind == record.Delete {
+		if placements, err = o.withTheirChildren(ctx, c, ours, placements[0]); err != nil {
+			return err
+		}
+	}
 	placed, err := o.place(ctx, placements, o.typesOf(ctx, Theirs))
 	if i := slices.IndexFunc(placed, func(p *placement) bool { return p.orphaned }); i >= 0 {
 		return fmt.Errorf("%s: theirs has deleted the parent of our rows in %s: take a side", c, placed[i].table.Name)
 	}
 	return err
+}
+
+// withTheirChildren returns the placement of their row, and those of the children that the merge has taken from it to ours.
+func (o *Open) withTheirChildren(ctx context.Context, c *record.Conflict, ours rowops.Row, added *placement) ([]*placement, error) {
+	p, err := o.newParting(ctx)
+	if err != nil {
+		return nil, err
+	}
+	p.all = []*placement{added}
+	theirs, err := o.rowThen(ctx, p.sides[Theirs], c.Table, c.Sides[Theirs])
+	if theirs.Data != nil && ours.Is(theirs.ID()) && err == nil {
+		err = p.takeAllChildren(ctx, c.Table, theirs, rowops.Change{Was: ours, Now: added.Now})
+	}
+	return p.all, err
 }
 
 // copyTwins gives another ID to each of their rows whose own is that of a row of ours which stays.

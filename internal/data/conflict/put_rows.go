@@ -193,12 +193,15 @@ func (o *Open) ourRow(ctx context.Context, m record.Member) (rowops.Row, error) 
 	if ours := m.Sides[Ours]; ours.Data != nil {
 		return o.conflictRowNow(ctx, m.Table, ours)
 	}
+	if o.InTurn {
+		return o.conflictRowNow(ctx, m.Table, firstOf(m.Sides[Theirs], m.Sides[Base]))
+	}
 	merged, err := o.mergedReader(ctx)
 	if err != nil {
 		return rowops.Row{}, err
 	}
 	now, err := o.rowNow(ctx, merged, m.Table, firstOf(m.Sides[Theirs], m.Sides[Base]))
-	if now.Data == nil || o.InTurn {
+	if now.Data == nil {
 		return now, err
 	}
 	if other, err := o.rowThen(ctx, merged, m.Table, now); other.Data != nil || err != nil { // rows from before format 5 may share an ID

@@ -26,6 +26,8 @@ type versionReader struct {
 	referring map[*table.Link]map[string][][]byte
 	// rescueLinks is nil until the version has kept a parent: see put_children.go.
 	rescueLinks []rescueLink
+	// guard is nil until an answer needs it: see guarded.go.
+	guard *guard
 }
 
 func newReader(data table.Snapshot) *versionReader {

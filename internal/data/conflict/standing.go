@@ -21,6 +21,9 @@ func (o *Open) standing(ctx context.Context, c *record.Conflict) (stands rowops.
 		return stands, false, nil
 	}
 	checked := o.asChecked()
+	if err := checked.readReturns(ctx, c); err != nil {
+		return stands, false, err
+	}
 	switch c.Kind {
 	case record.Tangle:
 		return checked.standingTangle(ctx, c)
@@ -29,6 +32,24 @@ func (o *Open) standing(ctx context.Context, c *record.Conflict) (stands rowops.
 	default:
 		return checked.standingCell(ctx, c)
 	}
+}
+
+// readReturns enters the keys under which answers for later sources may have brought back the rows that a conflict's ours
+// lacked. Each is either the key that theirs has, or among the differences from theirs.
+func (o *Open) readReturns(ctx context.Context, c *record.Conflict) error {
+	for _, m := range c.Rows() {
+		if !o.InTurn || o.Answered == 0 || m.Sides[Ours].Data != nil || !o.hasLayout(m.Table) {
+			continue
+		}
+		theirs, err := o.reader(ctx, o.versionOf(c, Theirs))
+		if err == nil {
+			err = o.readWhereabouts(ctx, theirs, m.Table)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // hasLayout reports whether the working set has a table as it is here.

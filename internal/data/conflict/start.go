@@ -38,7 +38,11 @@ func Merge(ctx context.Context, g *history.Graph, main, ours *history.Commit, so
 		return Result{}, err
 	}
 	if !s.inTurn || merged.Conflicts.Count() == 0 {
-		return outcomeOf(ctx, g, merged)
+		outcome, err := outcomeOf(ctx, g, merged)
+		if outcome.Open != nil {
+			outcome.Open.Mode = mode
+		}
+		return outcome, err
 	}
 	o, err := s.open(ctx, merged)
 	if err != nil {

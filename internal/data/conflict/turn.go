@@ -215,6 +215,7 @@ func (t *turn) begin(ctx context.Context) error {
 		return err
 	}
 	t.open.Sources[0].Head = t.head.Hash
+	t.open.Mode = t.series.mode
 	t.open.log = b.log
 	t.open.Logged = t.series.logged
 	t.met = map[location]bool{}
@@ -229,20 +230,14 @@ func (t *turn) begin(ctx context.Context) error {
 //
 // An earlier turn may have changed this one's conflict rows since. Unless each of those still has an answer, the statement
 // is then not what the curator would say now, and part of it might settle rows that they never saw. So only the answers
-// that concern nothing but their own rows stand, and the other rows ask again.
+// that concern nothing but their own rows stand, and the other rows ask again. A tangle shows all of its rows, so a
+// statement about tangles stands if those are as they were, and it leaves the other conflict rows alone.
 func (t *turn) replayRound(ctx context.Context, answers []storedAnswer) error {
 	r, err := t.match(answers)
 	if err != nil {
 		return err
 	}
-	stands := false
-	if len(r.fits) == r.rows || len(r.fits) == len(answers) && answers[0].asked == r.asked {
-		if stands, err = t.try(ctx, r); stands && slices.ContainsFunc(r.fits, fit.mayUndo) {
-			var held bool
-			held, err = t.holdsBack(ctx, r)
-			stands = !held && err == nil
-		}
-	}
+	stands, err := t.tryWhole(ctx, r, answers)
 	if !stands && err == nil {
 		r.leaveOut(func(f fit) bool { return !standsAlone(f.conflict) })
 		if stands, err = t.try(ctx, r); stands {
@@ -257,6 +252,25 @@ func (t *turn) replayRound(ctx context.Context, answers []storedAnswer) error {
 	}
 	t.series.spent = append(t.series.spent, r.spent...)
 	return err
+}
+
+// tryWhole is try, but reports whether the round stands as the statement that it was.
+func (t *turn) tryWhole(ctx context.Context, r *round, answers []storedAnswer) (bool, error) {
+	allFit := len(r.fits) == len(answers)
+	isAsAsked := len(r.fits) == r.rows || allFit && answers[0].asked == r.asked
+	if !isAsAsked && (!allFit || !r.isAboutTangles()) {
+		return false, nil
+	}
+	stands, err := t.try(ctx, r)
+	if stands && slices.ContainsFunc(r.fits, fit.mayUndo) {
+		var held bool
+		held, err = t.holdsBack(ctx, r)
+		stands = !held && err == nil
+	}
+	if stands && !isAsAsked {
+		return t.leavesOnly(r.outcome, r.othersThanFits())
+	}
+	return stands, err
 }
 
 // holdsBack reports whether a round must ask again, since it would undo an earlier turn's answer that the curator
@@ -331,6 +345,13 @@ func (t *turn) stillMeans(a storedAnswer, c *record.Conflict) bool {
 		return a.standsAnyway(c) && t.series.effects.meetsUnseen(a.round, effect{c.Table.ID: {string(c.Key)}})
 	}
 	return a.stamp == c.Stamp || a.standsAnyway(c)
+}
+
+// isAboutTangles reports whether it answers a tangle, and besides those only what stands alone.
+func (r *round) isAboutTangles() bool {
+	isTangle := func(f fit) bool { return f.kind == record.Tangle }
+	isOther := func(f fit) bool { return !isTangle(f) && !standsAlone(f.conflict) }
+	return slices.ContainsFunc(r.fits, isTangle) && !slices.ContainsFunc(r.fits, isOther)
 }
 
 func (r *round) leaveOut(test func(fit) bool) {

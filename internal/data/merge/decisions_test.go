@@ -153,3 +153,31 @@ func TestAClashOfPhotosIsToldInOneShortLine(t *testing.T) {
 		"ben": "p [1]: curator brought back the row\np [2] photo: curator chose '(a blob of 1000 bytes)'; yours was '(a blob of 1001 bytes)'",
 	})
 }
+
+func TestEveryoneWhoseAdditionIsOverruledIsToldOnce(t *testing.T) {
+	for take, told := range map[string]map[string]string{
+		"theirs": {"ana": "t [1] n: curator chose 9; yours was 30", "caz": "t [1] n: curator chose 9; yours was 31", "ben": "t [1] n: curator kept yours, 9"},
+		"ours":   {"ana": "", "caz": "t [1] n: curator kept yours, 31", "ben": "t [1] n: curator chose 31; yours was 9"},
+	} {
+		fleet := newFleet(t, "CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 10)", "ana", "ben", "caz")
+		fleet["ana"].sync("UPDATE t SET n = n + 20", "landed")
+		fleet["caz"].sync("", "nothing-to-save")
+		fleet["caz"].sync("UPDATE t SET n = n + 1", "landed")
+		fleet["ben"].sync("UPDATE t SET n = 9", "in-review")
+		fleet["curator"].review(1).decide(take, "[] []").finish()
+		wantTold(t, fleet, told)
+	}
+}
+
+func TestAnEqualChangeThatLostIsNotCalledKept(t *testing.T) {
+	for _, column := range []string{"COUNTER CHECK (n >= 0)", "INTEGER"} {
+		fleet := newFleet(t, "CREATE TABLE t (id INTEGER PRIMARY KEY, n "+column+"); INSERT INTO t VALUES (1, 10)", "ana", "ben")
+		fleet["ana"].sync("UPDATE t SET n = n - 6", "landed")
+		fleet["ben"].sync("UPDATE t SET n = n - 6", "in-review")
+		fleet["curator"].review(1).decide("theirs", "[] []").finish()
+		wantTold(t, fleet, map[string]string{
+			"ana": "t [1] n: curator took the other side's change and not yours, though each came to 4",
+			"ben": "t [1] n: curator kept yours, 4",
+		})
+	}
+}

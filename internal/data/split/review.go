@@ -189,7 +189,20 @@ func (b *backlog) count(ctx context.Context, h *Hold) error {
 		}
 		h.Rows.Add(rows)
 	}
+	h.Along = append(h.Along, h.rowsWithDefinition()...)
 	return nil
+}
+
+// rowsWithDefinition names the rows of its own table, if its reason speaks only of the definition.
+func (h *Hold) rowsWithDefinition() []string {
+	switch rows := h.Rows.Total(); {
+	case rows == 0 || h.Rule != rules.Curators || h.From == nil || h.To == nil || table.SameSchema(h.From, h.To):
+		return nil
+	case rows == 1:
+		return []string{"1 row of " + h.Name}
+	default:
+		return []string{fmt.Sprintf("%d rows of %s", rows, h.Name)}
+	}
 }
 
 // findAuthors fills in whose work a hold has. Where that can't be told from their edits, it is everyone's on the branch.

@@ -36,8 +36,11 @@ type Answer struct {
 	Copies []string
 	// Tangled says that the product chose which rows to show together. That is no reason for any of them to change.
 	Tangled bool
-	// Breaches has for a constraint the rows that it would refuse, as the side that was taken has them.
-	Breaches map[Fact][]string
+	// Declines has the rows that a tangle showed only for the side that was not taken, and that the base lacks.
+	Declines []string
+	// Unheard has the rows that were edited by hand in one commit with an earlier import of the file that is theirs. The file
+	// follows that event, and has seen none of those edits.
+	Unheard []string
 	// Both says that it asked for each side's row, under any key, and so for no loss.
 	Both bool
 	// TurnsDown says that it left some work out, without choosing anything in its place.
@@ -168,7 +171,7 @@ func (m *Model) asks(seen Events, a Answer, f Fault, got Version) bool {
 		return false
 	case a.Column != "":
 		return f.Fact.Column == a.Column && m.cellAsks(a, f, truth)
-	case !m.reaches(a, f.Fact, got) && !m.bringsABreach(a, f, got):
+	case !m.reaches(a, f.Fact, got):
 		return false
 	case a.Tangled && m.isBystander(seen, a, f.Fact.Row):
 		return false
@@ -186,14 +189,6 @@ func (m *Model) reaches(a Answer, f Fact, got Version) bool {
 	}
 	comesOrGoes := m.wasAbsent(a, f.Row) || !m.hasRow(got, f.Row)
 	return (comesOrGoes || passes(f.Column)) && m.Tangle(a.Rows)[f.Row]
-}
-
-// bringsABreach reports whether a fault is the loss of a NOT NULL, and an answer has brought a row back that has a NULL there.
-func (m *Model) bringsABreach(a Answer, f Fault, got Version) bool {
-	return f.Harm == Lost && slices.ContainsFunc(a.Breaches[f.Fact], func(row string) bool {
-		cameBack := !m.hasRow(a.Before, row) && m.hasRow(got, row) && m.Tangle(a.Rows)[m.row(row)]
-		return cameBack && !m.hasCell(got, row, f.Fact.defined())
-	})
 }
 
 // wasAbsent reports whether an answer may have found a row missing. It can't have if an earlier answer had brought that

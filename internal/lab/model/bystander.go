@@ -9,6 +9,9 @@ func (m *Model) isBystander(seen Events, a Answer, row string) bool {
 		return false
 	}
 	relatives := m.Tangle([]string{row})
+	if slices.ContainsFunc(a.Unheard, func(edited string) bool { return relatives[m.row(edited)] }) {
+		return false
+	}
 	var earlier Events
 	for _, e := range m.events {
 		if e.bit&seen == 0 || !slices.ContainsFunc(sortedFacts(m.plainAll(e.says)), func(f Fact) bool { return relatives[f.Row] }) {

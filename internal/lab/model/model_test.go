@@ -274,26 +274,23 @@ func TestARewritingExcusesAPickOnlyWhileItStands(t *testing.T) {
 }
 
 // Cy deletes a site and makes a column NOT NULL. An answer keeps Ann's sample there, and the constraint is gone.
-func TestOnlyANullThatComesBackExcusesALostConstraint(t *testing.T) {
+func TestNoAnswerForAnOrphanExcusesALostConstraint(t *testing.T) {
 	rule := model.Fact{Row: "sites", Column: model.Definition + "v rule", Value: "NOT NULL"}
 	loose, strict := model.Row{model.Name: rule.Row}, model.Row{model.Name: rule.Row, rule.Column: rule.Value}
 	blank := model.Row{model.Name: "S1", model.Key: "1", model.Count: "1"}
-	for name, c := range map[string]struct {
-		back, child model.Row
-		excused     bool
-	}{
-		"the parent has a NULL":     {blank, sample("C1", "S1"), true},
-		"it comes back full":        {weir, sample("C1", "S1"), false},
-		"the sample is not its own": {blank, sample("C1", "S2"), false},
+	for name, c := range map[string]struct{ back, child model.Row }{
+		"the parent has a NULL":     {blank, sample("C1", "S1")},
+		"it comes back full":        {weir, sample("C1", "S1")},
+		"the sample is not its own": {blank, sample("C1", "S2")},
 	} {
 		m := tale{model.New()}
 		base := version(loose, weir, marsh)
 		anns, cys := version(loose, blank, marsh, c.child), version(strict, marsh)
 		root := m.edit(seeing(0), version(), base)
 		all := root | m.edit(seeing(root), base, anns) | m.edit(seeing(root), base, cys)
-		answer := model.Answer{Rows: []string{"C1"}, Took: []model.Version{anns}, Before: cys, Breaches: map[model.Fact][]string{rule: {"S1"}}}
+		answer := model.Answer{Rows: []string{"C1"}, Took: []model.Version{anns}, Before: cys}
 		_, faults := m.Decide(seeing(all), anns, version(loose, c.back, marsh, c.child), []model.Answer{answer})
-		if c.excused == slices.ContainsFunc(faults, func(f model.Fault) bool { return f.Fact == rule }) {
+		if !slices.ContainsFunc(faults, func(f model.Fault) bool { return f.Fact == rule }) {
 			t.Errorf("%s: the faults are %v", name, faults)
 		}
 	}

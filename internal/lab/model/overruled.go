@@ -86,9 +86,9 @@ func (m *Model) dropsAsShown(a Answer, f Fact) bool {
 }
 
 // givesBack reports whether an answer has overruled the deletion that ended a fault's fact. That may be the deletion of a
-// copy's original, which comes back as it was shown, whatever was written in the copy since.
+// copy's original, which comes back as a tangle showed it, whatever was written in the copy since.
 func (m *Model) givesBack(a Answer, f Fault) bool {
-	isOriginals := m.isOneOf(a.Copies, f.Fact.Row) && slices.Contains(a.Chosen, f.Fact.Value)
+	isOriginals := a.Tangled && m.isOneOf(a.Copies, f.Fact.Row) && slices.Contains(a.Chosen, f.Fact.Value)
 	return isOriginals || m.endedWithItsPlace(f.Fact, f.by) && m.tookPlaceOf(a, f)
 }
 

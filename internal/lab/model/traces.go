@@ -65,7 +65,7 @@ func (m *Model) Halved(at Viewpoint, before Branch, after Version) (faults []Fau
 			continue
 		}
 		others := m.records(news &^ e.bit)
-		for _, child := range e.Cascaded {
+		for _, child := range slices.Concat(e.Cascaded, e.Forced) {
 			causeWaits := m.isAmong(held, exists(m.row(child.Value))) && m.hasRow(after, child.Value)
 			for _, f := range []Fact{child.Fact, exists(child.Row)} { // the commit may first have given the child that parent
 				_, isShared := others[m.plain(f)]
@@ -126,10 +126,11 @@ func (m *Model) tookRow(a Answer, row string) bool {
 }
 
 // isAskedAbout reports whether a child has had a conflict row without its parent, and the answer took a side that lacks it.
+// So has a new row that a tangle showed as part of the side that lost.
 func (m *Model) isAskedAbout(answers []Answer, child Fact) bool {
 	lacks := func(side Version) bool { return !m.Has(side, child) }
 	return slices.ContainsFunc(answers, func(a Answer) bool {
 		isItsOwn := m.isOneOf(a.Rows, child.Row) && !m.isOneOf(a.Rows, child.Value)
-		return isItsOwn && (len(a.Took) == 0 || slices.ContainsFunc(a.Took, lacks))
+		return isItsOwn && (len(a.Took) == 0 || slices.ContainsFunc(a.Took, lacks)) || m.isOneOf(a.Declines, child.Row)
 	})
 }

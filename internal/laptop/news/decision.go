@@ -28,6 +28,8 @@ func (d decision) note() string {
 func (d decision) outcome() string {
 	yours := d.describe(d.Get(d.Side.String()))
 	switch {
+	case d.WithdrawnBy != nil:
+		return "accepted the work that " + d.text("theirs") + ", but had not heard that commit " + d.WithdrawnBy.Hash.Short() + " withdraws some or all of it"
 	case d.text("kind") == record.Rule.String():
 		return "accepted the work that " + d.text("theirs")
 	case d.Fate == conflict.Deleted && d.Won:
@@ -42,6 +44,8 @@ func (d decision) outcome() string {
 		return "kept both rows; yours is " + yours
 	case d.Absent[d.Side] && d.isOverCell():
 		return "chose " + d.describe(d.Get("result")) + "; you had no such row"
+	case d.Matched:
+		return "took the other side's change and not yours, though each came to " + yours
 	case d.Won:
 		return "kept yours, " + yours
 	default:

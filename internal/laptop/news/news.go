@@ -169,7 +169,7 @@ func decisionNews(self repo.Self, g *history.Graph, was, now *history.Commit) (n
 		}
 		d := decision{v}
 		kind := Decided
-		if d.text("kind") == record.Rule.String() {
+		if d.text("kind") == record.Rule.String() && d.WithdrawnBy == nil {
 			kind = Accepted
 		}
 		at := slices.IndexFunc(news, func(item Item) bool { return item.Commit.Hash == d.Commit.Hash && item.Kind == kind })

@@ -83,6 +83,19 @@ func (t *Table) actOnOrphans(old, row Row) (missed bool, err error) {
 	return missed, nil
 }
 
+// noteDeletionByHand records that a row which a cascade could have taken goes by itself.
+func (t *Table) noteDeletionByHand(key []byte) error {
+	if !t.mayCascade {
+		return nil
+	}
+	cells, err := t.Get(key)
+	if cells != nil {
+		work := t.writer.work
+		work.Facts = work.Facts.WithDeletionByHand(t.ID, table.IDOf(key, cells))
+	}
+	return err
+}
+
 // errGone says that a child is no longer under the key where it was found.
 var errGone = errors.New("the row has gone")
 
@@ -110,7 +123,7 @@ func (t *Table) actOn(child *Table, cells []byte, action string, orphan *table.V
 	values := make([]value.Value, len(link.ChildColumns))
 	switch {
 	case action == "CASCADE" && row.Key == nil:
-		return child.Delete(Row{orphan.Key, cells})
+		return child.remove(Row{orphan.Key, cells})
 	case action == "CASCADE":
 		parent := t.NewRow()
 		if err := parent.Reset(row.Key, row.Cells); err != nil {

@@ -65,6 +65,7 @@ func (w *Writer) Table(name string) (*Table, error) {
 	for _, link := range w.editor.Catalog().Links() {
 		if link.Child == rows.Layout {
 			t.referring = append(t.referring, link.ChildColumns...)
+			t.mayCascade = t.mayCascade || !w.rules.NoActions && link.ActsOnDelete()
 		}
 		if link.Target == rows.Layout {
 			t.referred = append(t.referred, link.TargetColumns...)

@@ -37,6 +37,8 @@ type imported struct {
 	who    string
 	event  model.Events
 	tables tables
+	// byHand has the rows that were edited after it, in the same commit.
+	byHand []string
 }
 
 func (l *laptop) export(format string) bool {
@@ -153,6 +155,11 @@ func (l *laptop) importFile(edits string) bool {
 		return false
 	}
 	answers := l.answerAll(before, side{tables: f.now})
+	for i := range answers {
+		for _, earlier := range f.imports {
+			answers[i].Unheard = append(answers[i].Unheard, earlier.byHand...)
+		}
+	}
 	got := l.working()
 	l.say("the tables are now:\n%s", got)
 	l.noteMade(before, got)
@@ -160,6 +167,9 @@ func (l *laptop) importFile(edits string) bool {
 	l.judgeSupposed(past, says, got, answers)
 	after := l.run(edits, got)
 	done := imported{who: l.who, tables: f.now}
+	for fact := range model.Changes(got.Version, after.Version) {
+		done.byHand = append(done.byHand, fact.Row)
+	}
 	if l.commit(before, after) {
 		done.event = l.events[l.head()]
 	}

@@ -22,18 +22,17 @@ func (d desk) meaning(c tabletrail.Conflict, take string) model.Answer {
 	if c.Kind != "cell" && !isOneSided {
 		answer.Only = stem(c.Column)
 	}
-	theirTables := d.theirs(c)
-	theirs := versionsOf(theirTables)
+	theirs := versionsOf(d.theirs(c))
 	switch take {
 	case "ours":
 		answer.Took = []model.Version{d.ours.Version, d.now.Version}
-		answer.Breaches = breaches(c, d.ours)
+		answer.Declines = declined(c, tabletrail.Ours)
 		answer.Removes = removed(c, tabletrail.Ours)
 		answer.Chosen = valuesShown(c.Sides[tabletrail.Ours].Text())
 	case "theirs":
 		d.joinInDroppedTable(c)
 		answer.Took = theirs
-		answer.Breaches = breaches(c, theirTables...)
+		answer.Declines = declined(c, tabletrail.Theirs)
 		answer.Removes = removed(c, tabletrail.Theirs)
 		answer.Chosen = valuesShown(c.Sides[tabletrail.Theirs].Text())
 	case "base":
@@ -66,26 +65,6 @@ func versionsOf(sides []tables) (versions []model.Version) {
 		versions = append(versions, s.Version)
 	}
 	return versions
-}
-
-// breaches returns for each table's NOT NULL the rows of some sides that it would refuse. It excuses I11, which is open:
-// an answer for an orphan can bring back a parent with a NULL, and drop the constraint that no conflict row showed.
-func breaches(c tabletrail.Conflict, sides ...tables) map[model.Fact][]string {
-	if c.Kind != "foreign_key" {
-		return nil
-	}
-	rows := map[model.Fact][]string{}
-	for _, s := range sides {
-		for first, t := range s.byStem {
-			rule := model.Fact{Row: first, Column: ruleOfV, Value: notNull}
-			for _, row := range t.rows {
-				if row["v"] == "" {
-					rows[rule] = append(rows[rule], row[model.Name])
-				}
-			}
-		}
-	}
-	return rows
 }
 
 // shownCell matches a cell of a row that is shown as JSON.
@@ -147,6 +126,16 @@ func removed(c tabletrail.Conflict, taken tabletrail.Side) []string {
 		return nil
 	}
 	return namesIn(c.Sides[tabletrail.Ours].Text() + c.Sides[tabletrail.Theirs].Text())
+}
+
+// declined returns the new rows that a tangle shows for one side alone, if the other is taken.
+func declined(c tabletrail.Conflict, taken tabletrail.Side) []string {
+	if c.Kind != "tangle" {
+		return nil
+	}
+	others := namesIn(c.Sides[tabletrail.Base].Text() + c.Sides[taken].Text())
+	shown := namesIn(c.Sides[tabletrail.Ours].Text() + c.Sides[tabletrail.Theirs].Text())
+	return slices.DeleteFunc(shown, func(name string) bool { return slices.Contains(others, name) })
 }
 
 // theirs returns the tables that a conflict row may mean by that side. A merge may also bring in the branch's own held rows.

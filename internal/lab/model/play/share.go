@@ -188,7 +188,9 @@ func (l *laptop) repeat(ours, theirs string, first *laptop) {
 	if l.state().Branches()[branch] != "" {
 		must.Do(l.act().DeleteBranch(l.ctx, branch, true))
 	}
+	l.db.Author = author(people[0]) // only a curator may start a main at a curator's work
 	must.Get(l.act().AddBranch(l.ctx, branch, ours))
+	l.db.Author = author(l.who)
 	must.Do(l.act().Switch(l.ctx, branch, false))
 	if _, err := l.act().Merge(l.ctx, aside, theirs); l.forbidden(err) {
 		return
