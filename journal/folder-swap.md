@@ -29,7 +29,7 @@ Since step 3 compares the file that was really moved, a stale cache or a restore
 
 Nothing changes in a host at rest, so nothing is converted. A swap makes four renames where it made one, and four syncs where it made two. A laptop that is killed in a swap holds the next one up for 1 to 5 s, where its lock used to end at once. One that is paused no longer stops the others.
 
-Between steps 2 and 3 there is no file `manifest`. A snapshot from that moment works, since it has the lock. A copy by `cp -r` that passes the name just then, and `.work` at another time, has no manifest. The guide's check of a backup finds that. In that moment 0.5.0 says that the host has lost changes, and its recovery fails without a change.
+Between steps 2 and 3 there is no file `manifest`. A snapshot from that moment works, since it has the lock. A copy by `cp -r` that passes the name just then, and `.work` at another time, has no manifest. The guide's check of a backup finds that, unless the copy went [over an older one](bugs/X17-backup-keeps-the-old-manifest.md). In that moment 0.5.0 says that the host has lost changes, and its recovery fails without a change.
 
 Under Wine, listing the lock failed while a rival renamed it, so a listing is tried again.
 

@@ -57,6 +57,9 @@ type retrier struct {
 	swapStalls atomic.Int32 // stalled swaps since answers were last quick
 }
 
+// Unwrap returns the back end.
+func (r *retrier) Unwrap() Bucket { return r.inner }
+
 // ListsEarly reports whether a bucket from Retry is a disk. A file there can be listed a moment before it is durable.
 func ListsEarly(b Bucket) bool {
 	r := retrierOf(b)

@@ -208,3 +208,24 @@ func (b *Bucket) readAside(name string) ([]byte, error) {
 	}
 	return nil, bucket.ErrNotFound
 }
+
+// LeftAside serves bucket.LeftAside.
+func (b *Bucket) LeftAside(_ context.Context, name string) (all []bucket.Displaced, _ error) {
+	swaps, _, err := b.swapsInLock()
+	if err != nil && !errors.Is(err, os.ErrPermission) {
+		return nil, failure(err)
+	}
+	for _, s := range swaps {
+		data, err := b.readInPlace(s.aside(name))
+		if errors.Is(err, bucket.ErrNotFound) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		all = append(all, bucket.Displaced{Data: data, PutBack: func(ctx context.Context, expect bucket.Version) error {
+			_, err := b.Swap(ctx, name, expect, data)
+			return err
+		}})
+	}
+	return all, nil
+}

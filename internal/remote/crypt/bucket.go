@@ -1,6 +1,7 @@
 package crypt
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -190,6 +191,27 @@ func (b *Bucket) getManifest(ctx context.Context, opt bucket.GetOptions) (bucket
 	}
 	b.locked(func() { b.isSeen, b.manifestKey = true, id })
 	return got, nil
+}
+
+// LeftAside serves bucket.LeftAside, for the manifest.
+func (b *Bucket) LeftAside(ctx context.Context, name string) (opened []bucket.Displaced, _ error) {
+	stored, err := bucket.LeftAside(ctx, b.inner, name)
+	for _, aside := range stored {
+		if isFramed(aside.Data) != b.known().isEncrypted {
+			continue
+		}
+		if isFramed(aside.Data) {
+			got, err := b.open(ctx, bucket.Object{}, unframed(bytes.Clone(aside.Data), int64(len(aside.Data))), bucket.GetOptions{})
+			if chunk.IsDamage(err) {
+				continue
+			} else if err != nil {
+				return nil, err
+			}
+			aside.Data = got.Data
+		}
+		opened = append(opened, aside)
+	}
+	return opened, err
 }
 
 // isPlain reports whether a manifest is to be read as it is. A damaged one is taken for what the host was known to be.

@@ -67,6 +67,9 @@ func Recover(ctx context.Context, client *remote.Client) (Recovered, error) {
 	if client.Identity == (format.ID{}) {
 		return Recovered{}, fmt.Errorf("this laptop has never seen %s, so it can't tell what that has lost: use one that has synced with it", client.Name)
 	}
+	if err := takeLaterManifest(ctx, client); err != nil {
+		return Recovered{}, err
+	}
 	if err := client.TestHost(ctx); err != nil {
 		return Recovered{}, err
 	}

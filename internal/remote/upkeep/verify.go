@@ -92,6 +92,9 @@ func Verify(ctx context.Context, client *remote.Client, repair bool) (Verified, 
 	if repair {
 		a.donor = client
 	}
+	if err := a.checkNotOverlaid(ctx, client); err != nil {
+		return Verified{}, err
+	}
 	_, err = client.RetryAfterCleanup(ctx, v, func(v *remote.View) error {
 		log, err := readWholeLog(ctx, client, v.Manifest)
 		if err != nil {
