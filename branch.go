@@ -85,6 +85,7 @@ func (db *DB) DeleteTag(ctx context.Context, name string) error {
 }
 
 // UnsharedTags names this copy's tags that a remote lacked when it was last fetched from, or had on another commit.
+// For the survey's home, it also names those that only a carrier has.
 func (s *State) UnsharedTags(remote string) ([]string, error) {
 	return inspect.UnsharedTags(s.work, remote)
 }

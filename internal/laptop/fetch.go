@@ -12,26 +12,36 @@ import (
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/members/audit"
 	"tabletrail/internal/remote"
+	"tabletrail/internal/remote/ship"
 	"tabletrail/internal/repo"
 )
 
 // Fetch downloads what a remote has gained, checks the names on it, and returns its branches.
 func (l *Laptop) Fetch(ctx context.Context, name string) (history.Refs, error) {
-	return l.fetch(ctx, name, func(*remote.Client) error { return nil })
+	return l.fetch(ctx, name, func(*remote.Client, *repo.Metadata) error { return nil })
 }
 
 // FetchNewest is Fetch for somebody who wants the survey as it now is. It fails if the laptop has yet to follow a move.
+// A carrier's rows will go home with this laptop, so it takes their files along.
 func (l *Laptop) FetchNewest(ctx context.Context, name string) (history.Refs, error) {
-	return l.fetch(ctx, name, (*remote.Client).RequireCurrent)
+	return l.fetch(ctx, name, func(client *remote.Client, before *repo.Metadata) error {
+		if err := client.RequireCurrent(); err != nil || client.AtHome() {
+			return err
+		}
+		_, _ = ship.TakeAlong(ctx, client, before) // a sync or a push to the home tells of any that are left
+		return nil
+	})
 }
 
-func (l *Laptop) fetch(ctx context.Context, name string, require func(*remote.Client) error) (history.Refs, error) {
+func (l *Laptop) fetch(ctx context.Context, name string, then func(*remote.Client, *repo.Metadata) error) (history.Refs, error) {
 	var refusal error
 	before, err := l.Repo.View()
 	if err == nil {
 		err = l.OnRemote(ctx, name, func(client *remote.Client) error {
 			err := client.Fetch(ctx)
-			refusal = require(client)
+			if err == nil {
+				refusal = then(client, before.Metadata)
+			}
 			return err
 		})
 	}

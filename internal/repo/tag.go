@@ -30,6 +30,20 @@ func (w *Work) AllTags() (history.Refs, error) {
 	return all, nil
 }
 
+// TagsLeftOn returns those of a carrier's tags whose names the survey's home is not known to have.
+func (n *Metadata) TagsLeftOn(carrier string) (history.Refs, error) {
+	if n.Remotes[carrier].Role != Carrier || len(n.RemotesThatAre(Home)) == 0 {
+		return nil, nil
+	}
+	tags, err := n.RemoteTags(carrier)
+	if len(tags) == 0 || err != nil {
+		return nil, err
+	}
+	atHome, err := n.RemoteTags(n.HomeRemote())
+	maps.DeleteFunc(tags, func(name string, _ chunk.Hash) bool { return !atHome[name].IsZero() })
+	return tags, err
+}
+
 // ErrAmbiguousRevision is what an AmbiguousNameError wraps.
 var ErrAmbiguousRevision = errors.New("ambiguous revision")
 

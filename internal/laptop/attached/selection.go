@@ -20,9 +20,25 @@ type Selection struct {
 	At           string
 }
 
-// Each passes each file of the working set to use, once.
-func Each(ctx context.Context, l *laptop.Laptop, use func(value.File)) error {
-	return With(ctx, l, Selection{}, func(files iter.Seq2[value.File, error]) error {
+// EachInUse passes to use, once, each file of the working set and of a remote's branches.
+func EachInUse(ctx context.Context, l *laptop.Laptop, remoteName string, use func(value.File)) error {
+	notes, err := l.Repo.Metadata()
+	if err != nil {
+		return err
+	}
+	branches, err := notes.RemoteBranches(remoteName)
+	if err != nil {
+		return err
+	}
+	selections := []Selection{{}}
+	for _, name := range branches.Names() {
+		selections = append(selections, Selection{At: branches[name].String()})
+	}
+	return each(ctx, l, selections, use)
+}
+
+func each(ctx context.Context, l *laptop.Laptop, selections []Selection, use func(value.File)) error {
+	return withAll(ctx, l, selections, func(files iter.Seq2[value.File, error]) error {
 		for f, err := range files {
 			if err != nil {
 				return err
@@ -35,17 +51,15 @@ func Each(ctx context.Context, l *laptop.Laptop, use func(value.File)) error {
 
 // With passes the selected files to use, each once. The sequence is kept outside memory, and may be read again.
 func With(ctx context.Context, l *laptop.Laptop, selection Selection, use func(iter.Seq2[value.File, error]) error) error {
+	return withAll(ctx, l, []Selection{selection}, use)
+}
+
+func withAll(ctx context.Context, l *laptop.Laptop, selections []Selection, use func(iter.Seq2[value.File, error]) error) error {
 	const sortMemory = 16 << 20
-	queries, err := fileQueries(ctx, l, selection)
-	if err != nil {
-		return err
-	}
 	sorter := extsort.New(l.Repo.Env.TempDir(), sortMemory)
 	defer sorter.Close()
-	session := query.NewSession(l.Repo, query.Options{At: selection.At, ReadOnly: true})
-	defer session.Close()
-	for _, sql := range queries {
-		if _, err := session.Run(ctx, sql, func(rows *query.Rows) error { return addFiles(sorter, rows) }); err != nil {
+	for _, selection := range selections {
+		if err := addSelected(ctx, l, sorter, selection); err != nil {
 			return err
 		}
 	}
@@ -59,6 +73,21 @@ func With(ctx context.Context, l *laptop.Laptop, selection Selection, use func(i
 			last = f
 		}
 	})
+}
+
+func addSelected(ctx context.Context, l *laptop.Laptop, sorter *extsort.Sorter, selection Selection) error {
+	queries, err := fileQueries(ctx, l, selection)
+	if err != nil {
+		return err
+	}
+	session := query.NewSession(l.Repo, query.Options{At: selection.At, ReadOnly: true})
+	defer session.Close()
+	for _, sql := range queries {
+		if _, err := session.Run(ctx, sql, func(rows *query.Rows) error { return addFiles(sorter, rows) }); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func fileQueries(ctx context.Context, l *laptop.Laptop, selection Selection) (queries []string, err error) {

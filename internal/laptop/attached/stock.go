@@ -74,7 +74,7 @@ func nameFiles(ctx context.Context, l *laptop.Laptop, files []value.File) error 
 	if len(nameless) == 0 {
 		return nil
 	}
-	return Each(ctx, l, func(cell value.File) {
+	return each(ctx, l, []Selection{{}}, func(cell value.File) {
 		if f := nameless[cell.Sum]; f != nil {
 			f.Name = cell.Name
 		}

@@ -84,6 +84,15 @@ func RemoveRemote(l *laptop.Laptop, name string) error {
 	} else if left {
 		return fmt.Errorf("%s has files that the survey's home lacks, and that this laptop has not taken along: sync with it first, or remove it by force", name)
 	}
+	tags, err := w.Metadata.TagsLeftOn(name)
+	if err != nil {
+		return err
+	}
+	for _, tag := range tags.Names() {
+		if w.Tags[tag] != tags[tag] {
+			return fmt.Errorf("%s has the tag %s, which the survey's home lacks: push it there first, or remove %[1]s by force", name, tag)
+		}
+	}
 	if lost, err := remote.HasLostWork(l.Repo, w.Metadata.Remotes[name]); err != nil {
 		return err
 	} else if lost {

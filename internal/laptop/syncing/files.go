@@ -15,6 +15,7 @@ import (
 	"tabletrail/internal/remote/land"
 	"tabletrail/internal/remote/ship"
 	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
 )
 
 // A fileSync is the part of one sync that follows the rows.
@@ -141,37 +142,59 @@ func (f *fileSync) carry(ctx context.Context, report *Report) {
 	}
 }
 
-// fetchFilesLeft gives the home the files that it turns out to lack, from the carriers whose news this sync has brought
-// there. On the carrier, the laptop could not tell a loss from its own old news of the home.
+// fetchFilesLeft gives the home the files that it turns out to lack, from the carriers that have them. On the carrier,
+// the laptop could not tell a loss from its own old news of the home.
 func fetchFilesLeft(ctx context.Context, l *laptop.Laptop, f *fileSync, report *Report) {
 	notes, err := l.Repo.Metadata()
 	if !report.AtHome || report.Behind != nil || f.watch.unsent.Files > 0 || ctx.Err() != nil || err != nil {
 		return
 	}
 	for _, name := range notes.RemotesThatAre(repo.Carrier) {
-		if was := f.before.Metadata.Remotes[name]; was.Branches == was.Delivered {
-			continue
-		}
-		left, err := ship.AnyLeftOn(l.Repo, notes, name)
-		if left && dial.IsRedirected(ctx, notes.Remotes[name]) {
-			err = errors.New("the environment now points it at another host")
-		} else if left {
-			err = copyFiles(ctx, l, name, f)
-		}
+		copied, err := copyFilesLeft(ctx, l, notes, name, f.host)
+		f.watch.filesSent.Files += copied.Files
+		f.watch.filesSent.Bytes += copied.Bytes
 		if err != nil {
 			report.Notes = append(report.Notes, fmt.Sprintf("%s has files that the survey's home may lack, so sync with it and with the home again: %v", name, err))
 		}
 	}
 }
 
-// copyFiles sends a carrier's files on. It doesn't fetch from the home again, so the report still names the head that was last seen.
-func copyFiles(ctx context.Context, l *laptop.Laptop, from string, f *fileSync) error {
-	source, err := l.Dial(ctx, from, nil)
-	if err != nil {
-		return err
+// copyFilesLeft sends on the files that the home lacks of a carrier's. It doesn't fetch from the home again, so a sync's
+// report still names the head that was last seen.
+func copyFilesLeft(ctx context.Context, l *laptop.Laptop, notes *repo.Metadata, carrier string, home *remote.Client) (ship.Tally, error) {
+	if left, err := ship.AnyLeftOn(l.Repo, notes, carrier); !left {
+		return ship.Tally{}, err
 	}
-	copied, err := ship.Copy(ctx, source, f.host)
-	f.watch.filesSent.Files += copied.Files
-	f.watch.filesSent.Bytes += copied.Bytes
-	return err
+	if dial.IsRedirected(ctx, notes.Remotes[carrier]) {
+		return ship.Tally{}, errors.New("the environment now points it at another host")
+	}
+	source, err := l.Dial(ctx, carrier, nil)
+	if err != nil {
+		return ship.Tally{}, err
+	}
+	return ship.Copy(ctx, source, home)
+}
+
+// pushFiles sends the files of a tip that has been pushed, and counts them. It may have brought the home a carrier's rows
+// that no sync has delivered yet.
+func pushFiles(ctx context.Context, l *laptop.Laptop, host *remote.Client, tip chunk.Hash) (int, error) {
+	sent, err := attached.Push(ctx, host, tip)
+	if err != nil || !host.AtHome() {
+		return sent, err
+	}
+	notes, err := l.Repo.Metadata()
+	if err != nil {
+		return sent, err
+	}
+	for _, name := range notes.RemotesThatAre(repo.Carrier) {
+		if stored := notes.Remotes[name]; stored.Branches == stored.Delivered {
+			continue
+		}
+		copied, err := copyFilesLeft(ctx, l, notes, name, host)
+		sent += copied.Files
+		if err != nil {
+			return sent, fmt.Errorf("%w: %s has files that the survey's home may lack: %s", attached.ErrFilesUnsent, name, err.Error())
+		}
+	}
+	return sent, nil
 }

@@ -7,7 +7,6 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/laptop"
-	"tabletrail/internal/laptop/attached"
 	"tabletrail/internal/laptop/gate"
 	"tabletrail/internal/laptop/readers"
 	"tabletrail/internal/remote"
@@ -45,7 +44,7 @@ func Push(ctx context.Context, l *laptop.Laptop, remoteName, name string) (PushR
 		gate.Guard(l, client)
 		result.Commit = tip.Hash.String()
 		if result.Moved, err = push(ctx, result.Branch, tip); err == nil {
-			result.FilesSent, err = attached.Push(ctx, client, tip.Hash)
+			result.FilesSent, err = pushFiles(ctx, l, client, tip.Hash)
 		}
 		if err == nil && result.Moved && len(client.Mirror.Lost) == 0 {
 			_ = client.RestateLandings(ctx) // in case the swap was late; the next sync tries again

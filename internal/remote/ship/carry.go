@@ -17,12 +17,21 @@ import (
 	"tabletrail/internal/storage/chunk"
 )
 
-// Whoever next syncs with home takes a crew's rows along, and may have left the carrier in camp. So a sync with a
-// carrier downloads the files that were sent there and that home lacks, and owes them as if they were its own. A laptop
+// Whoever next syncs with home takes a crew's rows along, and may have left the carrier in camp. So whatever takes rows
+// from a carrier downloads the files that were sent there and that home lacks, and owes them as its own. A laptop
 // that knows home to have a shipment's files leaves a receipt, so that nobody carries them again unless home loses them.
 
 // Carry is for a laptop that has caught up with a carrier. before is what it had noted until then. It counts the files that it took on.
-func Carry(ctx context.Context, client *remote.Client, before *repo.Metadata) (taken Tally, err error) {
+func Carry(ctx context.Context, client *remote.Client, before *repo.Metadata) (Tally, error) {
+	return carry(ctx, client, before, func(receipts []format.Shipment) error { return leaveReceipts(ctx, client, receipts) })
+}
+
+// TakeAlong is Carry for a command that only reads the carrier.
+func TakeAlong(ctx context.Context, client *remote.Client, before *repo.Metadata) (Tally, error) {
+	return carry(ctx, client, before, func([]format.Shipment) error { return nil })
+}
+
+func carry(ctx context.Context, client *remote.Client, before *repo.Metadata, leave func(receipts []format.Shipment) error) (taken Tally, err error) {
 	r := client.Repo
 	n, err := r.Metadata()
 	if err != nil || n.Remotes[client.Name].Shipments.IsZero() {
@@ -70,7 +79,7 @@ func Carry(ctx context.Context, client *remote.Client, before *repo.Metadata) (t
 		return err
 	})
 	if err == nil {
-		err = leaveReceipts(ctx, client, receipts)
+		err = leave(receipts)
 	}
 	return taken, cmp.Or(err, settle(ctx, r), damage)
 }

@@ -42,7 +42,7 @@ func Gone(ctx context.Context, client *remote.Client, entries []format.Shipment)
 		return nil, nil
 	}
 	lost, _ := stillLost(listed(slices.Concat(entries, losses)))
-	return losses, keepLacking(ctx, client, func(key format.FileKey) bool { return lost[key] })
+	return losses, keepLacking(ctx, client.Repo, client.Name, func(key format.FileKey) bool { return lost[key] })
 }
 
 // goneFrom returns those of a shipment's keys whose pieces, or whose list, the host lacks.

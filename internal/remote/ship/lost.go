@@ -108,7 +108,7 @@ func LossesOf(ctx context.Context, laptop *remote.Client, entries []format.Shipm
 		return nil, err
 	}
 	lost, _ := stillLost(listed(slices.Concat(entries, losses))) // a ledger in memory has no errors
-	return losses, keepLacking(ctx, laptop, func(key format.FileKey) bool { return lost[key] })
+	return losses, keepLacking(ctx, laptop.Repo, laptop.Name, func(key format.FileKey) bool { return lost[key] })
 }
 
 // recordLosses adds to the log those that the laptop knows of, and it doesn't.

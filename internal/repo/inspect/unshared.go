@@ -2,15 +2,17 @@ package inspect
 
 import (
 	"cmp"
+	"slices"
 
 	"tabletrail/internal/repo"
 )
 
 // UnsharedTags names this copy's tags that a remote lacked when it was last fetched from, or had on another commit.
+// For the survey's home, it also names those that only a carrier has.
 func UnsharedTags(w *repo.Work, remote string) ([]string, error) {
 	names := []string{}
 	remote = cmp.Or(remote, repo.Origin)
-	if _, ok := w.Metadata.Remotes[remote]; !ok || len(w.Tags) == 0 {
+	if _, ok := w.Metadata.Remotes[remote]; !ok {
 		return names, nil
 	}
 	shared, err := w.Metadata.RemoteTags(remote)
@@ -19,7 +21,18 @@ func UnsharedTags(w *repo.Work, remote string) ([]string, error) {
 			names = append(names, name)
 		}
 	}
-	return names, err
+	if w.Metadata.Remotes[remote].Role != repo.Home || err != nil {
+		return names, err
+	}
+	for _, carrier := range w.Metadata.RemotesThatAre(repo.Carrier) {
+		left, err := w.Metadata.TagsLeftOn(carrier)
+		if err != nil {
+			return nil, err
+		}
+		names = append(names, left.Names()...)
+	}
+	slices.Sort(names)
+	return slices.Compact(names), nil
 }
 
 // UnsavedBranches names the branches, other than the current one, that have commits which neither it nor the survey's home
