@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"tabletrail/internal/base/seq"
+	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files"
 	"tabletrail/internal/query"
@@ -125,9 +126,12 @@ func (db *DB) allOptions(o ExportOptions) files.ExportOptions {
 	return converted
 }
 
-func (db *DB) runner(at string) files.Runner {
+func (db *DB) runner(at string) files.Runner { return db.runnerOn(at, nil) }
+
+// runnerOn is runner with other tables in place of the revision's, unless they are nil.
+func (db *DB) runnerOn(at string, tables *table.Snapshot) files.Runner {
 	return func(ctx context.Context, sql string, read func(files.Result) error) error {
-		session := query.NewSession(db.repo, query.Options{At: at, ReadOnly: true})
+		session := query.NewSession(db.repo, query.Options{At: at, Tables: tables, ReadOnly: true})
 		defer session.Close()
 		_, err := session.Run(ctx, sql, func(rows *query.Rows) error {
 			next := func() ([]value.Value, error) {

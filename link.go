@@ -114,7 +114,7 @@ func (db *DB) CopyLink(ctx context.Context, path, to string) error {
 }
 
 func (db *DB) links() linking.Links {
-	return linking.Links{Laptop: db.laptop, RunAt: db.runner, Tell: func(r linking.Report) {
+	return linking.Links{Laptop: db.laptop, RunAt: db.runnerOn, Tell: func(r linking.Report) {
 		if db.Linked != nil {
 			db.Linked(linkOf(r))
 		}

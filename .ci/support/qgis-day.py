@@ -92,6 +92,7 @@ def a_style_and_a_field_outlast_new_columns(sites):
     save(sites)
     share("ALTER TABLE sites ADD height REAL; ALTER TABLE sites RENAME north TO northing")
     QgsProject.instance().clear()
+    share()  # a column is renamed only once QGIS has closed the file
     sites = layer("sites")
     same(sites.renderer().symbol().color().name(), "#123456")
     weir = site(sites, "weir")

@@ -39,15 +39,18 @@ func (l LinkLayout) For(name string) (json.RawMessage, error) {
 	return json.Marshal(l)
 }
 
-// DescribeLinks returns the describer of a database's linked files. runAt reads a revision, and note is told of what a
+// DescribeLinks returns the describer of a database's linked files. runAt reads some tables as those of a revision, and note is told of what a
 // file can't hold as it is.
-func DescribeLinks(r *repo.Repo, runAt func(revision string) Runner, note func(setting.Message)) linked.Describer {
+func DescribeLinks(r *repo.Repo, runAt func(revision string, tables *table.Snapshot) Runner, note func(setting.Message)) linked.Describer {
 	return func(ctx context.Context, h linked.Header, data table.Snapshot) (whole sqlitefile.Whole, err error) {
 		layout, err := layoutOf(h)
 		if err != nil {
 			return whole, err
 		}
-		o := ExportOptions{All: true, Plain: true, Points: layout.Points, Run: runAt(h.Commit.String())}
+		o := ExportOptions{All: true, Plain: true, Points: layout.Points, Run: runAt(h.Commit.String(), nil)}
+		if !h.Part.IsWhole() { // a view's rows in the database would give the rest away
+			o.Run = runAt(h.Commit.String(), &data)
+		}
 		e := &exporter{ExportOptions: o, repo: r, format: layout.Format, version: history.VersionOf(data), data: data}
 		if e.tables, err = linked.Grids(ctx, data); err != nil {
 			return whole, err
@@ -61,10 +64,8 @@ func DescribeLinks(r *repo.Repo, runAt func(revision string) Runner, note func(s
 		for _, m := range e.notes {
 			note(m)
 		}
-		whole = sqlitefile.Whole{IsGeo: e.format == GeoPackage, Tables: e.tables, Views: data.Catalog.Views, Note: note}
-		if h.Part.IsWhole() { // a view's rows in the database would give the rest away
-			whole.RowsOf = func(view string, use func(grid.Table) error) error { return e.withView(ctx, view, use) }
-		}
+		whole = sqlitefile.Whole{IsGeo: e.format == GeoPackage, Tables: e.tables, Views: data.Catalog.Views, Note: note, IsPart: !h.Part.IsWhole()}
+		whole.RowsOf = func(view string, use func(grid.Table) error) error { return e.withView(ctx, view, use) }
 		return whole, err
 	}
 }

@@ -20,12 +20,16 @@ type past struct {
 }
 
 // stateAt returns the state of a session that reads a revision.
-func stateAt(ctx context.Context, work *repo.Work, revision string) (_ *State, err error) {
+func stateAt(ctx context.Context, work *repo.Work, revision string, tables *table.Snapshot) (_ *State, err error) {
 	g := work.Repo.Graph
 	if work.Head, err = work.Resolve(revision); err != nil {
 		return nil, err
 	}
 	work.Merge = chunk.Hash{}
+	if tables != nil {
+		work.Data = *tables
+		return newState(ctx, work)
+	}
 	if g.Built(work.Head) {
 		return wholeState(ctx, *work)
 	}

@@ -18,7 +18,9 @@ import (
 // Options say what a Session may do. The zero value reads and writes the working set.
 type Options struct {
 	// At is a revision to read in place of the working set. It makes the session read-only.
-	At       string
+	At string
+	// Tables, if they are set, stand in for those of At.
+	Tables   *table.Snapshot
 	ReadOnly bool
 	// Files, if it is set, lets statements call attach and writefile.
 	Files Files

@@ -39,7 +39,7 @@ func (s *Session) start(ctx context.Context, lock bool) (t *transaction, err err
 		work, err = s.repo.View()
 	}
 	if err == nil && s.options.At != "" {
-		t.first, err = stateAt(ctx, work, s.options.At)
+		t.first, err = stateAt(ctx, work, s.options.At, s.options.Tables)
 	} else if err == nil {
 		t.first, err = newState(ctx, work)
 	}

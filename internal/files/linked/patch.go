@@ -63,11 +63,15 @@ func (r *refresher) withoutMeddling(write func() error) error {
 	return cmp.Or(write(), r.conn.Exec(restore))
 }
 
-func (r *refresher) patch(ctx context.Context, s *sheet, changes tree.Changes) error {
-	p := &patcher{
+func (s *sheet) newPatcher() *patcher {
+	return &patcher{
 		sheet: s, quoted: sqltext.Quote(s.name), former: newSpeller(s.Table, s.layer),
 		unique: slices.Concat(uniqueColumns(s.Layout)...), statements: map[string]*sqlite3.Stmt{},
 	}
+}
+
+func (r *refresher) patch(ctx context.Context, s *sheet, changes tree.Changes) error {
+	p := s.newPatcher()
 	defer p.close()
 	for i := range s.names {
 		p.all = append(p.all, i)

@@ -37,14 +37,15 @@ func readRecords(w *repo.Work, base *history.Commit, generation string, facts hi
 // field returns the record of all that is new in a sheet. now is the table's present ID.
 func (s *sheet) field(ctx context.Context, now table.ID) (history.Field, error) {
 	digests, err := s.unlogged.Flush(ctx)
+	receipts, receiptsErr := s.newReceipts()
 	intake := history.Intake{
 		Log:         history.FileLog{Generation: s.file.Generation, Table: s.ID},
 		Into:        now,
 		IsRewritten: s.watcher == nil,
-		Entries:     lastIDs(s.entries[s.takenEntries:]),
+		Entries:     append(lastIDs(s.entries[s.takenEntries:]), receipts...),
 		Unlogged:    digests.Root(),
 	}
-	return intake.Field(), err
+	return intake.Field(), cmp.Or(err, receiptsErr)
 }
 
 // withBirths returns some facts with those of a sheet's new rows. now is the table's present ID.

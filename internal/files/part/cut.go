@@ -3,6 +3,7 @@ package part
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"iter"
 	"maps"
 	"slices"
@@ -31,6 +32,32 @@ func (s Spec) Cut(ctx context.Context, data table.Snapshot) (table.Snapshot, err
 		}
 	}
 	return c.snapshot(ctx)
+}
+
+// Strangers has a sentence for each table in which a part of some data has rows that fail the table's condition.
+func (s Spec) Strangers(ctx context.Context, data, part table.Snapshot) (notes []string, err error) {
+	p, err := s.resolve(data.Env, data.Catalog)
+	if err != nil {
+		return nil, err
+	}
+	for _, t := range part.Tables() {
+		only := p.only[data.Catalog.Table(t.Name)]
+		if only == nil {
+			continue
+		}
+		c := &cutter{data: part, chosen: map[*table.Layout]map[string]bool{t.Layout: {}}}
+		err := c.scan(ctx, t.Layout, func(row *table.Row) (bool, error) {
+			holds, err := only.holds(row)
+			return !holds, err
+		})
+		if err != nil {
+			return nil, err
+		}
+		if n := len(c.chosen[t.Layout]); n > 0 {
+			notes = append(notes, fmt.Sprintf("it has whole rows of %s that fail the condition (%d), since its other rows refer to them", t.Name, n))
+		}
+	}
+	return notes, nil
 }
 
 // A cutter is one Cut.

@@ -2,6 +2,7 @@ package sqlitefile
 
 import (
 	"cmp"
+	"errors"
 	"hash/maphash"
 	"slices"
 	"time"
@@ -33,7 +34,7 @@ func (w *writer) keepMeaning(v table.View) (err error) {
 	if needsMore {
 		return w.storeOrLeaveOut(v)
 	}
-	if w.RowsOf == nil || !w.readsTypedText(v, map[string]bool{}) {
+	if !w.readsTypedText(v, map[string]bool{}) {
 		return nil
 	}
 	var failure error
@@ -44,6 +45,30 @@ func (w *writer) keepMeaning(v table.View) (err error) {
 		return nil
 	})
 	return failure
+}
+
+// HasViews reports whether an open file has all the views, with the rows that they have in the database.
+func (all Whole) HasViews(conn *sqlite3.Conn) bool {
+	w := all.writerOn(conn)
+	return !slices.ContainsFunc(w.Views, func(v table.View) bool { return w.checkView(v) != nil })
+}
+
+var errOtherView = errors.New("the file lacks the view, or has other rows in it")
+
+func (w *writer) checkView(v table.View) (err error) {
+	defer lite.CatchDepth(&err)
+	if w.kindOf(v.Name) != "view" {
+		return errOtherView
+	}
+	if !w.readsTypedText(v, map[string]bool{}) {
+		return nil
+	}
+	return w.RowsOf(v.Name, func(t grid.Table) error {
+		if !w.hasRows(v.Name, t) {
+			return errOtherView
+		}
+		return nil
+	})
 }
 
 // storeOrLeaveOut doesn't let a view that fails in the database keep everybody's tables out of their files.

@@ -30,9 +30,12 @@ func (w *writer) createViews() error {
 		return err
 	}
 	for _, v := range w.Views {
+		if kind := w.kindOf(v.Name); kind != "" {
+			return fmt.Errorf("the survey has a view %s, and the file its own %s of that name: rename or drop that", v.Name, kind)
+		}
 		_ = run(w.conn, w.definition(v)) // a failure shows below
 	}
-	if w.RowsOf == nil {
+	if w.IsPart {
 		if err := w.leaveOutViews(); err != nil {
 			return err
 		}
@@ -48,6 +51,16 @@ func (w *writer) createViews() error {
 		}
 	}
 	return nil
+}
+
+// kindOf says whether a name is that of a table, a view or an index. It returns "" if it is free.
+func (w *writer) kindOf(name string) (kind string) {
+	query := "SELECT type FROM sqlite_schema WHERE type <> 'trigger' AND name = " + value.Text(name).String() + " COLLATE NOCASE"
+	_ = each(w.conn, query, func(s *sqlite3.Stmt) error { // the next statement fails too
+		kind = s.ColumnText(0)
+		return nil
+	})
+	return kind
 }
 
 // plainName returns the quoted name under which a table or a view is as the database has it.

@@ -26,8 +26,10 @@ type Whole struct {
 	Replaces string
 	Tables   []grid.Table
 	Views    []table.View
-	// RowsOf passes to use the rows that a view has in the database. If it is nil, a view that needs those is left out.
+	// RowsOf passes to use the rows that a view has in the database.
 	RowsOf func(view string, use func(grid.Table) error) error
+	// IsPart has a view left out if a plain SQLite can't run it, since its rows may come from outside the tables.
+	IsPart bool
 	// Note is told of what the file can't hold as it is.
 	Note func(setting.Message)
 }

@@ -23,7 +23,7 @@ import (
 type Links struct {
 	*laptop.Laptop
 	// RunAt runs the queries of views.
-	RunAt func(revision string) files.Runner
+	RunAt func(revision string, tables *table.Snapshot) files.Runner
 	// Tell hears of each intake and refresh that did anything, or couldn't.
 	Tell func(Report)
 	// Clashes, if it is set, is called for a file whose edits would leave conflict rows. They then stay in the file.
@@ -140,6 +140,7 @@ func (ls Links) with(ctx context.Context, path string, use func(*linked.File) er
 			f.Distrust()
 		}
 		f.IsTouched = f.Generation != known.Generation || stampOf(path) != known.Stamp
+		f.Recognize = files.RecognizeIn(ctx, ls.Repo, filepath.Dir(path))
 		return use(f)
 	})
 }

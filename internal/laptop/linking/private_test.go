@@ -36,3 +36,35 @@ func TestATypedPrivateValueIsSealedOnceAndLeavesNoTrace(t *testing.T) {
 		t.Fatal("a column that has become private was taken in unsealed", found)
 	}
 }
+
+func newPrivateOffice(t *testing.T, name string) *office {
+	carla := apitest.NewGuild(t, map[string]string{"curators": "carla@example.org"}).Carla
+	carla.Lands("")
+	must.Get(carla.DB.AddReader(t.Context(), "office", "carla@example.org", filepath.Join(t.TempDir(), "safe")))
+	carla.Lands("CREATE TABLE nests (id INTEGER PRIMARY KEY, height PRIVATE(office, REAL)); INSERT INTO nests (id) VALUES (1)")
+	o := &office{T: t, ana: apitest.Person{T: t, DB: carla.DB}, path: filepath.Join(t.TempDir(), name)}
+	must.Get(carla.DB.Link(t.Context(), o.path, tabletrail.LinkOptions{}))
+	return o
+}
+
+func TestAPrivateRealThatAGeoPackageHasCutIsAskedAbout(t *testing.T) {
+	o := newPrivateOffice(t, "nests.gpkg")
+	o.edit("INSERT INTO nests (id, height) VALUES (2, 51.1234567)")
+	o.ana.Commit("")
+	o.edit("UPDATE nests SET height = printf('%!.15g', 51.123456789012344) WHERE id = 1; INSERT INTO nests (id, height) VALUES (3, printf('%!.15g', 1.0 / 3))")
+	o.wantClash("cell nests [1] height, delete nests [3]", "ours")
+	o.edit("UPDATE nests SET height = '51.123456789012344' WHERE id = 2")
+	o.ana.Commit("")
+	o.want(o.ana, "id", "nests WHERE reveal(height) = 51.123456789012344", "2")
+}
+
+func TestOnlyTheFilesOwnPrivateValueIsEditedUnasked(t *testing.T) {
+	o := newPrivateOffice(t, "nests.sqlite")
+	o.edit("UPDATE nests SET height = 1")
+	o.ana.Commit("")
+	o.edit("UPDATE nests SET height = 2")
+	o.importAll(o.ana, o.path)
+	o.ana.Commit("UPDATE nests SET height = 3")
+	o.edit("UPDATE nests SET height = 4")
+	o.wantClash("cell nests [1] height", "ours")
+}

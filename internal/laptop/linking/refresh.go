@@ -3,6 +3,7 @@ package linking
 import (
 	"context"
 	"errors"
+	"os"
 	"time"
 
 	"tabletrail/internal/files"
@@ -50,7 +51,9 @@ func (ls Links) refresh(ctx context.Context, path string, o linked.RefreshOption
 	describe := files.DescribeLinks(ls.Repo, ls.RunAt, func(setting.Message) {})
 	for try := 0; try < mostTries && errors.Is(report.Behind, linked.ErrOvertaken); try++ {
 		var done linked.Refreshed
+		hasEditor := hasEditor(ctx, path)
 		report.Behind = ls.with(ctx, path, func(f *linked.File) (err error) {
+			f.HasEditor = hasEditor
 			done, err = f.Refresh(ctx, ls.Repo, describe, o)
 			report.Header, report.Findings = f.Header, done.Findings
 			report.Written = done.Rows
@@ -66,6 +69,21 @@ func (ls Links) refresh(ctx context.Context, path string, o linked.RefreshOption
 		ls.noteIfSettled(ctx, path)
 	}
 	return report
+}
+
+// hasEditor reports whether a file has a log beside it. One that a crash has left goes when the file is opened and closed.
+func hasEditor(ctx context.Context, path string) bool {
+	hasLog := func() bool {
+		_, err := os.Stat(path + "-wal")
+		return err == nil
+	}
+	if !hasLog() {
+		return false
+	}
+	if f, err := linked.Open(ctx, path); err == nil {
+		f.Close()
+	}
+	return hasLog()
 }
 
 // noteIfWhole completes the record of a link that an earlier release made.

@@ -1,0 +1,170 @@
+package linked
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"tabletrail/internal/data/sqltext"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/files/sqlitefile"
+	"tabletrail/internal/query/lite"
+)
+
+// A row has cells that only the file knows: its feature id, and those in the columns that were added there. A row that a
+// refresh removes may come back, as after a switch of branch. So those cells are parked until then, under a hash of its ID.
+const (
+	parkedTable  = "trail_parked"
+	createParked = "CREATE TABLE IF NOT EXISTS " + parkedTable + " (tbl TEXT, spot INTEGER, name TEXT, cell BLOB, UNIQUE (tbl, spot, name))"
+)
+
+// parkedAs returns what the table has for a row, once for each of its births.
+func (f *File) parkedAs(id table.RowID) (spots []value.Value) {
+	for _, birth := range id.Births() {
+		spots = append(spots, value.Int(int64(spotOf(f.salt, id.First, table.ID(birth.Mark(nil))))))
+	}
+	return spots
+}
+
+// park keeps those of the rows that a job removes. A row that leaves a part for the rest of the survey takes them along.
+func (r *refresher) park(j job) error {
+	h, s := newHeir(j), j.from
+	names := s.added()
+	if s.watcher != nil && s.layer.FeatureID != "" {
+		names = append(names, s.layer.FeatureID)
+	}
+	if h.key == nil || len(names) == 0 {
+		return nil
+	}
+	outside := r.survey.At(r.survey.Catalog.PositionOf(j.to.ID)).Rows
+	p := s.newPatcher()
+	defer p.close()
+	for c, err := range table.DiffByID(j.changes) {
+		if err != nil {
+			return err
+		}
+		if c.New != nil {
+			continue
+		}
+		cells, isThere, err := outside.Get(c.OldKey)
+		if isThere && table.IDOf(c.OldKey, cells).Is(c.ID()) {
+			continue
+		}
+		key, keyErr := h.keyInFile(c)
+		if err := cmp.Or(err, keyErr); err != nil {
+			return err
+		}
+		if err := p.parkRow(names, append([]value.Value{value.Text(string(j.to.ID)), r.parkedAs(c.ID())[0]}, key...)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// keyInFile returns the key under which the old table has a row that ends.
+func (h *heir) keyInFile(c table.RowChange) ([]value.Value, error) {
+	row := h.to.NewRow()
+	if err := row.Reset(c.OldKey, c.Old); err != nil {
+		return nil, err
+	}
+	if h.to.Keyless() && h.from.Keyless() {
+		return []value.Value{hiddenKeyOf(row)}, nil
+	}
+	values := make([]value.Value, len(h.from.Columns))
+	for n, i := range h.from.key {
+		values[i] = row.Column(h.key[n])
+	}
+	return pick(h.from.spelling.Spell(values), h.from.key), nil
+}
+
+// parkRow is given the table's ID, the row's spot and its key.
+func (p *patcher) parkRow(names []string, args []value.Value) error {
+	if len(p.statements) == 0 {
+		if err := p.file.conn.Exec(createParked); err != nil {
+			return err
+		}
+	}
+	for n, name := range names {
+		stmt, err := p.statement('p', []int{n}, func() string {
+			return "REPLACE INTO " + parkedTable + " SELECT ?, ?, " + value.Text(name).String() + ", " + sqltext.Quote(name) + " FROM " + p.quoted + p.whereKey()
+		})
+		if err == nil {
+			err = execute(stmt, args)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// unparkAll gives their cells back to the rows that some jobs have added.
+func (r *refresher) unparkAll(ctx context.Context, jobs []job) error {
+	if r.objects.table(parkedTable) == nil {
+		return nil
+	}
+	grids, err := Grids(ctx, r.target)
+	if err != nil {
+		return err
+	}
+	layers, err := sqlitefile.Layers(r.conn, grids)
+	if err == nil { // a spatial index follows a feature id by its triggers
+		_, err = r.conn.Config(sqlite3.DBCONFIG_ENABLE_TRIGGER, true)
+	}
+	for _, j := range jobs {
+		if err == nil && j.changes != nil {
+			err = r.withoutMeddling(func() error { return r.unpark(j, layers[j.at]) })
+		}
+	}
+	return err
+}
+
+func (r *refresher) unpark(j job, layer *sqlitefile.Layer) error {
+	own := " FROM " + parkedTable + " WHERE tbl = " + value.Text(string(j.to.ID)).String() + " AND spot = ?"
+	find, err := lite.Prepare(r.conn, "SELECT name, cell"+own)
+	if err != nil {
+		return err
+	}
+	defer find.Close()
+	objects, err := readObjects(r.conn)
+	at := objects.placeOf(j.to.Layout)
+	present, columnsErr := columnsOf(r.conn, at.name)
+	if err := cmp.Or(err, columnsErr); err != nil {
+		return err
+	}
+	key, speller := keyColumns(j.to.Layout), newSpeller(j.to, layer)
+	where := " WHERE " + list(pick(at.namesOf(layer.Columns, present), key), "@ IS ?", " AND ")
+	restore := func(c table.RowChange, spot value.Value) error {
+		var names []string
+		var cells []value.Value
+		err := query(find, []value.Value{spot}, func(parked []value.Value) error {
+			if name := string(parked[0].Bytes()); hasName(present, name) && !hasName(at.namesOf(layer.Columns, present), name) {
+				names, cells = append(names, name), append(cells, parked[1].Clone())
+			}
+			return nil
+		})
+		if len(names) == 0 || err != nil {
+			return err
+		}
+		row, err := speller.spell(c.NewKey, c.New)
+		if err != nil {
+			return err
+		}
+		update := "UPDATE OR IGNORE " + sqltext.Quote(at.name) + " SET " + list(names, "@ = ?", ", ") + where
+		return cmp.Or(sqlitefile.Run(r.conn, update, slices.Concat(cells, pick(row, key))...), sqlitefile.Run(r.conn, "DELETE"+own, spot))
+	}
+	for c, err := range table.DiffByID(j.changes) {
+		if err == nil && c.Old == nil {
+			for _, spot := range r.parkedAs(c.ID()) {
+				err = cmp.Or(err, restore(c, spot))
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
