@@ -218,6 +218,8 @@ func inherit(l, former *table.Layout) (*table.Layout, error) {
 			c.ID = was.ID
 			if c.Default == was.Default {
 				c.Backfill = was.Backfill
+			} else if !c.HasLateDefault() {
+				c.KeepBackfill(was)
 			}
 		}
 	}

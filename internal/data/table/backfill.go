@@ -1,6 +1,7 @@
 package table
 
 import (
+	"bytes"
 	"encoding/hex"
 	"strings"
 
@@ -45,21 +46,53 @@ func (c *Column) DefaultsToUUID() bool {
 	return strings.EqualFold(strings.Trim(c.Default, "() "), "uuid")
 }
 
-// LateDefault returns the value of a default that is not constant, for a row that was written without knowing of the
-// column. Chance is drawn from the row's ID, and the clock stands where it did for ADD COLUMN.
+// LateDefault returns a row's value in a column that its version lacks, where that may not be the Fill. Chance is drawn from
+// the row's ID, the clock stands where it did for ADD COLUMN, and a constant is the one that the column was added with.
 func (env *Env) LateDefault(c *Column, key, cells []byte) value.Value {
 	if c.DefaultsToUUID() {
 		v, _ := c.Type.Coerce(c.BackfillUUID(key, cells)) // what doesn't fit the type is NULL
 		return v
 	}
-	if env.DrawDefault != nil {
+	if env.DrawDefault != nil && c.HasLateDefault() {
 		if v, err := env.DrawDefault(c, seedOf(key, cells)); err == nil {
 			return v
 		}
 	}
-	if len(c.Backfill) == 0 {
-		return value.Value{}
-	}
-	v, _ := c.Type.Coerce(value.DecodeCell(c.Backfill, new([]byte))) // what no longer fits the type is NULL
+	return c.Backfilled()
+}
+
+// Backfilled returns what ADD COLUMN gave the rows that were there, unless it drew their values by chance.
+func (c *Column) Backfilled() value.Value {
+	v, _ := c.Type.Coerce(value.DecodeCell(c.backfillCell(), new([]byte))) // what no longer fits the type is NULL
 	return v
+}
+
+// FirstDefault returns the value for a new row whose writer had not heard of the column. If the column was added without
+// a default, that is its present one.
+func (c *Column) FirstDefault() value.Value {
+	if v := c.Backfilled(); !v.IsNull() {
+		return v
+	}
+	return value.DecodeCell(c.fillCell(), new([]byte))
+}
+
+// KeepBackfill is for a column that has been given another default. It keeps what ADD COLUMN gave the rows.
+func (c *Column) KeepBackfill(was Column) {
+	if c.Backfill = was.backfillCell(); bytes.Equal(c.Backfill, c.fillCell()) {
+		c.Backfill = nil
+	}
+}
+
+func (c *Column) backfillCell() []byte {
+	if len(c.Backfill) == 0 {
+		return c.fillCell()
+	}
+	return c.Backfill
+}
+
+func (c *Column) fillCell() []byte {
+	if len(c.Fill) == 0 {
+		return []byte(value.NullCell)
+	}
+	return c.Fill
 }

@@ -79,12 +79,14 @@ func (c *change) alterColumn(d definition) {
 	case c.Accept("DROP", "NOT", "NULL"):
 		column.NotNull = false
 	case c.Accept("SET", "DEFAULT"):
-		changeDefault(column, func() { d.defaultValue(column) })
+		was := *column
+		d.defaultValue(column)
+		column.KeepBackfill(was)
 	case c.Accept("DROP", "DEFAULT"):
-		changeDefault(column, func() {
-			column.Default = ""
-			column.Fill = nil
-		})
+		was := *column
+		column.Default = ""
+		column.Fill = nil
+		column.KeepBackfill(was)
 	default:
 		c.Accept("SET", "DATA")
 		c.Expect("TYPE")

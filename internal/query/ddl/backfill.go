@@ -1,7 +1,6 @@
 package ddl
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -137,21 +136,4 @@ func (c *change) fill(at int, s *table.Schema, valueFor func(key, cells []byte) 
 	})
 	c.tables[at].Rows = rows
 	return err
-}
-
-// changeDefault calls change, and keeps what the column's default gave the rows that were there when it was added.
-func changeDefault(column *table.Column, change func()) {
-	cell := func() []byte {
-		if column.Fill == nil {
-			return []byte(value.NullCell)
-		}
-		return column.Fill
-	}
-	if column.Backfill == nil {
-		column.Backfill = cell()
-	}
-	change()
-	if bytes.Equal(column.Backfill, cell()) {
-		column.Backfill = nil
-	}
 }

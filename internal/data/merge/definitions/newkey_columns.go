@@ -28,6 +28,9 @@ func (k *rekeying) underOldKey(ctx context.Context) (table.Table, error) {
 		}
 	}
 	l, err := k.keyed(changed.Layout, nil, key)
+	if err == nil && TellsRowsApart(base.Layout, changed.Layout) {
+		changed.Rows, err = changed.Rows.Apply(ctx, k.removeLaterRows(l))
+	}
 	if err != nil {
 		return table.Table{}, err
 	}
@@ -47,6 +50,36 @@ func (k *rekeying) underOldKey(ctx context.Context) (table.Table, error) {
 		return table.Table{}, err
 	}
 	return table.Table{Layout: l, Rows: rows}, nil
+}
+
+// TellsRowsApart reports whether a table's key has gained a new column, such as a year, by which several rows may have one old
+// key. Such rows are then known by their IDs alone.
+func TellsRowsApart(was, now *table.Layout) bool {
+	sources := rowops.Pick(table.MatchColumns(was, now), now.KeyColumns)
+	return now.Pinned && !was.Keyless() && len(sources) > 1 && slices.Contains(sources, -1)
+}
+
+// removeLaterRows yields a deletion for each of the changer's rows that was not the one under its old key. The rows of a
+// rebuild stay, since they may be copies of that one.
+func (k *rekeying) removeLaterRows(oldKey *table.Layout) tree.Edits {
+	base, changed := k.tables[Base], k.tables[k.changer]
+	back := table.NewLenientConverter(changed.Layout, oldKey)
+	isRebuilt := !shareAMaking(base.Layout, changed.Layout)
+	return func(yield func(tree.Edit, error) bool) {
+		cursor := changed.Rows.Cursor()
+		for cursor.Next() {
+			id := table.IDOf(cursor.Key(), cursor.Value())
+			key, _, _ := back.Row(cursor.Key(), cursor.Value()) // a row without an old key is a later one
+			old, _, err := base.Rows.Get(key)
+			stays := err == nil && (id.First == table.IDOf(key, old).First || isRebuilt && id.ByQuery())
+			if !stays && !yield(tree.Edit{Key: cursor.Key(), Delete: true}, err) {
+				return
+			}
+		}
+		if cursor.Err() != nil {
+			yield(tree.Edit{}, cursor.Err())
+		}
+	}
 }
 
 // completed yields a table's rows with the added key columns: as the changer has them for that row, or else by default.
@@ -86,7 +119,7 @@ func (k *rekeying) addedCells(oldKey []byte) (cells []value.Value, err error) {
 		return []value.Value{key}, err
 	}
 	for _, i := range k.added {
-		cells = append(cells, rowops.DecodeCell(changed.Columns[i].Fill))
+		cells = append(cells, changed.Columns[i].FirstDefault())
 	}
 	return cells, nil
 }

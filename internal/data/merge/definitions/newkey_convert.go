@@ -295,7 +295,7 @@ func (k *rekeying) checkIdentity(there *table.Converter, c tree.Change) error {
 		return table.ErrRekey
 	}
 	row, err := rowops.Decode(changed.Layout, key, cells)
-	if err == nil && !k.makesUpKeys() && slices.ContainsFunc(k.added, func(i int) bool { return !row[i].Equal(rowops.DecodeCell(changed.Columns[i].Fill)) }) {
+	if err == nil && !k.makesUpKeys() && slices.ContainsFunc(k.added, func(i int) bool { return !row[i].Equal(changed.Columns[i].FirstDefault()) }) {
 		return table.ErrRekey // the changer wrote in the row's new key
 	}
 	return err

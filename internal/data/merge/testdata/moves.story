@@ -203,12 +203,6 @@ do: UPDATE trail_conflicts SET take = '{theirs}'
 done:
 want: SELECT id, a, b, length(u), at > '2020' FROM t => 9,5,-,36,1
 
-== a value that is no longer its new column's default counts as an edit
-main: CREATE TABLE t (id INTEGER PRIMARY KEY); INSERT INTO t VALUES (1)
-ours: ALTER TABLE t ADD a INT DEFAULT 5; ALTER TABLE t ALTER a SET DEFAULT 6
-theirs: DELETE FROM t
-conflicts: delete,t,[1],-
-
 == both sides insert one key, and one of them then corrects it
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER)
 ours: INSERT INTO t VALUES (107, 4)

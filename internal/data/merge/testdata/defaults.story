@@ -1,0 +1,89 @@
+== what ADD COLUMN put in a row is no edit, though the default has changed
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20)
+ours: ALTER TABLE t ADD a INT DEFAULT 5; ALTER TABLE t ALTER a SET DEFAULT 6
+theirs: DELETE FROM t WHERE plot = 'p1'; UPDATE t SET n = 21; INSERT INTO t VALUES ('p3', 30)
+conflicts:
+want: SELECT * FROM t => p2,21,5 / p3,30,5
+
+== an edit to the new default is an edit
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20)
+ours: ALTER TABLE t ADD a INT DEFAULT 5; ALTER TABLE t ADD b INT; ALTER TABLE t ALTER a SET DEFAULT 6; ALTER TABLE t ALTER b SET DEFAULT 7
+ours: UPDATE t SET a = 6 WHERE plot = 'p1'; UPDATE t SET b = 7 WHERE plot = 'p2'
+theirs: DELETE FROM t
+conflicts: delete,t,["p1"],- / delete,t,["p2"],-
+
+== a cell that was emptied after DROP DEFAULT was edited
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20)
+ours: ALTER TABLE t ADD a INT DEFAULT 5; ALTER TABLE t ALTER a DROP DEFAULT; UPDATE t SET a = NULL WHERE plot = 'p1'
+theirs: DELETE FROM t
+conflicts: delete,t,["p1"],-
+
+== a rebuild changes a default as ALTER TABLE does
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20)
+ours: ALTER TABLE t ADD a INT DEFAULT 5
+ours: CREATE TABLE c (plot TEXT PRIMARY KEY, n INT, a INT DEFAULT 6); INSERT INTO c SELECT * FROM t; DROP TABLE t; ALTER TABLE c RENAME TO t
+ours: UPDATE t SET a = 6 WHERE plot = 'p1'
+theirs: DELETE FROM t
+conflicts: delete,t,["p1"],-
+
+== a default that came after its column is for new rows alone
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20)
+ours: ALTER TABLE t ADD a INT; ALTER TABLE t ALTER a SET DEFAULT 6; INSERT INTO t VALUES ('p4', NULL, NULL)
+theirs: UPDATE t SET plot = 'p0' WHERE plot = 'p1'; UPDATE t SET n = 21 WHERE plot = 'p2'; INSERT INTO t VALUES ('p3', 30), ('p4', NULL)
+conflicts:
+want: SELECT * FROM t => p0,10,- / p2,21,- / p3,30,6 / p4,-,-
+
+== a new row that follows its parent gets such a default too
+main: CREATE TABLE p (code TEXT PRIMARY KEY); INSERT INTO p VALUES ('old'); CREATE TABLE c (code TEXT PRIMARY KEY REFERENCES p ON UPDATE CASCADE)
+ours: UPDATE p SET code = 'new'; ALTER TABLE c ADD a INT; ALTER TABLE c ALTER a SET DEFAULT 6; ALTER TABLE c ALTER a SET NOT NULL
+theirs: INSERT INTO c VALUES ('old')
+conflicts:
+want: SELECT * FROM c => new,6
+
+== both sides add a column with other values, and come to one default
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20)
+ours: ALTER TABLE t ADD a INT DEFAULT 5; ALTER TABLE t ALTER a SET DEFAULT 6
+theirs: ALTER TABLE t ADD a INT DEFAULT 6
+conflicts: cell,t,["p1"],a / cell,t,["p2"],a
+
+== old work stays in its year when the year joins the key and moves on
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20)
+ours: ALTER TABLE t ADD year INT DEFAULT 2025; ALTER TABLE t DROP PRIMARY KEY; ALTER TABLE t ADD PRIMARY KEY (plot, year)
+ours: ALTER TABLE t ALTER year SET DEFAULT 2026; INSERT INTO t (plot, n) VALUES ('p1', 70), ('p2', 80), ('p3', 90)
+theirs: UPDATE t SET n = 12 WHERE plot = 'p1'; DELETE FROM t WHERE plot = 'p2'; INSERT INTO t VALUES ('p3', 30)
+conflicts:
+want: SELECT * FROM t => p1,12,2025 / p1,70,2026 / p2,80,2026 / p3,30,2025 / p3,90,2026
+
+== a recount finds its row in the year that an UPDATE gave it
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20)
+ours: ALTER TABLE t ADD year INT DEFAULT 2026; UPDATE t SET year = 2025; ALTER TABLE t DROP PRIMARY KEY; ALTER TABLE t ADD PRIMARY KEY (plot, year)
+ours: INSERT INTO t (plot) SELECT plot FROM t
+theirs: UPDATE t SET n = 12 WHERE plot = 'p1'
+conflicts:
+want: SELECT * FROM t WHERE plot = 'p1' => p1,12,2025 / p1,-,2026
+
+== a deleted row comes back in its own year
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20)
+ours: ALTER TABLE t ADD year INT DEFAULT 2025; ALTER TABLE t DROP PRIMARY KEY; ALTER TABLE t ADD PRIMARY KEY (plot, year)
+ours: DELETE FROM t; INSERT INTO t VALUES ('p1', 70, 2026)
+theirs: UPDATE t SET n = 12 WHERE plot = 'p1'
+conflicts: delete,t,["p1",2025],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM t => p1,12,2025 / p1,70,2026
+
+== a rebuild puts the year in the key
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20)
+ours: CREATE TABLE c (plot TEXT, n INT, year INT DEFAULT 2025, PRIMARY KEY (plot, year)); INSERT INTO c (plot, n) SELECT * FROM t;
+  DROP TABLE t; ALTER TABLE c RENAME TO t
+ours: ALTER TABLE t ALTER year SET DEFAULT 2026; INSERT INTO t (plot) SELECT plot FROM t
+theirs: UPDATE t SET n = 12 WHERE plot = 'p1'
+conflicts:
+want: SELECT * FROM t WHERE plot = 'p1' => p1,12,2025 / p1,-,2026
+
+== two rows that were both entered under the old key still meet
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20)
+ours: INSERT INTO t VALUES ('p3', 31)
+ours: ALTER TABLE t ADD year INT DEFAULT 2026; UPDATE t SET year = 2025; ALTER TABLE t DROP PRIMARY KEY; ALTER TABLE t ADD PRIMARY KEY (plot, year)
+theirs: INSERT INTO t VALUES ('p3', 30)
+conflicts: cell,t,["p3",2025],n
