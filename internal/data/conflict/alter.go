@@ -118,6 +118,10 @@ func (o *Open) retype(ctx context.Context, l *table.Layout, i int, to value.Type
 	if err != nil || l.InKey(i) {
 		return now, err
 	}
+	texts, err := o.versionsAsText(ctx, now, i, from)
+	if err != nil {
+		return nil, err
+	}
 	cursor := old.Cursor()
 	row := l.NewRow()
 	for ok := cursor.Seek(nil); ok; ok = cursor.Next() {
@@ -125,34 +129,13 @@ func (o *Open) retype(ctx context.Context, l *table.Layout, i int, to value.Type
 		if err == nil && !rowops.Fits(row.Column(i), l.Columns[i].Type, to, exact) {
 			err = o.replaceMisfit(ctx, now, row, i, from)
 		} else if err == nil && to.Kind == value.KindText {
-			err = o.respell(ctx, l, now, row, i, from)
+			err = o.respell(ctx, l, now, row, i, texts)
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
 	return now, cursor.Err()
-}
-
-// respell is for a cell that has become text. If nobody has changed it since the merge began, and from has text that
-// meant the same, it gets that text back: 007 or 1.50 must not return as 7 or 1.5.
-func (o *Open) respell(ctx context.Context, was, now *table.Layout, row *table.Row, i int, from *versionReader) error {
-	opened, err := o.openedReader(ctx)
-	if err != nil {
-		return err
-	}
-	text, err := o.cellThen(ctx, from, now, row.Key(), i)
-	if meant, mismatch := was.Columns[i].Type.Coerce(text); err != nil || mismatch != nil || text.IsNull() || !meant.Equal(row.Column(i)) {
-		return err
-	}
-	if first, err := opened.cell(was, row.Key(), i); err != nil || !first.Equal(row.Column(i)) {
-		return err
-	}
-	rows, err := o.editor.Table(now.Name)
-	if err != nil {
-		return err
-	}
-	return setCell(rows, row.Key(), i, text)
 }
 
 // setCell changes one cell of a row that is there.
