@@ -165,13 +165,27 @@ func (r *row) clashes() bool {
 	switch {
 	case r.misfit || r.mayBeAnother() || r.losesUUID(Ours) || r.losesUUID(Theirs):
 		return true
-	case r.has(Base) && (!r.touched(Ours) || !r.touched(Theirs)):
+	case r.has(Base) && (!r.touched(Ours) || !r.touched(Theirs) || r.onlyRegainsColumns()):
 		return false
 	case !r.has(Ours) || !r.has(Theirs):
 		return r.has(Base) && (r.has(Ours) || r.has(Theirs) || anyNew)
 	default:
 		return r.isDisputed()
 	}
+}
+
+// onlyRegainsColumns reports whether a revert does no more to a row than give it back its own values in dropped columns.
+// Those are meant for the row, whatever its key is by now.
+func (r *row) onlyRegainsColumns() bool {
+	if !r.table.merger.Undoes || !r.has(Ours) || !r.has(Theirs) || r.moved(Theirs) || rowops.HasUnknown(r.sides[Base].Data) {
+		return false
+	}
+	for i, changed := range r.changed[Theirs] {
+		if changed && !slices.Contains(r.table.Gained, i) {
+			return false
+		}
+	}
+	return slices.Contains(r.changed[Theirs], true)
 }
 
 // mayBeAnother reports whether a row and a new one of its group may be the same.
