@@ -7,4 +7,5 @@
 - **Tests.** `rows-moved-to-an-older-table-escape-the-rule`.
 - **Cost.** Members' work in those tables waits until a curator sets the rule again.
 
-One case is left: the rows go to an older table under other column names, while a third table happens to have the rule's columns.
+That first fix missed rows that went to an older table under other column names, while a third table happened to have the rule's columns. Commits record which tables a query or an export has filled from which.
+So the rule now covers those too, as `rows-moved-under-other-names-escape-the-rule` shows. Until it is set again, each landing reads those records.

@@ -75,27 +75,60 @@ func (locks *Locks) Follow(ctx context.Context, g *history.Graph, r Rules, heads
 	r.lockedIDs = slices.Concat(r.lockedIDs, locks.locked.ids)
 	r.lockedFor = locks.locked.catalogs
 	r.frozenFor = locks.frozen.catalogs
-	r.heirs = r.findHeirs(g.Env)
+	if err == nil {
+		r.heirs, err = r.findHeirs(g, heads)
+	}
 	return r, err
 }
 
 // findHeirs returns the tables that may have taken the place of a locked column, or of a table with frozen rows.
-func (r Rules) findHeirs(env *table.Env) map[table.ID]string {
+func (r Rules) findHeirs(g *history.Graph, heads func() ([]*history.Commit, error)) (map[table.ID]string, error) {
 	if !r.HasFence() || r.catalog == nil {
-		return nil
+		return nil, nil
 	}
 	heirs := map[table.ID]string{}
-	for _, item := range r.Locked {
-		for _, l := range fence.ParseLock(item, r.lockedFor...).Heirs(env, r.catalog, r.lockedFor) {
-			heirs[l.ID] = Locked
+	var err error
+	add := func(rule string, t fence.Term, writtenFor []*table.Catalog) {
+		likely := t.Heirs(g.Env, r.catalog, writtenFor)
+		for _, l := range likely {
+			heirs[l.ID] = rule
 		}
+		if len(likely) == 0 || err != nil {
+			return
+		}
+		var copies []table.ID
+		copies, err = r.copiesOfDropped(g, heads, t.Table, writtenFor)
+		for _, id := range copies {
+			heirs[id] = rule
+		}
+	}
+	for _, item := range r.Locked {
+		add(Locked, fence.ParseLock(item, r.lockedFor...), r.lockedFor)
 	}
 	for _, t := range r.Frozen {
-		for _, l := range t.Heirs(env, r.catalog, r.frozenFor) {
-			heirs[l.ID] = Frozen
-		}
+		add(Frozen, t, r.frozenFor)
 	}
-	return heirs
+	return heirs, err
+}
+
+// copiesOfDropped returns the tables that were filled from the one that had a name in some catalogs, if that one has gone.
+func (r Rules) copiesOfDropped(g *history.Graph, heads func() ([]*history.Commit, error), name string, then []*table.Catalog) ([]table.ID, error) {
+	at := slices.IndexFunc(then, func(c *table.Catalog) bool { return c.Table(name) != nil })
+	if at < 0 || r.catalog.Has(then[at].Table(name).ID) {
+		return nil, nil
+	}
+	shared, err := heads()
+	if err != nil {
+		return nil, err
+	}
+	var facts history.Fields
+	for c, err := range g.LogOf(history.Tagged(history.TagReadFrom), shared...) {
+		if err != nil {
+			return nil, err
+		}
+		facts = append(facts, c.Fields.Tagged(history.TagReadFrom)...)
+	}
+	return facts.CopiesOf(then[at].Table(name).ID), nil
 }
 
 // find makes it the origin of a rule's text, unless it is.
