@@ -35,6 +35,9 @@ func (w *Work) FindReturned(ctx context.Context, data table.Snapshot, name strin
 		return data, nil
 	}
 	returned, err := w.pairReturned(ctx, head.At(at), now)
+	if len(returned) == 0 && err == nil {
+		returned, err = w.pairWithOriginals(ctx, now)
+	}
 	if len(returned) == 0 || err != nil {
 		return data, err
 	}
@@ -55,6 +58,15 @@ func (w *Work) FindReturned(ctx context.Context, data table.Snapshot, name strin
 		return data, err
 	}
 	return editor.Snapshot(ctx)
+}
+
+// pairWithOriginals is pairReturned for a table that was edited before it was copied.
+func (w *Work) pairWithOriginals(ctx context.Context, now table.Table) ([]homecoming, error) {
+	originals, err := w.originalsOf(now.Layout)
+	if originals.Layout == nil || err != nil {
+		return nil, err
+	}
+	return w.pairReturned(ctx, originals, now)
 }
 
 // pairReturned lists them in their present order.

@@ -551,3 +551,19 @@ ours: INSERT INTO eels SELECT * FROM fish; DROP TABLE fish
 theirs: INSERT INTO eels VALUES (9, 1)
 conflicts:
 want: SELECT * FROM eels => 1,3 / 9,1
+
+== an edit and a refill in one commit, in a table without a key
+main: CREATE TABLE t (name TEXT, n COUNTER); INSERT INTO t VALUES ('weir', 3), ('ford', 5), ('mill', 7)
+ours: UPDATE t SET n = n + 10 WHERE name = 'weir'; DELETE FROM t WHERE name = 'mill'; INSERT INTO t VALUES ('bay', 1);
+  CREATE TABLE c AS SELECT * FROM t; DELETE FROM t; INSERT INTO t SELECT * FROM c; DROP TABLE c
+theirs: UPDATE t SET n = n + 100 WHERE name <> 'mill'
+conflicts:
+want: SELECT * FROM t ORDER BY name => bay,1 / ford,105 / weir,113
+
+== rows that have traded values before such a rebuild stay themselves
+main: CREATE TABLE t (name TEXT, note TEXT); INSERT INTO t VALUES ('weir', NULL), ('ford', NULL), ('mill', NULL)
+ours: UPDATE t SET name = CASE name WHEN 'weir' THEN 'ford' WHEN 'ford' THEN 'weir' ELSE 'bay' END;
+  CREATE TABLE c AS SELECT * FROM t; DROP TABLE t; ALTER TABLE c RENAME TO t
+theirs: UPDATE t SET note = 'dry' WHERE name = 'weir'
+conflicts:
+want: SELECT * FROM t ORDER BY name => bay,- / ford,dry / weir,-
