@@ -16,17 +16,12 @@ import (
 // A table that takes the name of one that is gone takes its ID too, and its columns take those of their namesakes. So to
 // history and merges, a rebuild is one table that was altered. Its rows are new ones, unless they equal committed rows.
 
-// NoteCopy records that a table which isn't committed has been filled from one that is. If it takes that one's name, it
-// takes its ID, even if the original is kept under another name.
+// NoteCopy records that a table which isn't committed has been filled from one that is.
 func (w *Work) NoteCopy(copied, original table.ID, isEdited bool) {
 	w.Facts = w.Facts.WithOnce(history.Field{Tag: history.TagFilledFrom, Table: copied, Bytes: []byte(original)})
 	if isEdited {
 		w.Facts = w.Facts.WithMark(history.TagFilledFrom, original)
 	}
-}
-
-func (w *Work) isCopy(copied, original table.ID) bool {
-	return slices.ContainsFunc(w.copiesOf(original), func(f history.Field) bool { return f.Table == copied })
 }
 
 // wasCopiedUnedited reports whether a table has been copied, and only ever as it was committed.
@@ -92,13 +87,6 @@ func (w *Work) AdoptNamesakes(ctx context.Context, before *table.Catalog, data t
 		if former == nil {
 			continue
 		}
-		if at := data.Catalog.PositionOf(former.ID); at >= 0 {
-			kept := data.At(at)
-			renewed = append(renewed, kept.Name)
-			if data, err = withNewID(data, kept); err != nil {
-				return data, nil, err
-			}
-		}
 		renewed = append(renewed, t.Name)
 		if data, err = w.succeed(ctx, data, t, former); err != nil {
 			return data, nil, err
@@ -120,7 +108,7 @@ func (w *Work) formerOwner(committed, before, now *table.Catalog, l *table.Layou
 	switch {
 	case former == nil || former.ID == l.ID || l.IsReserved():
 		return nil, err
-	case now.Has(former.ID) && !w.isCopy(l.ID, former.ID):
+	case now.Has(former.ID):
 		return nil, nil // it was renamed
 	case committed.Has(l.ID) && !committed.Has(former.ID):
 		return nil, fmt.Errorf("another table was once called %s, and colleagues may still have work for that one: "+
@@ -151,15 +139,6 @@ func (w *Work) lastTable(wanted func(*table.Layout) bool) (*table.Layout, error)
 		}
 	}
 	return nil, nil
-}
-
-func withNewID(data table.Snapshot, t table.Table) (_ table.Snapshot, err error) {
-	schema := t.Clone()
-	schema.ID = table.NewID()
-	if t.Layout, err = table.Compile(schema); err != nil {
-		return data, err
-	}
-	return data.With(t)
 }
 
 // succeed returns the tables with one of them as the next version of a former one.

@@ -1,0 +1,146 @@
+== last season's work stays in last season's table
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20)
+ours: ALTER TABLE t RENAME TO t_2025; CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t (plot) SELECT plot FROM t_2025
+ours: UPDATE t SET n = 70
+theirs: UPDATE t SET n = 11 WHERE plot = 'p1'; DELETE FROM t WHERE plot = 'p2'; INSERT INTO t VALUES ('p3', 30)
+conflicts:
+want: SELECT * FROM t_2025 => p1,11 / p3,30
+want: SELECT * FROM t => p1,70 / p2,70
+
+== a new season that is copied first, and then set to zero
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20)
+ours: CREATE TABLE c (plot TEXT PRIMARY KEY, n INT); INSERT INTO c SELECT * FROM t; ALTER TABLE t RENAME TO t_2025;
+  ALTER TABLE c RENAME TO t; UPDATE t SET n = 0
+theirs: UPDATE t SET n = 11 WHERE plot = 'p1'
+conflicts:
+want: SELECT * FROM t_2025 => p1,11 / p2,20
+want: SELECT * FROM t => p1,0 / p2,0
+
+== a rebuild that renames the original first is still one table
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20)
+ours: ALTER TABLE t RENAME TO old; CREATE TABLE t (plot TEXT PRIMARY KEY, n INT NOT NULL); INSERT INTO t SELECT * FROM old; DROP TABLE old
+theirs: UPDATE t SET n = 11 WHERE plot = 'p1'; INSERT INTO t VALUES ('p3', 30)
+conflicts:
+want: SELECT * FROM t => p1,11 / p2,20 / p3,30
+
+== a rename that knew only one of two columns of a name
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20)
+theirs: ALTER TABLE t ADD temp INT; UPDATE t SET temp = 11 WHERE plot = 'p1'
+ours: ALTER TABLE t ADD temp INT; UPDATE t SET temp = 25 WHERE plot = 'p2'
+ours merges theirs:
+theirs: ALTER TABLE t RENAME temp TO water
+conflicts: schema,t,-,{temp|water}
+
+== a rename that knew only one of two tables of a name
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20)
+theirs: CREATE TABLE u (id INT PRIMARY KEY); INSERT INTO u VALUES (1)
+ours: CREATE TABLE u (id INT PRIMARY KEY); INSERT INTO u VALUES (2)
+ours merges theirs:
+theirs: ALTER TABLE u RENAME TO v
+conflicts: schema,{u|v},-,-
+
+== a rename that knew both columns
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20)
+ana: ALTER TABLE t ADD temp INT
+ours: ALTER TABLE t ADD temp INT; UPDATE t SET temp = 25 WHERE plot = 'p2'
+ours merges ana:
+theirs marks ours:
+theirs: ALTER TABLE t RENAME temp TO water
+ours: UPDATE t SET temp = 11 WHERE plot = 'p1'
+conflicts:
+want: SELECT water FROM t => 11 / 25
+
+== a value is emptied while its column moves to a new table
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20)
+ours: CREATE TABLE u (plot TEXT PRIMARY KEY, m INT); INSERT INTO u SELECT * FROM t; ALTER TABLE t DROP n
+theirs: UPDATE t SET n = NULL WHERE plot = 'p1'
+conflicts: schema,t,-,n
+
+== a value is emptied while an UPDATE moves its column to an older table
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20); CREATE TABLE u (plot TEXT PRIMARY KEY); INSERT INTO u VALUES ('p1')
+ours: ALTER TABLE u ADD m INT; UPDATE u SET m = (SELECT n FROM t WHERE t.plot = u.plot); ALTER TABLE t DROP n
+theirs: UPDATE t SET n = NULL WHERE plot = 'p1'
+conflicts: schema,t,-,n
+
+== a row is deleted while it moves to an archive
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20)
+ours: CREATE TABLE a (year INT, plot TEXT, n INT, PRIMARY KEY (year, plot)); INSERT INTO a SELECT 2025, * FROM t; DELETE FROM t
+theirs: DELETE FROM t WHERE plot = 'p1'; INSERT INTO t VALUES ('p3', 30)
+conflicts: tangle,t,["p1"],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM a => 2025,p2,20
+want: SELECT * FROM t => p3,30
+
+== an archived row has been edited, and its key has been used again
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20); CREATE TABLE a (code TEXT PRIMARY KEY, total INT)
+ours: UPDATE t SET n = n + 1
+ours: INSERT INTO a SELECT * FROM t; DELETE FROM t
+ours: INSERT INTO t VALUES ('p2', 70)
+theirs: DELETE FROM t WHERE plot = 'p1'
+conflicts: tangle,t,["p1"],-
+do: UPDATE trail_conflicts SET take = '{ours}'
+done:
+want: SELECT * FROM a => p1,11 / p2,21
+
+== one of two equal rows is deleted while both move to an archive
+main: CREATE TABLE t (plot TEXT, n INT); INSERT INTO t VALUES ('p1', 10), ('p1', 10), ('p2', 20)
+ours: CREATE TABLE a AS SELECT * FROM t; DELETE FROM t
+theirs: DELETE FROM t WHERE plot = 'p2'
+conflicts: tangle,t,*,-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM a => p1,10 / p1,10
+
+== an archive makes up its own keys
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, plot TEXT, n INT); INSERT INTO t VALUES (1, 'p1', 10), (2, 'p2', 20)
+ours: CREATE TABLE a (id INTEGER PRIMARY KEY, plot TEXT, n INT); INSERT INTO a (plot, n) SELECT plot, n FROM t; DELETE FROM t
+theirs: DELETE FROM t WHERE id = 1
+conflicts: tangle,t,[1],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT plot FROM a => p2
+
+== both sides archive one row
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20); CREATE TABLE a (plot TEXT PRIMARY KEY, n INT)
+ours: INSERT INTO a (plot) SELECT plot FROM t; DELETE FROM t
+theirs: INSERT INTO a (plot) SELECT plot FROM t WHERE n = 10; DELETE FROM t WHERE n = 10
+conflicts:
+want: SELECT plot FROM a => p1 / p2
+
+== both sides delete a row that the archive lacks
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20)
+ours: CREATE TABLE a AS SELECT * FROM t WHERE n = 20; DELETE FROM t
+theirs: DELETE FROM t WHERE n = 10
+conflicts:
+want: SELECT * FROM a => p2,20
+
+== a parent is deleted with its children while they move to archives
+main: CREATE TABLE t (plot TEXT PRIMARY KEY); CREATE TABLE c (jar TEXT PRIMARY KEY, plot TEXT REFERENCES t ON DELETE CASCADE);
+  INSERT INTO t VALUES ('p1'), ('p2'); INSERT INTO c VALUES ('j1', 'p1'), ('j2', 'p2')
+ours: CREATE TABLE ta (plot TEXT PRIMARY KEY); CREATE TABLE ca (jar TEXT PRIMARY KEY, plot TEXT REFERENCES ta);
+  INSERT INTO ta SELECT * FROM t; INSERT INTO ca SELECT * FROM c; DELETE FROM t
+theirs: DELETE FROM t WHERE plot = 'p1'
+conflicts: tangle,c,["j1"],- / tangle,t,["p1"],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM ca => j2,p2
+want: SELECT * FROM ta => p2
+
+== an archived row has gained a child
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20)
+ours: CREATE TABLE a (plot TEXT PRIMARY KEY, n INT); INSERT INTO a SELECT * FROM t; DELETE FROM t
+ours: CREATE TABLE c (jar TEXT PRIMARY KEY, plot TEXT REFERENCES a); INSERT INTO c VALUES ('j1', 'p1')
+theirs: DELETE FROM t WHERE plot = 'p1'
+conflicts: {|foreign_key,c,["j1"],plot / }tangle,t,["p1"],-
+
+== a type that comes back gives every side's rows their spellings
+main: CREATE TABLE t (id TEXT PRIMARY KEY, ring TEXT); INSERT INTO t VALUES ('b1', '001'), ('b2', '002'), ('b4', '004'), ('b5', '005')
+ours: INSERT INTO t VALUES ('b3', '003'); UPDATE t SET ring = '02' WHERE id = 'b2'; UPDATE t SET ring = '009' WHERE id = 'b4'
+ours: ALTER TABLE t ALTER ring TYPE INTEGER
+ours: UPDATE t SET id = 'b6' WHERE id = 'b3'
+theirs: UPDATE t SET ring = '001a' WHERE id = 'b1'
+conflicts: schema,t,["b1"],ring
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT ring FROM t => 001a / 02 / 009 / 005 / 003
