@@ -11,7 +11,7 @@
 | Let both tables clash whole | Not built. Neither answer keeps both the late work and the new season. |
 | Never pass it on, and let the name clash unless the copy started blank | Taken. One answer keeps everything, and the other is refused while the copy has rows. |
 
-A copy started blank if the commit that filled it left a column with nothing but NULL, zero or its default, where those rows had values. That only decides whether to ask. Which table is which never depends on it.
+A copy started blank if the commit that filled it left a column with nothing but NULL, zero or its default, where those rows, or most rows, had values. That only decides whether to ask. Which table is which never depends on it.
 
 ## A row that both sides delete, and one has archived
 

@@ -9,7 +9,6 @@ import (
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
-	"tabletrail/internal/storage/tree"
 )
 
 // This file asks a side's commits which tables it has filled from which.
@@ -51,37 +50,53 @@ func (s *step) startedBlank(ctx context.Context, original, copied *table.Layout,
 		if from < 0 || to < 0 {
 			continue
 		}
-		if blank, err := leavesAColumnBlank(ctx, data.Env, data.At(from), data.At(to)); blank || err != nil {
+		if blank, err := leavesAColumnBlank(ctx, data.At(from), data.At(to)); blank || err != nil {
 			return blank, err
 		}
 	}
 	return false, nil
 }
 
-// leavesAColumnBlank reports whether a copy has a column with no values at all, in which some of its rows had one.
-func leavesAColumnBlank(ctx context.Context, env *table.Env, original, copied table.Table) (bool, error) {
-	originals, err := env.Carry(ctx, original, copied.Layout)
-	if errors.Is(err, table.ErrRekey) {
-		return false, nil
-	} else if err != nil {
+// leavesAColumnBlank reports whether a copy has a column with no values at all, in which the original has one for some of
+// the same keys, or in most of its rows.
+func leavesAColumnBlank(ctx context.Context, original, copied table.Table) (bool, error) {
+	to := table.NewLenientConverter(original.Layout, copied.Layout)
+	wasCopied := func(key, cells []byte) (bool, error) {
+		there, _, _ := to.Row(key, cells) // a row that doesn't fit has no copy
+		_, found, err := copied.Rows.Get(there)
+		return found, err
+	}
+	all := func(_, _ []byte) (bool, error) { return true, ctx.Err() }
+	own, errOwn := countValues(copied, all)
+	matched, errMatched := countValues(original, wasCopied)
+	had, errHad := countValues(original, all)
+	rows, err := original.Rows.Count()
+	if err := errors.Join(errOwn, errMatched, errHad, err); err != nil {
 		return false, err
 	}
-	has, had := make([]bool, len(copied.Columns)), make([]bool, len(copied.Columns))
-	reader := rowops.NewChangeReader(copied.Layout)
-	for c, err := range tree.Diff(rowops.EmptyTree(env), copied.Rows) {
-		if err == nil {
-			c.Old, _, err = originals.Get(c.Key)
+	return slices.ContainsFunc(rowops.CellColumns(copied.Layout), func(i int) bool {
+		source := to.Sources[i]
+		return own[i] == 0 && source >= 0 && (matched[source] > 0 || 2*had[source] > rows)
+	}), nil
+}
+
+// countValues returns, for each column, how many of the wanted rows are not blank in it.
+func countValues(t table.Table, wanted func(key, cells []byte) (bool, error)) ([]int64, error) {
+	counts := make([]int64, len(t.Columns))
+	row := t.NewRow()
+	cursor := t.Rows.Cursor()
+	for cursor.Next() {
+		isWanted, err := wanted(cursor.Key(), cursor.Value())
+		if err := errors.Join(err, row.Reset(cursor.Key(), cursor.Value())); err != nil {
+			return nil, err
 		}
-		was, now, err := reader.Read(c, err)
-		if err != nil {
-			return false, err
-		}
-		for i := range copied.Columns {
-			has[i] = has[i] || !isBlank(&copied.Columns[i], now.Column(i))
-			had[i] = had[i] || was != nil && !isBlank(&copied.Columns[i], was.Column(i))
+		for i := range t.Columns {
+			if isWanted && !isBlank(&t.Columns[i], row.Column(i)) {
+				counts[i]++
+			}
 		}
 	}
-	return slices.ContainsFunc(rowops.CellColumns(copied.Layout), func(i int) bool { return had[i] && !has[i] }), nil
+	return counts, cursor.Err()
 }
 
 func isBlank(c *table.Column, v value.Value) bool {
