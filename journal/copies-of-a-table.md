@@ -18,3 +18,6 @@ A copy started blank if the commit that filled it left a column with nothing but
 Letting both tables clash whole would have cost the archive, for one false row. So the row and its copy are one tangle.
 The copy has a new ID, and is looked for among the new rows of the tables that were filled from this one. It is found by its key, or by its other values if the copies have other keys.
 A table that has less than half of the columns, by name or in their places, is not searched.
+
+Trying that by hand showed two more ways for a removed value to live on. The office may keep its rows and only reset their cells, which agrees with a stale laptop that emptied one. That is now the same tangle.
+And a column may move to a table with no foreign key to this one, which then keeps the value of a deleted row. That is now a clash over the column.

@@ -9,14 +9,16 @@ import (
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/tree"
 )
 
 // A side that copies a row to another table and deletes it has moved it. If the other side has deleted the row, the two
-// don't agree: it would live on in the copy. So the row and its copy are a tangle.
+// don't agree: it would live on in the copy. So the row and its copy are a tangle. The same goes for a cell that the copying
+// side has reset, and to which the other side has given that very value.
 
-// clashArchived finds the rows of this table that one side has moved so, and the other has deleted.
+// clashArchived finds the rows of this table that one side has moved so, and the other has changed alike.
 func (r *rowMerger) clashArchived(ctx context.Context, mover Side) error {
-	if !r.seen.Removals || r.joining || r.plan.Sides[Base] == nil {
+	if len(r.seen.Contested) == 0 || r.joining || r.plan.Sides[Base] == nil {
 		return nil
 	}
 	copies, err := r.copiesOf(r.plan.Sides[Base].ID, mover)
@@ -35,48 +37,101 @@ func (r *rowMerger) clashArchived(ctx context.Context, mover Side) error {
 	return nil
 }
 
-// clashCopiesIn pairs the rows that both sides have deleted with the mover's new rows in one table.
+// clashCopiesIn pairs the rows that both sides have changed alike with the mover's new rows in one table.
 func (r *rowMerger) clashCopiesIn(ctx context.Context, archive *tablePlan, mover Side) error {
-	deleted, err := r.deletedByBoth(ctx, mover)
-	if len(deleted) == 0 || err != nil {
+	rows, cells, err := r.changedAlike(ctx, mover)
+	if len(rows) == 0 || err != nil {
 		return err
 	}
 	columns, err := r.tellingColumns(ctx, archive, mover)
 	if len(columns) == 0 || err != nil {
 		return err
 	}
-	others, errOthers := r.copiesAmong(ctx, archive, mover.Other(), deleted, columns)
-	copies, err := r.copiesAmong(ctx, archive, mover, deleted, columns)
+	others, errOthers := r.copiesAmong(ctx, archive, mover.Other(), rows, columns)
+	copies, err := r.copiesAmong(ctx, archive, mover, rows, columns)
 	err = errors.Join(errOthers, err)
-	for n := 0; n < len(deleted) && err == nil; n++ {
-		if copies[n].Data != nil && others[n].Data == nil { // a row that both have moved is no clash
-			err = r.clashCopy(deleted[n], archive, copies[n], mover)
+	for n := 0; n < len(rows) && err == nil; n++ {
+		if copies[n].Data == nil || others[n].Data != nil { // a row that both have moved is no clash
+			continue
+		}
+		members := []record.Member{{Table: r.plan.Layout}, {Table: archive.Layout}}
+		members[0].Sides[Base] = rows[n]
+		members[1].Sides[mover] = copies[n]
+		if len(cells[n]) > 0 {
+			err = r.editCopy(&members[0], &members[1], cells[n], mover)
+		}
+		if err == nil && !tree.SameValue(members[1].Sides[Ours].Data, members[1].Sides[Theirs].Data) {
+			err = r.clashCopy(members, archive, mover)
 		}
 	}
 	return err
 }
 
-// deletedByBoth returns the base's rows that neither side has.
-func (r *rowMerger) deletedByBoth(ctx context.Context, mover Side) (rows []rowops.Row, err error) {
-	deleted := map[string]bool{}
+// changedAlike returns the base's rows that both sides have deleted or edited alike. For the latter it has the columns in which they agree.
+func (r *rowMerger) changedAlike(ctx context.Context, mover Side) (rows []rowops.Row, cells [][]int, err error) {
+	others := map[string][]byte{}
 	for _, side := range [...]Side{mover.Other(), mover} {
 		changes, err := r.mergedChanges(ctx, r.plan, side)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		for c, err := range table.DiffByID(changes) {
+			other, isShared := others[string(c.OldKey)]
+			var columns []int
+			if isShared && err == nil {
+				columns, err = r.editedAlike(c, other)
+			}
 			switch {
 			case err != nil:
-				return nil, err
-			case c.New != nil:
-			case side != mover:
-				deleted[string(c.OldKey)] = true
-			case deleted[string(c.OldKey)]:
+				return nil, nil, err
+			case side != mover && c.Old != nil:
+				others[string(c.OldKey)] = slices.Clone(c.New)
+			case len(columns) > 0 || isShared && c.New == nil && other == nil:
 				rows = append(rows, rowops.Row{Key: bytes.Clone(c.OldKey), Data: slices.Clone(c.Old)})
+				cells = append(cells, columns)
 			}
 		}
 	}
-	return rows, nil
+	return rows, cells, nil
+}
+
+// editedAlike returns the columns to which a change gives the values that some other cells have.
+func (r *rowMerger) editedAlike(c table.RowChange, other []byte) ([]int, error) {
+	was, errWas := rowops.Decode(r.plan.Layout, c.OldKey, c.Old)
+	now, errNow := rowops.Decode(r.plan.Layout, c.OldKey, c.New)
+	theirs, err := rowops.Decode(r.plan.Layout, c.OldKey, other)
+	if err := errors.Join(errWas, errNow, err); now == nil || theirs == nil || err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(slices.Clone(r.cells), func(i int) bool {
+		return now[i].Equal(was[i]) || rowops.IsUnknown(was[i]) || !now[i].Equal(theirs[i])
+	}), nil
+}
+
+// editCopy fills in the sides of a row that stays, and of its copy. The side that is not the mover has the copy with its edits.
+func (r *rowMerger) editCopy(original, copied *record.Member, columns []int, mover Side) (err error) {
+	merged := rowops.Row{Key: original.Sides[Base].Key}
+	if merged.Data, err = r.rows.Get(merged.Key); err != nil {
+		return err
+	}
+	original.Sides[Ours] = merged
+	original.Sides[Theirs] = merged
+	edited := &copied.Sides[mover.Other()]
+	*edited = copied.Sides[mover]
+	values, err := rowops.Decode(original.Table, merged.Key, merged.Data)
+	if !table.SameID(original.Sides[Base].Data, merged.Data) || err != nil {
+		return err
+	}
+	for i, at := range positionsIn(copied.Table, original.Table) {
+		if at < 0 || copied.Table.InKey(at) || !slices.Contains(columns, i) {
+			continue
+		}
+		fitted, _ := copied.Table.Columns[at].Type.Coerce(values[i]) // what doesn't fit is shown as NULL
+		if edited.Data, err = rowops.WithCell(copied.Table, *edited, at, fitted); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // positionsIn returns where an archive has each column of a table, or -1. If it has as many, one with another name is in its old place.
@@ -174,27 +229,22 @@ func textOf(l *table.Layout, row rowops.Row, columns []int) (string, error) {
 	return string(text), nil
 }
 
-// clashCopy makes a tangle of a deleted row and its copy, unless either has a conflict already.
-func (r *rowMerger) clashCopy(row rowops.Row, archive *tablePlan, copied rowops.Row, mover Side) error {
-	for _, place := range [][]byte{record.RowPlace(r.rows.Name, row.Key), record.RowPlace(archive.Layout.Name, copied.Key)} {
+// clashCopy makes a tangle of a row and its copy, unless either has a conflict already.
+func (r *rowMerger) clashCopy(members []record.Member, archive *tablePlan, mover Side) error {
+	key, copyKey := members[0].Sides[Base].Key, members[1].Sides[mover].Key
+	for _, place := range [][]byte{record.RowPlace(r.rows.Name, key), record.RowPlace(archive.Layout.Name, copyKey)} {
 		for _, err := range r.found.All(place) {
 			return err
 		}
 	}
-	rows, err := r.merged.Table(archive.Layout.Name)
-	if err != nil {
+	rows, errRows := r.merged.Table(archive.Layout.Name)
+	c, err := record.ForTangle(r.plan.Layout, key, members)
+	if err := errors.Join(errRows, err); err != nil {
 		return err
 	}
-	members := []record.Member{{Table: r.rows.Layout}, {Table: rows.Layout}}
-	members[0].Sides[Base] = row
-	members[1].Sides[mover] = copied
-	c, err := record.ForTangle(r.rows.Layout, row.Key, members)
-	if err == nil {
-		err = r.clash(c)
-	}
-	if mover == Ours || err != nil {
+	if err := r.clash(c); mover == Ours || err != nil {
 		return err
 	}
 	archive.rewritten = true
-	return rows.Carry(copied.Key, nil) // the tables hold ours meanwhile
+	return rows.Carry(copyKey, members[1].Sides[Ours].Data) // the tables hold ours meanwhile
 }

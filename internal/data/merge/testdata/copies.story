@@ -144,3 +144,26 @@ conflicts: schema,t,["b1"],ring
 do: UPDATE trail_conflicts SET take = '{theirs}'
 done:
 want: SELECT ring FROM t => 001a / 02 / 009 / 005 / 003
+
+== a value is emptied while the table is archived and reset
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20)
+ours: CREATE TABLE a AS SELECT * FROM t; UPDATE t SET n = NULL
+theirs: UPDATE t SET n = NULL WHERE plot = 'p1'
+conflicts: tangle,t,["p1"],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM a => p1,- / p2,20
+want: SELECT * FROM t => p1,- / p2,-
+
+== both sides make one correction before it is archived
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20)
+ours: UPDATE t SET n = 11 WHERE plot = 'p1'; CREATE TABLE a AS SELECT * FROM t
+theirs: UPDATE t SET n = 11 WHERE plot = 'p1'
+conflicts:
+want: SELECT * FROM a => p1,11 / p2,20
+
+== a row is deleted while its value moves to a table that doesn't refer to it
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20)
+ours: CREATE TABLE a AS SELECT * FROM t; ALTER TABLE t DROP n
+theirs: DELETE FROM t WHERE plot = 'p1'
+conflicts: schema,t,-,n
