@@ -23,7 +23,7 @@ type homecoming struct {
 }
 
 // FindReturned returns the tables with such rows of the named one as the committed rows again. They get their hidden
-// keys back too, if they are in their order. Another order may mean that rows have traded values, unless they were copied unedited.
+// keys back too, if that leaves all rows in their order. Another order among them may mean that rows have traded values, unless they were copied unedited.
 func (w *Work) FindReturned(ctx context.Context, data table.Snapshot, name string) (table.Snapshot, error) {
 	head, err := w.Repo.Graph.Snapshot(ctx, w.Head)
 	if err != nil {
@@ -45,11 +45,17 @@ func (w *Work) FindReturned(ctx context.Context, data table.Snapshot, name strin
 	if !inOrder && !w.wasCopiedUnedited(now.ID) {
 		return data, nil
 	}
+	staysInPlace := !inOrder
+	if inOrder {
+		if staysInPlace, err = wouldPassOthers(now.Rows, returned); err != nil {
+			return data, err
+		}
+	}
 	editor := data.Edit()
 	rows, err := editor.Table(name)
 	for i := 0; i < len(returned) && err == nil; i++ {
 		h := returned[i]
-		if !inOrder {
+		if staysInPlace {
 			h.to = h.from
 		}
 		err = errors.Join(rows.Carry(h.from, nil), rows.Carry(h.to, table.WithID(h.to, h.cells, h.id)))
@@ -67,6 +73,24 @@ func (w *Work) pairWithOriginals(ctx context.Context, now table.Table) ([]homeco
 		return nil, err
 	}
 	return w.pairReturned(ctx, originals, now)
+}
+
+// wouldPassOthers reports whether the returned rows' former keys would change the order of a table's rows.
+func wouldPassOthers(rows tree.Tree, returned []homecoming) (bool, error) {
+	var last []byte
+	cursor := rows.Cursor()
+	for len(returned) > 0 && cursor.Next() {
+		key := cursor.Key()
+		if bytes.Equal(key, returned[0].from) {
+			key = returned[0].to
+			returned = returned[1:]
+		}
+		if bytes.Compare(key, last) < 0 {
+			return true, nil
+		}
+		last = append(last[:0], key...)
+	}
+	return false, cursor.Err()
 }
 
 // pairReturned lists them in their present order.
