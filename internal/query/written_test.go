@@ -1,6 +1,8 @@
 package query_test
 
 import (
+	"math"
+	"math/rand/v2"
 	"strings"
 	"testing"
 )
@@ -10,6 +12,7 @@ func TestATextThatWouldBeStoredAsAnotherValueIsRefused(t *testing.T) {
 	expect(t, s, "CREATE TABLE t (i INTEGER, r REAL, b BLOB, tag TEXT); INSERT INTO t (tag) VALUES ('985121021234567891')", "")
 	for sql, want := range map[string]string{
 		"UPDATE t SET b = 'J17'":                       "CAST it AS BLOB",
+		"ALTER TABLE t ADD mark BLOB DEFAULT 'none'":   "CAST it AS BLOB",
 		"UPDATE t SET i = '4503599627370497.3'":        "not a whole number",
 		"UPDATE t SET r = '9007199254740993'":          "would lose digits",
 		"UPDATE t SET r = '-985121021234567891234567'": "would lose digits",
@@ -21,5 +24,19 @@ func TestATextThatWouldBeStoredAsAnotherValueIsRefused(t *testing.T) {
 	}
 	for _, usual := range []string{"9007199254740992", "602214076000000000000000", "0.3333333333333333333", "1.2345678901234567e20"} {
 		expect(t, s, "UPDATE t SET r = ?, i = '4503599627370497.0', b = CAST('J17' AS BLOB)", "", usual)
+	}
+}
+
+func TestARealThatIsWrittenToATextIsFoundByThatReal(t *testing.T) {
+	s := newSession(t, newRepo(t))
+	expect(t, s, "CREATE TABLE t (mesh TEXT PRIMARY KEY)", "")
+	r := rand.New(rand.NewPCG(6, 0))
+	for range 300 {
+		f := float64(r.Int64N(1<<(1+r.IntN(53)))) * math.Pow10(r.IntN(50)-30)
+		expect(t, s, "DELETE FROM t; INSERT INTO t VALUES (?)", "", f)
+		expect(t, s, "SELECT count(*) FROM t WHERE mesh = ?", "1", f)
+		expect(t, s, "SELECT count(*) FROM t WHERE mesh IN (?, ?)", "1", 7, f)
+		expect(t, s, "UPDATE t SET mesh = CAST(? AS TEXT)", "", f)
+		expect(t, s, "SELECT count(*) FROM t WHERE mesh = ?", "1", f)
 	}
 }

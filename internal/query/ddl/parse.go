@@ -117,6 +117,13 @@ func (d definition) defaultValue(c *table.Column) {
 	if err := setFill(c); err != nil {
 		d.Fail(err)
 	}
+	if hasTextForBlob(c) {
+		d.Fail(&value.MisfitError{Value: "the default " + c.Default, Type: c.Type, Why: "no text equals a blob, so give bytes, or CAST it AS BLOB"})
+	}
+}
+
+func hasTextForBlob(c *table.Column) bool {
+	return c.Type.Kind == value.KindBlob && strings.HasPrefix(strings.TrimLeft(c.Default, "( "), "'")
 }
 
 // setFill checks that a column's default fits it, and works out the default if it is the same everywhere and always.

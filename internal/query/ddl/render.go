@@ -53,6 +53,9 @@ func TableObjects(s table.Schema) []Object {
 	objects := []Object{{Kind: "table", Name: s.Name, Table: s.Name}}
 	lines := []string(nil)
 	for _, c := range s.Columns {
+		if hasTextForBlob(&c) { // which format 5 allowed
+			c.Default = "(CAST(" + c.Default + " AS BLOB))"
+		}
 		lines = append(lines, sqltext.QuoteIfNeeded(c.Name)+" "+c.Type.String()+when(c.NotNull, " NOT NULL")+
 			clause(" DEFAULT ", c.Default)+clause(" COLLATE ", string(c.Collate)))
 	}
