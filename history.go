@@ -221,6 +221,33 @@ func (s *State) History(ctx context.Context, o HistoryOptions) iter.Seq2[History
 	}
 }
 
+// Standings returns what History tells of each of some commits of a revision: whether work in it waits, or was turned down.
+func (s *State) Standings(ctx context.Context, revision string, commits []Hash) ([]Standing, error) {
+	head, err := s.work.Resolve(cmp.Or(revision, "HEAD"))
+	if err != nil {
+		return nil, err
+	}
+	resolved := func(yield func(*history.Commit, error) bool) {
+		for _, hash := range commits {
+			if !yield(s.work.Resolve(string(hash))) {
+				return
+			}
+		}
+	}
+	standings := []Standing{}
+	for c, err := range inspect.WithStandings(s.work, head, resolved) {
+		if err != nil {
+			return nil, err
+		}
+		standing, err := c.Of(ctx, c.Item)
+		if err != nil {
+			return nil, err
+		}
+		standings = append(standings, Standing(standing))
+	}
+	return standings, nil
+}
+
 // entry returns what the options ask to be told of a commit.
 func (o HistoryOptions) entry(ctx context.Context, picker *inspect.Picker, c *history.Commit, standings *inspect.Standings) (HistoryEntry, error) {
 	standing, err := standings.Of(ctx, c)

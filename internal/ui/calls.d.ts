@@ -147,7 +147,7 @@ interface Calls {
   "laptop-key": [{}, string];
   sign: [{ name: string; email: string }, {}];
   connect: [HostAddress & { encrypt: boolean }, {}];
-  "add-place": [HostAddress & { name: string }, {}];
+  "add-place": [HostAddress & { name: string; makeFolder?: boolean }, {}];
   "forget-place": [{ name: string }, {}];
   "name-home": [{ name: string }, {}];
   pull: [{ name: string; branch?: string }, MergeResult];
@@ -180,7 +180,7 @@ interface Calls {
   held: [{ table: string }, HeldRows];
   "sql-count": [{ sql: string }, number];
   "sql-whole": [{ sql: string }, SQLResult];
-  standing: [{ commit: string }, CellEvent["standing"]];
+  standings: [{ from?: string; commits: string[] }, CellEvent["standing"][]];
   "ways-back": [{ commit: string }, { on_branch: boolean; private: Entry[] }];
   "take-back": [{ commits: number; seen: string }, { reopened: boolean }];
   unsettle: [{ seen: string }, {}];

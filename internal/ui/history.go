@@ -180,14 +180,12 @@ func waysToUndo(_ context.Context, state *tabletrail.State, in struct{ Commit ta
 	return ways, err
 }
 
-// commitStanding says whether some of what a commit of the branch wrote waits for review, or was turned down.
-func commitStanding(ctx context.Context, state *tabletrail.State, in struct{ Commit tabletrail.Hash }) (tabletrail.Standing, error) {
-	for entry, err := range state.History(ctx, tabletrail.HistoryOptions{}) {
-		if err != nil || entry.Hash == in.Commit {
-			return entry.Standing, err
-		}
-	}
-	return "", nil
+// commitStandings says of each commit whether some of what it wrote waits for review, or was turned down.
+func commitStandings(ctx context.Context, state *tabletrail.State, in struct {
+	From    string
+	Commits []tabletrail.Hash
+}) ([]tabletrail.Standing, error) {
+	return state.Standings(ctx, in.From, in.Commits)
 }
 
 func takeBackCommits(ctx context.Context, db *tabletrail.DB, in struct {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -58,14 +59,25 @@ func isEmptyFolder(remotes []tabletrail.Remote, name string) bool {
 
 // addPlace adds a remote beside the first. What it is to the survey shows with the first sync.
 func addPlace(ctx context.Context, db *tabletrail.DB, in struct {
-	Name string
+	Name       string
+	MakeFolder bool
 	address
 }) (nothing, error) {
 	name := strings.TrimSpace(in.Name)
 	if name == "" {
 		return nothing{}, errors.New("give it a name")
 	}
+	if folder := unquoted(in.Remote); filepath.IsAbs(folder) && !in.MakeFolder && wouldBeMade(folder) {
+		return nothing{}, fmt.Errorf("there is no folder %s. Correct the address, or press the button again to make that folder", folder)
+	}
 	return nothing{}, in.addAs(ctx, db, name)
+}
+
+// wouldBeMade reports whether a sync would make a folder, since it is missing and the one above it is there.
+func wouldBeMade(folder string) bool {
+	_, own := os.Stat(folder)
+	_, above := os.Stat(filepath.Dir(filepath.Clean(folder)))
+	return errors.Is(own, os.ErrNotExist) && above == nil
 }
 
 func forgetPlace(_ context.Context, db *tabletrail.DB, in struct{ Name string }) (nothing, error) {

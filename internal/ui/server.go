@@ -187,7 +187,7 @@ func (s *Server) calls(lifetime context.Context, quit func()) map[string]http.Ha
 		"diff":      viewing(s, summarize),
 		"diff-rows": viewing(s, diffRows),
 		"revert":    inDB(s, signed(revert)),
-		"standing":  viewing(s, commitStanding),
+		"standings": viewing(s, commitStandings),
 		"ways-back": viewing(s, waysToUndo),
 		"take-back": inDB(s, takeBackCommits),
 

@@ -6,8 +6,8 @@ A tester of the page, a model, found it.
 
 **The cause.** The page never asked for a commit's standing.
 
-**The fix.** An opened commit says so, and so does its Undo. The list itself has no marks.
+**The fix.** An opened commit says so, and so does its Undo. The list marks such commits too.
 
 **Tests.** `cards.test.js`.
 
-**The cost.** One more walk of the history for each commit that is opened.
+**The cost.** One more request for each list that is drawn.

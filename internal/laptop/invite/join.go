@@ -211,6 +211,8 @@ func (inv Invitation) try(ctx context.Context, r *repo.Repo, dir string, present
 		err = dial.Visitor{Repo: r, Invited: inv.invited()}.Try(ctx, stored, inv.Key, format.ParseID(inv.Survey))
 	}
 	switch {
+	case errors.Is(err, remote.ErrEmpty) && filepath.IsAbs(inv.URL):
+		err = fmt.Errorf("there is no survey at %s: if that is on a drive or a share, connect it, and use this invitation again", inv.URL)
 	case errors.Is(err, remote.ErrEmpty):
 		err = fmt.Errorf("there is no survey at %s any more: ask for a new invitation", inv.URL)
 	case errors.Is(err, remote.ErrOtherDatabase):

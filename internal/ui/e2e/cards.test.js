@@ -75,6 +75,8 @@ test("the history says that a commit was turned down", async (t) => {
   const [hash] = query(laptops[1], "SELECT commit_hash FROM trail_history_t WHERE a = 15 AND commit_author LIKE 'Ben%'").slice(-1);
   run(dir, "resolve", "--ours");
   run(dir, "sync", "-m", "Mine");
-  const { see } = await open(dir, `#/history?commit=${hash}`);
+  const { page, see } = await open(dir, `#/history?commit=${hash}`);
   await see("A curator turned down rows of this commit");
+  await see("turned down", page.locator(`li[data-commit="${hash}"]`));
+  assert.equal(await page.locator(".commits .standing").count(), 1);
 });

@@ -1,5 +1,5 @@
 // The changes that are not yet committed.
-import { call, latest } from "./api.js";
+import { call, kindOf, latest } from "./api.js";
 import { heldCallout, lockChip } from "./desk/rules.js";
 import { ask } from "./dialog.js";
 import { showDiff } from "./diff.js";
@@ -15,12 +15,29 @@ import { stopUndoAt } from "./table/undo.js";
  * @param {string} table or empty for all
  * @param {PageStatus} seen what the person is looking at
  */
-function askDiscard(table, { status, version: seen }) {
-  const lost = table ? { tables: status.tables?.filter((t) => t.table === table) ?? null, views: null } : status;
+function askDiscard(table, seen) {
+  const summary = h("div", "stack");
+
+  function list() {
+    const { status } = seen;
+    fill(summary, showSummary(table ? { tables: status.tables?.filter((t) => t.table === table) ?? null, views: null } : status));
+  }
+
+  async function action() {
+    try {
+      await changing(call("discard", { table, seen: seen.version }));
+    } catch (error) {
+      if (kindOf(error) !== "stale") throw error;
+      seen = now;
+      list();
+      throw new Error("Something was changed while this was open, so nothing was discarded. The list now shows all that would be.", { cause: error });
+    }
+    stopUndoAt("the discarding");
+  }
+  list();
   return ask({
-    title: table ? `Discard the changes to ${table}?` : "Discard all changes?", confirm: "Discard", look: "danger",
-    body: [h("p", {}, "They were never committed, so they can't be brought back."), showSummary(lost)],
-    action: () => changing(call("discard", { table, seen })).then(() => stopUndoAt("the discarding")),
+    title: table ? `Discard the changes to ${table}?` : "Discard all changes?", confirm: "Discard", look: "danger", action,
+    body: [h("p", {}, "They were never committed, so they can't be brought back."), summary],
   });
 }
 

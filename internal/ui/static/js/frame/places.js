@@ -11,8 +11,8 @@ import { sync } from "./sync.js";
 /** @param {Place} place */
 const roleOf = ({ home, carrier }) => (home ? "The survey's home" : carrier ? "A carrier: work there is not yet in the survey" : "Not reached yet");
 
-/** Returns the places other than the one that Sync goes to. */
-export const otherPlaces = () => now.places.filter((place) => place.name !== now.main_place);
+/** Returns the places other than the one that Sync goes to. Those that were never reached come last. */
+export const otherPlaces = () => now.places.filter((place) => place.name !== now.main_place).sort((a, b) => Number(b.reached) - Number(a.reached));
 
 async function askPlace() {
   const taken = now.places.some((place) => place.name === "stick");
@@ -22,7 +22,13 @@ async function askPlace() {
     h("p", "muted", "Choose an empty folder on a USB stick, or the one that your crew uses already. A crew's own bucket server will do too."),
     labelled("What to call it", name), fields.element, h("details", {}, h("summary", {}, "If it needs a key"), h("div", "fields", key.element)),
   ];
-  const action = () => changing(call("add-place", { name: name.value, ...fields.value(), ...key.value() }));
+  let tried = "";
+
+  function action() {
+    const makeFolder = tried === fields.value().remote;
+    tried = fields.value().remote;
+    return changing(call("add-place", { name: name.value, makeFolder, ...fields.value(), ...key.value() }));
+  }
   if (await ask({ title: "Add a stick or a crew's server", body, confirm: "Add and sync", action, stop: stopWaiting })) await sync(name.value.trim());
 }
 

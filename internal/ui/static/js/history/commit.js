@@ -33,7 +33,8 @@ export function showCommit(into, entry, signal) {
   async function drawButtons() {
     const { takeBack, revert } = await undoButtons(commit, signal);
     fill(buttons, takeBack, revert(entry));
-    const words = parents === 1 && standings[await call("standing", { commit }, signal)];
+    const [fate] = await call("standings", { commits: [commit] }, signal);
+    const words = parents === 1 && standings[fate];
     fill(standing, words && h("p", "callout", words));
   }
   drawButtons();

@@ -29,7 +29,7 @@ async function askRevert({ commit, message }) {
   if (!(await haveName())) return;
   const changes = await call("diff", { commit });
   const locked = now.rules.may_review ? [] : (changes.tables ?? []).map((t) => t.table).filter(isLocked);
-  const standing = await call("standing", { commit });
+  const [standing] = await call("standings", { commits: [commit] });
   const fate = standing === "waits" ? "What of it waits for review is withdrawn, with no curator."
     : standing === "turned-down" ? "A curator turned down some of these rows. Only those that reached the survey are changed."
     : locked.length > 0 && `The undoing will wait for a curator, since it changes what is locked: ${visible(locked.join(", "))}.`;

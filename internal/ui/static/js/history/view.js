@@ -8,6 +8,9 @@ import { historyFilters } from "./filters.js";
 import { drawCrossing } from "./graph.js";
 import { layOut } from "./lanes.js";
 
+/** @type {Partial<Record<CellEvent["standing"], string>>} */
+const marks = { waits: "rows wait", "turned-down": "turned down" };
+
 /** @type {ViewMaker} */
 export function historyView(params, signal) {
   const from = params.get("from") ?? "";
@@ -17,7 +20,7 @@ export function historyView(params, signal) {
   /** @type {[name: string, commit: string][]} */
   let names = [];
   const [list, detail, chooser] = [h("ol", { className: "commits", "aria-label": "Commits" }), h("div", "page commit"), h("span")];
-  const [nextList, nextDetail] = [latest(signal), latest(signal)];
+  const [nextList, nextDetail, nextMarks] = [latest(signal), latest(signal), latest(signal)];
 
   /** The commit that a link asked for, which the list must have. */
   let sought = chosen;
@@ -46,6 +49,17 @@ export function historyView(params, signal) {
       after);
   }
 
+  /** Marks the listed commits that have work which waits for review, or was turned down. */
+  async function markStandings() {
+    const items = [...list.querySelectorAll("li")].filter((item) => item.dataset.commit);
+    const standings = await call("standings", { from, commits: items.map((item) => item.dataset.commit ?? "") }, nextMarks());
+    for (const [i, item] of items.entries()) {
+      const mark = marks[standings[i]];
+      item.querySelector(".standing")?.remove();
+      if (mark) item.querySelector(".under")?.prepend(h("span", "chip standing", mark));
+    }
+  }
+
   /**
    * Lists the commits that pass the filters, without the graph.
    * @param {Entry[]} shown
@@ -57,6 +71,7 @@ export function historyView(params, signal) {
       fill(list, all.map((entry) => item(entry, h("span", "bullet"))), more && h("li", "more", button("Show older commits", () => find(all))),
         all.length === 0 && h("li", "more muted", "No commits match."));
       if (!detail.hasChildNodes() && all.length > 0) choose(all.find((entry) => entry.commit === chosen) ?? all[0]);
+      await markStandings();
     } catch (error) {
       if (!wasAborted(error)) fill(list, h("li", { className: "more muted", role: "alert" }, sentence(error)));
     }
@@ -91,6 +106,7 @@ export function historyView(params, signal) {
         spine.push(...(await call("history", { from: older }, nextList())).commits);
         draw();
       })));
+    markStandings();
   }
 
   async function refresh() {
