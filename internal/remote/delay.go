@@ -2,6 +2,7 @@ package remote
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"tabletrail/internal/remote/format"
@@ -24,9 +25,9 @@ func delayOf(m *format.Manifest, ended time.Time) []format.Delay {
 	return []format.Delay{{From: sent, To: ended.Unix()}}
 }
 
-// delayAfter is delayOf for a swap of this laptop's own, which took some time.
-func delayAfter(m *format.Manifest, took time.Duration) []format.Delay {
-	return delayOf(m, time.Unix(m.Tail[len(m.Tail)-1].Time, 0).Add(took))
+// delayAfter is delayOf for a swap of this laptop's own, which took some time, and whose time may be some seconds early.
+func delayAfter(m *format.Manifest, took time.Duration, doubt int64) []format.Delay {
+	return delayOf(m, time.Unix(m.Tail[len(m.Tail)-1].Time+doubt, 0).Add(took))
 }
 
 // delaySeenIn is delayOf for a manifest that was read. One from a backup was stored late too, but so was the home's marker.
@@ -43,21 +44,58 @@ func (client *Client) delaySeenIn(ctx context.Context, v *View) ([]format.Delay,
 
 // keepIfLate has RestateLandings tell of a swap of this laptop's own that took long, unless the log has heard of it by then.
 // Nobody else may know, since some hosts date a file by when its upload began.
-func (client *Client) keepIfLate(rec *format.Record, took time.Duration) {
+func (client *Client) keepIfLate(rec *format.Record, took time.Duration, doubt int64) {
 	if took < repo.LeastDelay*time.Second || len(rec.Moves) == 0 || rec.Time == 0 || !client.AtHome() {
 		return
 	}
-	late := repo.Delay(rec.Time, rec.Time+int64(took.Seconds()))
+	late := repo.Delay(rec.Time, rec.Time+doubt+int64(took.Seconds()))
 	for _, l := range rec.Landings() {
 		late = append(late, landingOf(l))
 	}
 	_ = client.Repo.ChangeMetadata(func(n *repo.Metadata) error { // the swap stands, whatever this disk does
-		list, err := n.AddLandings(chunk.Hash{}, late)
-		if err != nil {
-			return err
-		}
-		return keepLandings(n, client.Name, list)
+		return keepLate(n, client.Name, late)
 	})
+}
+
+func keepLate(n *repo.Metadata, name string, late []repo.Landing) error {
+	list, err := n.AddLandings(chunk.Hash{}, late)
+	if err != nil {
+		return err
+	}
+	return keepLandings(n, name, list)
+}
+
+// A reading says that a host's log ended in a record at a Unix time, by the host's own clock.
+type reading struct {
+	Last format.Mark
+	Time int64
+}
+
+// readingNote starts the name of the record of a remote's last reading.
+const readingNote = "last reading of "
+
+// noteReading keeps that of a view, if the host itself has dated it.
+func noteReading(n *repo.Metadata, name string, last format.Mark, v *View) error {
+	if v.stored.IsZero() || last.Generation != v.Generation {
+		return nil
+	}
+	return n.Remember(readingNote+name, reading{last, v.hostTime.Unix()})
+}
+
+// witnessDelays adds to the landings that follow a record the delays which only this laptop may know of, and has
+// RestateLandings tell of them. It did not find that work at its last reading, which was later than the work's time.
+func witnessDelays(n *repo.Metadata, name string, after format.Mark, landings []repo.Landing) ([]repo.Landing, error) {
+	var read reading
+	if _, err := n.Recall(readingNote+name, &read); read.Last != after || err != nil {
+		return landings, err
+	}
+	var late []repo.Landing
+	for _, l := range repo.SaidToPrecede(landings, read.Time) {
+		landings = append(landings, repo.Delay(l.Time, read.Time)...)
+		// The log is told only what differs from this laptop's list, so it gets the end of that second.
+		late = append(append(late, repo.Delay(l.Time, read.Time+1)...), l)
+	}
+	return landings, keepLate(n, name, late)
 }
 
 // withDelay adds one to some, unless it ends before it begins.
@@ -82,6 +120,14 @@ func (client *Client) landingTime(v *View) int64 {
 		return client.Options.Clock().Unix()
 	}
 	return v.exactNow().Unix()
+}
+
+// doubtOfTime returns by how many seconds landingTime may be early, as after a slow read.
+func (client *Client) doubtOfTime(v *View) int64 {
+	if client.Options.Clock != nil {
+		return 0
+	}
+	return int64(math.Ceil(v.doubt().Seconds()))
 }
 
 // advanceClock is Options.Advance for any host. A bucket's own clock needs none.

@@ -51,6 +51,12 @@ func (client *Client) RestateLandings(ctx context.Context) error {
 	})
 }
 
+// RecoveryRecord returns the record with which a recovery follows v. It says when that was.
+func (client *Client) RecoveryRecord(v *View) *format.Record {
+	now := client.advanceClock(client.landingTime(v)) + client.doubtOfTime(v)
+	return format.Restating([]format.Landing{{Move: format.Move{Ref: repo.Recovered}, Time: now}}, nil, now)
+}
+
 // adoptLandings gives a host that is about to be the home the old one's landings, in place of its own as a carrier.
 // If it has been given them before, it gets only those that are new.
 func (client *Client) adoptLandings(ctx context.Context, old chunk.Hash, again bool) error {

@@ -10,6 +10,7 @@ import (
 	"tabletrail/internal/base/remedy"
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/remote/format"
+	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -27,6 +28,11 @@ type View struct {
 	delay []format.Delay
 }
 
+// Unreadable returns the view of a manifest that is damaged.
+func Unreadable(got bucket.Object) *View {
+	return &View{Manifest: &format.Manifest{}, Version: got.Version, hostTime: got.Now, ReadAt: time.Now()}
+}
+
 // Local returns when, by this laptop's clock, the host's showed a Unix time.
 func (v *View) Local(hostTime int64) time.Time {
 	return v.ReadAt.Add(time.Unix(hostTime, 0).Sub(v.hostTime))
@@ -35,11 +41,25 @@ func (v *View) Local(hostTime int64) time.Time {
 // Now estimates the host's clock.
 func (v *View) Now() time.Time { return v.hostTime.Add(time.Since(v.ReadAt)) }
 
-// exactNow is the time by this laptop's clock, as far as the host's bears that out.
+// exactNow is the time by this laptop's clock, as far as the host's bears that out. In doubt, it is the earliest.
 func (v *View) exactNow() time.Time {
 	earliest := v.Now()
+	if v.doubt() > 0 {
+		return earliest
+	}
 	return earliest.Add(min(max(time.Since(earliest.Round(0)), 0), v.lag))
 }
+
+// doubt returns how much later than Now the host's clock may be, or 0 if that is too little to tell of.
+func (v *View) doubt() time.Duration {
+	if doubt := v.lag + sinceEvenAsleep(v.ReadAt) - time.Since(v.ReadAt); doubt > repo.LeastDelay*time.Second {
+		return doubt
+	}
+	return 0
+}
+
+// sinceEvenAsleep is time.Since by the wall clock too, which alone runs while a laptop sleeps.
+func sinceEvenAsleep(t time.Time) time.Duration { return max(time.Since(t), time.Since(t.Round(0))) }
 
 const (
 	// landersShare is how many swaps other writers let a lander make before they try one.
@@ -96,7 +116,7 @@ func (client *Client) readManifest(ctx context.Context, get manifestGetter, mayA
 		defer client.askAheadIfHome(ctx)()
 	}
 	got, err := get(ctx, unchanged)
-	v := &View{Version: got.Version, hostTime: got.Now, ReadAt: time.Now(), lag: time.Second + time.Since(began), stored: got.Modified}
+	v := &View{Version: got.Version, hostTime: got.Now, ReadAt: time.Now(), lag: time.Second + sinceEvenAsleep(began), stored: got.Modified}
 	switch {
 	case errors.Is(err, bucket.ErrNotModified):
 		v.Manifest = known.Manifest

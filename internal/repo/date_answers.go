@@ -2,6 +2,7 @@ package repo
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"tabletrail/internal/data/history"
@@ -47,6 +48,9 @@ func (w *Work) atDate(name string, head *history.Commit, date string) (*history.
 	if w.Repo.Unsettled != nil && len(w.Metadata.Remotes) > 0 && !w.isSettled(home.Landings, branch, end.Unix()) {
 		w.Repo.Unsettled(fmt.Sprintf("%s is not settled yet: this laptop knows of no later landing, so others may get another commit than %s for it",
 			date, found.Hash.Short()))
+	} else if w.Repo.Unsettled != nil && w.Metadata.mayLackWork(home.Landings, branch, end.Unix()) {
+		w.Repo.Unsettled(fmt.Sprintf("%s is not settled yet: the host was recovered since, and a laptop may still put back work that had landed after %s by then",
+			date, found.Hash.Short()))
 	}
 	branches, err := history.LoadRefs(w.Repo.Store, home.Branches)
 	if home.Role != Home || branches[branch].IsZero() || end.Unix() >= w.Metadata.HomeRead() || err != nil {
@@ -70,6 +74,25 @@ func (w *Work) isSettled(list chunk.Hash, branch string, at int64) bool {
 		return err == nil && max(newest.Time, newest.Until) > at
 	}
 	return false
+}
+
+// mayLackWork reports whether a Unix time lies between a recovery and the branch's last landing that is known from before that.
+func (n *Metadata) mayLackWork(list chunk.Hash, branch string, at int64) bool {
+	var recovered, restated int64 = math.MaxInt64, math.MaxInt64
+	for l, err := range n.landingsIn(list, branch, Restated+branch, Recovered) {
+		switch {
+		case err != nil:
+			return true
+		case l.Time <= at:
+		case l.Branch == Recovered:
+			recovered = l.Time
+		case l.Branch == branch: // it came before each recovery that has been passed
+			recovered = math.MaxInt64
+		default:
+			restated = min(restated, l.Time)
+		}
+	}
+	return recovered < restated
 }
 
 func (n *Metadata) answers() (all []answer) {

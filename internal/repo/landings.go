@@ -3,6 +3,7 @@ package repo
 import (
 	"iter"
 	"slices"
+	"strings"
 
 	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/wire"
@@ -32,6 +33,24 @@ const (
 // Delay returns the entries which say that the work of one time may have landed as late as another.
 func Delay(from, to int64) []Landing {
 	return []Landing{{Tip: Tip{Branch: delayFrom}, Time: from}, {Tip: Tip{Branch: delayTo}, Time: to}}
+}
+
+// SaidToPrecede returns those of some entries that are landings, and that are well before a Unix time even with the
+// delays among them.
+func SaidToPrecede(entries []Landing, at int64) (early []Landing) {
+	isLate := map[int64]bool{}
+	for i, l := range entries {
+		if l.Branch == delayTo && l.Time >= at {
+			isLate[entries[max(i-1, 0)].Time] = true
+		}
+	}
+	for _, l := range entries {
+		isFirstTold := !l.Commit.IsZero() && !strings.HasPrefix(l.Branch, Restated)
+		if isFirstTold && l.Time != 0 && l.Time+LeastDelay <= at && !isLate[l.Time] {
+			early = append(early, l)
+		}
+	}
+	return early
 }
 
 // delaysIn returns how late the work of each time in a list may have landed.

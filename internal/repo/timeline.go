@@ -14,6 +14,9 @@ import (
 // Restated comes before the branch's name in such a landing. By itself it voids all earlier ones, which were a carrier's.
 const Restated = "^"
 
+// Recovered is the name of the entry that says when a host was recovered. Work that landed before may not be back yet.
+const Recovered = "?recovered"
+
 // Timeline yields the landings of a branch in a list, newest first, with each restated one in its place.
 func (w *Work) Timeline(list chunk.Hash, branch string) iter.Seq2[Landing, error] {
 	return func(yield func(Landing, error) bool) {

@@ -4,10 +4,12 @@
 
 **How it showed.** After a read of the manifest that took 8 s, a settled time lacked a row that had landed 2 s before it.
 
-**Cause.** The laptop's clock is trusted by up to the length of that read.
+**Cause.** The laptop's clock was trusted by up to the length of that read.
 
-**Fix.** **It is not mended.** I trusted the clock by one second at most, and counted on an early date showing against the manifest's stored time. But a laptop never reads that time for its own swap. So a late answer then dated a landing too early with every clock right (B15), and I took the change out. What is left to try is to record the length of such a read as a delay.
+**Fix.** If the read leaves the host's clock in doubt by over 3 s, the landing gets the earliest time, and its own record gives the latest as a delay. A time between the two is refused.
 
-**Test.** `fast-clock-dates-a-landing-ahead`, which still fails.
+An earlier fix trusted the clock by one second at most, and recorded nothing. A late answer then dated a landing too early with every clock right (B15), so it was taken out.
 
-**Cost.** None.
+**Test.** `fast-clock-dates-a-landing-ahead` and `late-answer-dates-a-landing-too-early`.
+
+**Cost.** After a read of over 2 s, as many seconds can't be asked for by time.

@@ -238,7 +238,7 @@ func (r *recovery) dropAudit() {
 }
 
 // readAsFound returns the manifest and all its records, or none if they can't all be read. For a manifest that is
-// itself damaged the view has only a version.
+// itself damaged the view has only a version and a time.
 func readAsFound(ctx context.Context, client *remote.Client) (*remote.View, []*format.Record, error) {
 	v, err := client.ReadManifest(ctx)
 	if chunk.IsDamage(err) {
@@ -249,7 +249,7 @@ func readAsFound(ctx context.Context, client *remote.Client) (*remote.View, []*f
 		if _, err := format.DecodeManifest(got.Data); !chunk.IsDamage(err) {
 			return nil, nil, errTryAgain
 		}
-		return &remote.View{Manifest: &format.Manifest{}, Version: got.Version}, nil, nil
+		return remote.Unreadable(got), nil, nil
 	}
 	if err != nil {
 		return nil, nil, err
@@ -295,7 +295,7 @@ func (r *recovery) reborn(ctx context.Context, stranger *remote.Client, v *remot
 	if r.audit == nil {
 		kept = &remote.View{Manifest: &format.Manifest{}}
 	}
-	next, err := stranger.Successor(ctx, kept, &format.Record{})
+	next, err := stranger.Successor(ctx, kept, r.laptop.RecoveryRecord(v))
 	if err != nil {
 		return nil, err
 	}
