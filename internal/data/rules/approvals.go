@@ -18,8 +18,8 @@ import (
 
 // unseenApprovals returns the breaches that hold such approvals.
 func (r Rules) unseenApprovals(ctx context.Context, g *history.Graph, commits []*history.Commit, delta func() (table.Delta, error), try Trial) ([]Breach, error) {
-	last, err := r.lastOfCurators(g, commits)
-	if last == nil {
+	looks, err := r.looksOfCurators(g, commits)
+	if len(looks) == 0 {
 		return nil, err
 	}
 	change, err := delta()
@@ -30,15 +30,37 @@ func (r Rules) unseenApprovals(ctx context.Context, g *history.Graph, commits []
 	if len(breaches) == 0 || err != nil {
 		return nil, err
 	}
-	tables, sound, err := r.changedUnder(ctx, g, partedAt(commits, last), last, try)
-	if len(tables) == 0 {
-		return nil, err
+	var tables []string
+	waits := map[fence.Place]bool{}
+	for _, look := range looks {
+		changed, sound, err := r.changedUnder(ctx, g, partedAt(commits, look), look, try)
+		if err != nil {
+			return nil, err
+		}
+		if len(changed) > 0 {
+			tables = append(tables, changed...)
+			markUnsound(waits, breaches, sound, look == looks[0])
+		}
 	}
+	slices.Sort(tables)
+	reason := fmt.Sprintf("freezes rows of %s that others had changed meanwhile", strings.Join(slices.Compact(tables), " and "))
 	for i, b := range breaches {
-		breaches[i].Keys = slices.DeleteFunc(b.Keys, func(key string) bool { return sound[fence.Place{Table: b.To.ID, Key: key}] })
-		breaches[i].Reason = fmt.Sprintf("freezes rows of %s that others had changed meanwhile", strings.Join(tables, " and "))
+		breaches[i].Keys = slices.DeleteFunc(b.Keys, func(key string) bool { return !waits[fence.Place{Table: b.To.ID, Key: key}] })
+		breaches[i].Reason = reason
 	}
-	return slices.DeleteFunc(breaches, func(b Breach) bool { return len(b.Keys) == 0 }), err
+	return slices.DeleteFunc(breaches, func(b Breach) bool { return len(b.Keys) == 0 }), nil
+}
+
+// markUnsound marks the approvals that a look doesn't vouch for. An earlier look doesn't speak of those that came after it.
+func markUnsound(waits map[fence.Place]bool, approvals []Breach, sound map[fence.Place]bool, isLast bool) {
+	for _, b := range approvals {
+		for _, key := range b.Keys {
+			place := fence.Place{Table: b.To.ID, Key: key}
+			if isSound, isKnown := sound[place]; !isSound && (isKnown || isLast) {
+				waits[place] = true
+			}
+		}
+	}
 }
 
 // changedUnder names the tables in which others have changed rows that a curator's work, since it parted from theirs, would freeze.
@@ -89,13 +111,15 @@ func (r Rules) untouchedApprovals(ctx context.Context, base table.Snapshot, unse
 	return untouched, cmp.Or(errApprovals, errTouched)
 }
 
-// lastOfCurators returns a backlog's last plain commit by a curator, if that may approve anything. One that a review has
-// brought in doesn't count, since it has had its second look.
-func (r Rules) lastOfCurators(g *history.Graph, commits []*history.Commit) (*history.Commit, error) {
+// looksOfCurators returns, newest first, a curator's last plain commit before each of a backlog's merges, and before its end.
+// Each has the rows as she saw them while she made the approvals since the merge before. A commit that a review has brought
+// in doesn't count, since it has had its second look.
+func (r Rules) looksOfCurators(g *history.Graph, commits []*history.Commit) (looks []*history.Commit, _ error) {
 	if len(r.Frozen) == 0 || !r.Guarded() {
 		return nil, nil
 	}
 	reviewed := map[chunk.Hash]bool{}
+	continued := map[chunk.Hash]bool{}
 	for _, c := range slices.Backward(commits) {
 		switch {
 		case reviewed[c.Hash] || r.isSuspect(c):
@@ -108,10 +132,13 @@ func (r Rules) lastOfCurators(g *history.Graph, commits []*history.Commit) (*his
 				reviewed[other.Hash] = true
 			}
 		case len(c.Parents) == 1 && c.Holding() == nil:
-			return c, nil
+			if !continued[c.Hash] {
+				looks = append(looks, c)
+			}
+			continued[c.Parents[0]] = true
 		}
 	}
-	return nil, nil
+	return looks, nil
 }
 
 // approvalsIn returns a breach, without its reason, for the approvals in each table.

@@ -44,6 +44,17 @@ func (p *guarding) collations(e, left *syntax.Expr, others []*syntax.Expr, scope
 	return collations
 }
 
+// nullIf makes a call of nullif compare as = does.
+func (p *guarding) nullIf(e *syntax.Expr, scope *syntax.Scope) {
+	if !syntax.SameName(e.Name(), "nullif") || len(e.Args) != 2 || hasCollate(e) {
+		return
+	}
+	origins := p.origins(e.Args, scope)
+	if typed := slices.IndexFunc(origins, func(o origin) bool { return o.collation.OfType() }); typed >= 0 && (typed > 0 || !origins[0].direct) {
+		p.rewrite.Wrap(e.Args[1].Span, "(", ")"+collate(origins[typed].collation))
+	}
+}
+
 // truths refuses to compare a BOOLEAN with text such as 'true'.
 func (p *guarding) truths(operands []*syntax.Expr, origins []origin) {
 	boolean := slices.IndexFunc(origins, func(o origin) bool { return o.kind == value.KindBoolean })

@@ -14,6 +14,9 @@ func Fits(v value.Value, from, to value.Type, exact bool) bool {
 	if from.Kind == value.KindFile && to.Kind == value.KindBlob { // the cell has none of the bytes
 		return v.IsNull()
 	}
+	if from.Kind == value.KindPrivate && to.Kind != value.KindPrivate && value.LooksSealed(v) { // only a reader can open it
+		return false
+	}
 	fitted, err := to.Coerce(v)
 	switch {
 	case err != nil:

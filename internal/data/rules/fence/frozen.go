@@ -168,10 +168,16 @@ func (f *Fence) Approved(t table.TableDelta) (keys []string, err error) {
 		return nil, nil
 	}
 	frost, d := &Frost{fence: f}, newDecoder(t.To)
-	for change, err := range t.Rows {
-		was, now, errRow := d.decode(table.RowChange{OldKey: change.Key, Old: change.Old, NewKey: change.Key, New: change.New})
+	ended, endedAt := []byte{}, ""
+	for change, err := range table.DiffByID(t.Rows) {
+		was, now, errRow := d.decode(change)
 		if err := cmp.Or(err, errRow); err != nil {
 			return nil, err
+		}
+		if now == nil {
+			ended, endedAt = append(ended[:0], change.Old...), string(change.OldKey)
+		} else if was == nil && endedAt == string(change.NewKey) { // it takes the place of a row, and so has its children
+			was, now, _ = d.decode(table.RowChange{OldKey: change.NewKey, Old: ended, NewKey: change.NewKey, New: change.New}) // both have been decoded
 		}
 		if was == nil || now == nil {
 			continue
@@ -182,7 +188,7 @@ func (f *Fence) Approved(t table.TableDelta) (keys []string, err error) {
 			return nil, err
 		}
 		if meets && !met {
-			keys = append(keys, string(change.Key))
+			keys = append(keys, string(change.NewKey))
 		}
 	}
 	return keys, nil
