@@ -43,9 +43,9 @@ func (p *pieces) start(ctx context.Context, s source, task *progress.Task) (wait
 	d := download{source: s, buffer: transfer.NewBuffer(s.Extent), task: task}
 	gaps := []transfer.Extent{s.Extent}
 	if isResumable(ctx) {
+		p.noteBegun(s)
 		gaps = p.kept.read(s, func(offset int64, data []byte) {
 			d.buffer.Fill(offset, data)
-			p.link.Distrust()
 			task.Skip(int64(len(data)))
 		})
 	}
@@ -64,6 +64,19 @@ func (p *pieces) start(ctx context.Context, s source, task *progress.Task) (wait
 		}
 		p.kept.completed(s.key())
 		return d.buffer.Bytes(), nil
+	}
+}
+
+// leastNoted is the size from which a download may need seconds on a narrow link.
+const leastNoted = 128 << 10
+
+// noteBegun keeps an empty piece of a large source. If the command is killed before any answer has ended, the next one
+// finds that piece, and starts with smaller requests.
+func (p *pieces) noteBegun(s source) {
+	if len(p.kept.of(s.key())) > 0 {
+		p.link.Distrust()
+	} else if s.Size >= leastNoted {
+		p.kept.add(s.key(), s.Offset, nil)
 	}
 }
 

@@ -45,11 +45,9 @@ func (w *Work) FindReturned(ctx context.Context, data table.Snapshot, name strin
 	if !inOrder && !w.wasCopiedUnedited(now.ID) {
 		return data, nil
 	}
-	staysInPlace := !inOrder
-	if inOrder {
-		if staysInPlace, err = wouldPassOthers(now.Rows, returned); err != nil {
-			return data, err
-		}
+	staysInPlace, err := wouldPassOthers(now.Rows, returned)
+	if err != nil {
+		return data, err
 	}
 	editor := data.Edit()
 	rows, err := editor.Table(name)

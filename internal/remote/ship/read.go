@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"tabletrail/internal/base/async"
 	"tabletrail/internal/bucket"
@@ -18,6 +19,9 @@ import (
 
 // readAhead is how many pieces of one file are downloaded at once.
 const readAhead = 6
+
+// lastChance is how long a file's other pieces may still take, once one has found the host unreachable.
+const lastChance = 3 * time.Second
 
 // readList returns the files of a shipment, in order.
 func readList(ctx context.Context, b bucket.Bucket, s format.Shipment) ([]value.File, error) {
@@ -45,10 +49,17 @@ func asDamage(name string, err error) error {
 
 // copyRange writes a shipment's bytes between two offsets, in order.
 func copyRange(ctx context.Context, client *remote.Client, s format.Shipment, w io.Writer, from, to int64) error {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancelCause(ctx)
+	read := func(name string, part transfer.Extent) (remote.Part, error) {
+		got, err := readPart(ctx, client, name, part)
+		if errors.Is(err, remote.ErrUnreachable) { // or each of the others would wait as long again, in turn
+			time.AfterFunc(lastChance, func() { cancel(err) })
+		}
+		return got, orUnreachable(ctx, err)
+	}
 	var ahead []*async.Task[remote.Part]
 	defer func() {
-		cancel()
+		cancel(nil)
 		for _, task := range ahead {
 			task.Join()
 		}
@@ -59,7 +70,7 @@ func copyRange(ctx context.Context, client *remote.Client, s format.Shipment, w 
 			part := transfer.Extent{Offset: from % format.PieceSize}
 			part.Size = min(format.PieceSize-part.Offset, to-from)
 			from += part.Size
-			ahead = append(ahead, async.Start(func() (remote.Part, error) { return readPart(ctx, client, name, part) }))
+			ahead = append(ahead, async.Start(func() (remote.Part, error) { return read(name, part) }))
 		}
 		got, err := ahead[0].Wait()
 		ahead = ahead[1:]
@@ -72,6 +83,14 @@ func copyRange(ctx context.Context, client *remote.Client, s format.Shipment, w 
 		}
 	}
 	return nil
+}
+
+// orUnreachable returns a failure as it is, unless it came from giving up on a host that another download couldn't reach.
+func orUnreachable(ctx context.Context, err error) error {
+	if cause := context.Cause(ctx); err != nil && errors.Is(cause, remote.ErrUnreachable) {
+		return cause
+	}
+	return err
 }
 
 func readPart(ctx context.Context, client *remote.Client, name string, part transfer.Extent) (remote.Part, error) {

@@ -176,13 +176,16 @@ type plan struct {
 
 func planRecord(remoteName string) string { return "shipment/" + remoteName }
 
-// ship sends some files under a new name, and again whenever cleanup voids that.
+// mostVoids is how often cleanup may void the same files before a command gives up.
+const mostVoids = 3
+
+// ship sends some files under a new name, and again if cleanup voids that.
 func (s *sender) ship(ctx context.Context, files []value.File) error {
 	p := plan{Identity: s.client.Identity}
 	for _, f := range files {
 		p.Cells = append(p.Cells, string(f.Value().Bytes()))
 	}
-	for {
+	for range mostVoids {
 		p.Name = format.FileName{Epoch: s.client.Current().Epoch, ID: s.client.NewID()}
 		err := s.repo.ChangeMetadata(func(n *repo.Metadata) error { return n.Remember(planRecord(s.client.Name), p) })
 		if err == nil {
@@ -193,6 +196,7 @@ func (s *sender) ship(ctx context.Context, files []value.File) error {
 		}
 		s.task.Grow(totalOf(files).Bytes)
 	}
+	return fmt.Errorf("cleanup has removed the upload %d times before it was whole: give cleanup a grace that is longer than an upload takes", mostVoids)
 }
 
 func totalOf(files []value.File) (t Tally) {
@@ -215,7 +219,7 @@ func (s *sender) resume(ctx context.Context, n *repo.Metadata) error {
 	if usable {
 		err = s.complete(ctx, s.newUpload(p.Name, files), true)
 	}
-	if err != nil && !errors.Is(err, errVoid) {
+	if err != nil && !errors.Is(err, errVoid) && !errors.Is(err, errNotBegun) {
 		return err
 	}
 	return s.forgetPlan()

@@ -23,6 +23,9 @@ import (
 // errVoid means that cleanup has raised the floor over a shipment, or that a piece is damaged, so that no swap will name it.
 var errVoid = errors.New("cleanup has voided the shipment")
 
+// errNotBegun means that the host has nothing of a shipment that an earlier command planned, perhaps for a wider link.
+var errNotBegun = errors.New("the shipment was never begun")
+
 // An upload puts one shipment on the host.
 type upload struct {
 	format.Shipment
@@ -65,6 +68,8 @@ func (u *upload) run(ctx context.Context, begun bool) error {
 		switch {
 		case found.isWhole(u.Shipment):
 			return nil
+		case begun && round == 0 && !found.list && len(found.pieces) == 0:
+			return errNotBegun
 		case round == 0 && !found.mayBecomeWhole(u.Shipment):
 			return errVoid
 		case round == mostRounds:

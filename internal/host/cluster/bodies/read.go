@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"tabletrail/internal/host"
@@ -81,7 +82,11 @@ func (s *Store) cached(ctx context.Context, p piece) ([]byte, error) {
 		return data, nil
 	}
 	data, err, _ := s.loading.Do(p.String(), func() (any, error) {
-		data, err := s.load(context.WithoutCancel(ctx), p) // others may be waiting for it
+		ctx := context.WithoutCancel(ctx) // others may be waiting for it
+		data, err := s.load(ctx, p)
+		if errors.Is(err, host.ErrNotFound) { // a copy may have moved between two answers
+			data, err = s.load(ctx, p)
+		}
 		if err == nil {
 			s.cache.put(p, data)
 		}
@@ -106,10 +111,19 @@ func (s *Store) load(ctx context.Context, p piece) ([]byte, error) {
 		}
 		failures = append(failures, err)
 	}
-	if data, err := s.disk.read(p); err == nil {
+	data, err := s.disk.read(p)
+	if err == nil {
 		return data, nil // a copy arrived meanwhile
 	}
+	if !slices.ContainsFunc(append(failures, err), mayHideCopy) {
+		return nil, fmt.Errorf("%w: every node has lost the body", host.ErrNotFound)
+	}
 	return nil, fmt.Errorf("%w: no node gave the body: %v", host.ErrUnavailable, errors.Join(failures...)) //nolint:errorlint // a peer's io.EOF must not pass for the body's
+}
+
+// mayHideCopy reports whether a failure is anything but a node's word that it has no sound copy. A peer's comes as text.
+func mayHideCopy(err error) bool {
+	return !strings.Contains(err.Error(), errNotHeld.Error()) && !strings.Contains(err.Error(), errDamaged.Error())
 }
 
 func (s *Store) fetch(ctx context.Context, node peer.ID, p piece) ([]byte, error) {
