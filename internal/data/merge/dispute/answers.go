@@ -11,6 +11,7 @@ import (
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -87,6 +88,12 @@ func (p Place) leavesOutDefinition() bool {
 // settlesCell reports whether an answer gave one cell the value that its commit has.
 func (p Place) settlesCell() bool {
 	return p.Column >= 0 && !p.Answer.Amended && !p.Answer.IsConsequence()
+}
+
+// isOverFilesCount reports whether an answer was about a count in a file. That is work which no other side has.
+func (p Place) isOverFilesCount() bool {
+	tookFile := p.Commit.Fields.HasImports() || len(p.Commit.Fields.Tagged(history.TagLinked)) > 0
+	return tookFile && p.Column >= 0 && p.Table.Columns[p.Column].Type.Kind == value.KindCounter
 }
 
 // hasSidesOf reports whether two answers chose between the same two values.
@@ -220,7 +227,7 @@ func (m Merge) agreement(d bases.Doubt, a, b Place, common map[chunk.Hash]bool) 
 	result := a.Answer.Get("result")
 	d.Unless = result.Equal
 	for _, p := range [...]Place{a, b} {
-		if !a.hasSidesOf(b) || !p.settlesCell() {
+		if !a.hasSidesOf(b) || !p.settlesCell() || a.isOverFilesCount() || b.isOverFilesCount() {
 			continue
 		}
 		only, err := remember(&common, p.Commit.Hash, func() (bool, error) { return m.hasOnlyCommonWork(p.Commit) })
