@@ -8,4 +8,4 @@
 
 **Test.** `switch-and-back-empties-an-added-field`, and `parked_test.go` in `internal/laptop/linking`.
 
-**Cost.** A GeoPackage keeps one small row for each feature that a refresh has deleted.
+**Cost.** A GeoPackage keeps one small row for each feature that a refresh has deleted. Reverting the deletion of 100,000 features with a spatial index takes 15 s of CPU, where it took 2.4 s.

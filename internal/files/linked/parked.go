@@ -12,6 +12,7 @@ import (
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/sqlitefile"
 	"tabletrail/internal/query/lite"
+	"tabletrail/internal/storage/tree"
 )
 
 // A row has cells that only the file knows: its feature id, and those in the columns that were added there. A row that a
@@ -33,7 +34,7 @@ func (f *File) parkedAs(id table.RowID) (spots []value.Value) {
 func (r *refresher) park(j job) error {
 	h, s := newHeir(j), j.from
 	names := s.added()
-	if s.watcher != nil && s.layer.FeatureID != "" {
+	if s.watcher != nil && hasName(s.present, s.layer.FeatureID) {
 		names = append(names, s.layer.FeatureID)
 	}
 	if h.key == nil || len(names) == 0 {
@@ -75,7 +76,9 @@ func (h *heir) keyInFile(c table.RowChange) ([]value.Value, error) {
 	}
 	values := make([]value.Value, len(h.from.Columns))
 	for n, i := range h.from.key {
-		values[i] = row.Column(h.key[n])
+		if was, err := h.from.Columns[i].Type.Coerce(row.Column(h.key[n])); err == nil { // its type may have changed
+			values[i] = was
+		}
 	}
 	return pick(h.from.spelling.Spell(values), h.from.key), nil
 }
@@ -153,13 +156,21 @@ func (r *refresher) unpark(j job, layer *sqlitefile.Layer) error {
 		if err != nil {
 			return err
 		}
-		update := "UPDATE OR IGNORE " + sqltext.Quote(at.name) + " SET " + list(names, "@ = ?", ", ") + where
-		return cmp.Or(sqlitefile.Run(r.conn, update, slices.Concat(cells, pick(row, key))...), sqlitefile.Run(r.conn, "DELETE"+own, spot))
+		for i, name := range names { // one by one, since a table that was replaced may have given the feature id away
+			update := "UPDATE OR IGNORE " + sqltext.Quote(at.name) + " SET " + sqltext.Quote(name) + " = ?" + where
+			err = cmp.Or(err, sqlitefile.Run(r.conn, update, slices.Concat(cells[i:i+1], pick(row, key))...))
+		}
+		return cmp.Or(err, sqlitefile.Run(r.conn, "DELETE"+own, spot))
 	}
-	for c, err := range table.DiffByID(j.changes) {
+	return r.eachArrival(j.changes, restore)
+}
+
+// eachArrival visits each row that some changes add, with each spot at which it may be parked.
+func (f *File) eachArrival(changes tree.Changes, visit func(table.RowChange, value.Value) error) error {
+	for c, err := range table.DiffByID(changes) {
 		if err == nil && c.Old == nil {
-			for _, spot := range r.parkedAs(c.ID()) {
-				err = cmp.Or(err, restore(c, spot))
+			for _, spot := range f.parkedAs(c.ID()) {
+				err = cmp.Or(err, visit(c, spot))
 			}
 		}
 		if err != nil {

@@ -53,5 +53,9 @@ func TestARowThatLeavesAPartTakesItsAddedCellsAlong(t *testing.T) {
 		o.edit("ALTER TABLE sites ADD label TEXT; UPDATE sites SET label = name")
 		o.ana.Commit("UPDATE sites SET basin = 'Salt' WHERE id = 2")
 		o.wantNoTrace("marsh")
+		o.ana.Commit("DELETE FROM sites WHERE id = 1")
+		must.Do(o.ana.DB.CopyLink(o.Context(), o.path, o.path+".copy"))
+		o.path += ".copy"
+		o.wantNoTrace("weir")
 	})
 }
