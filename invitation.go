@@ -3,6 +3,7 @@ package tabletrail
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 
 	"tabletrail/internal/base/seq"
@@ -149,6 +150,11 @@ func Join(ctx context.Context, inv Invitation, dir string, o JoinOptions) (*DB, 
 	}
 	if err := db.recoverIfSpare(ctx, inv); err != nil {
 		return nil, errors.Join(err, db.Close())
+	}
+	if o.From != "" && inv.HostKeys != "" { // nothing else may be able to read an encrypted backup, so the copy stays
+		if err := invite.CheckBackup(ctx, db.repo, invite.Invitation(inv)); err != nil {
+			return nil, errors.Join(fmt.Errorf("%w: %s can only read, since %w", ErrUnfinished, dir, err), db.Close())
+		}
 	}
 	return db, nil
 }

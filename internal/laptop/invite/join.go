@@ -49,6 +49,9 @@ func Join(ctx context.Context, inv Invitation, dir string, o JoinOptions, openin
 	if o.From != "" && inv.First != "" {
 		err = requireFirstCommit(r, inv, o.From)
 	}
+	if err == nil && o.From != "" && inv.HostKeys == "" {
+		err = CheckBackup(ctx, r, inv)
+	}
 	if err == nil {
 		err = keepPass(ctx, r, inv, true)
 	}
@@ -100,15 +103,10 @@ func keepPass(ctx context.Context, r *repo.Repo, inv Invitation, hasFetched bool
 	if inv.Pass == "" {
 		return crypt.Keep(r, inv.invited())
 	}
-	pass, err := inv.Pass.Key()
+	row, err := inv.rowFor(r)
 	if err != nil {
 		return err
 	}
-	key, err := r.OwnKey()
-	if err != nil {
-		return err
-	}
-	row := members.Join(pass, inv.author(), key)
 	isAdmitted, err := checkJoin(ctx, r, row)
 	onlyReads := inv.Spare && errors.Is(err, members.ErrUsedInvitation)
 	if err == nil || onlyReads {
@@ -121,6 +119,19 @@ func keepPass(ctx context.Context, r *repo.Repo, inv Invitation, hasFetched bool
 		return err
 	}
 	return r.ChangeMetadata(func(n *repo.Metadata) error { return n.KeepInvitation(row, isAdmitted) })
+}
+
+// rowFor returns the row by which the invitation vouches for a laptop's key.
+func (inv Invitation) rowFor(r *repo.Repo) (members.Row, error) {
+	pass, err := inv.Pass.Key()
+	if err != nil {
+		return members.Row{}, err
+	}
+	key, err := r.OwnKey()
+	if err != nil {
+		return members.Row{}, err
+	}
+	return members.Join(pass, inv.author(), key), nil
 }
 
 // checkJoin reports whether the survey has admitted this laptop already.
