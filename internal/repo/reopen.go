@@ -1,6 +1,7 @@
 package repo
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,8 @@ import (
 	"tabletrail/internal/data/merge"
 	"tabletrail/internal/data/merge/counts"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/storage/tree"
 )
 
 // keptBranch starts the name of the branch on which ReopenMerge keeps an earlier release's working set.
@@ -69,11 +72,28 @@ func differVisibly(ctx context.Context, a, b table.Snapshot) (bool, error) {
 		return err == nil, err
 	}
 	for _, t := range delta.Tables {
-		for _, err := range table.Visible(t.Rows) {
-			return err == nil, err
+		for c, err := range table.Visible(t.Rows) {
+			if err != nil || !isOnlyResealed(a.Env, t.Layout(), c) {
+				return err == nil, err
+			}
 		}
 	}
 	return false, nil
+}
+
+// isOnlyResealed reports whether a changed row shows the same values. An answer that is given again is sealed with other random bytes.
+func isOnlyResealed(env *table.Env, l *table.Layout, c tree.Change) bool {
+	was, now := l.NewRow(), l.NewRow()
+	if c.Old == nil || c.New == nil || was.Reset(c.Key, c.Old) != nil || now.Reset(c.Key, c.New) != nil {
+		return false
+	}
+	for i, column := range l.Columns {
+		isResealed := column.Type.Kind == value.KindPrivate && env.Shown(was.Column(i)).Equal(env.Shown(now.Column(i)))
+		if !isResealed && !bytes.Equal(was.Raw(i), now.Raw(i)) {
+			return false
+		}
+	}
+	return true
 }
 
 // keepOnBranch commits the reopened tables on a new branch, and then the working set. So its last commit shows just what

@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"tabletrail/internal/data/history"
@@ -145,8 +146,12 @@ func (h header) oldAnswers(env *table.Env) (oldAnswers, error) {
 func questionShown(values []value.Value) string {
 	var question []byte
 	for i, v := range values[:record.TheirsColumn+1] {
-		if i > record.KindColumn && rowops.TextOf(values[record.KindColumn]) == record.Tangle.String() {
+		switch kind := rowops.TextOf(values[record.KindColumn]); {
+		case i <= record.KindColumn || v.IsNull():
+		case kind == record.Tangle.String():
 			v = inAnyOrder(v)
+		case kind == record.Delete.String():
+			v = value.TextBytes(withoutNulls(v.Bytes()))
 		}
 		question = value.AppendCell(question, v)
 	}
@@ -160,9 +165,22 @@ func inAnyOrder(side value.Value) value.Value {
 		return side
 	}
 	for _, rows := range tables {
+		for i, row := range rows {
+			rows[i] = withoutNulls(row)
+		}
 		slices.SortFunc(rows, func(a, b json.RawMessage) int { return bytes.Compare(a, b) })
 	}
 	return value.Text(fmt.Sprintf("%s", tables))
+}
+
+// withoutNulls returns a row's JSON without its empty cells. An answer is logged without the columns that later sources add.
+func withoutNulls(row []byte) []byte {
+	var cells map[string]json.RawMessage
+	if json.Unmarshal(row, &cells) != nil {
+		return row
+	}
+	maps.DeleteFunc(cells, func(_ string, cell json.RawMessage) bool { return string(cell) == "null" })
+	return fmt.Appendf(nil, "%q", cells)
 }
 
 // questionStored names a conflict over a cell or a row by its source, its place and our side.
