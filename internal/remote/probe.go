@@ -36,6 +36,9 @@ func (v *View) wasCopied() bool { return v.stored.Sub(time.Unix(v.Time, 0)) > co
 // testIfCopied tests a host whose files have been copied to it. A copy that came soon after a swap shows only in the
 // marker's stamps. It returns those, if it has asked, for the next swap to record.
 func (client *Client) testIfCopied(ctx context.Context, v *View) (stamps []string, err error) {
+	if v.Outdated && v.Home.IsMarked() && client.isFolder() { // an upgrade takes a folder as it is
+		return client.askOfMarker(ctx, v.Home)
+	}
 	if v.NamesItself() && client.hasStampedMarker(v.Home) {
 		if stamps, err = client.askOfMarker(ctx, v.Home); err != nil {
 			return nil, err

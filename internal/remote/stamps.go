@@ -2,10 +2,12 @@ package remote
 
 import (
 	"context"
+	"fmt"
 	"strconv"
 	"strings"
 	"time"
 
+	"tabletrail/internal/base/remedy"
 	"tabletrail/internal/remote/format"
 )
 
@@ -27,9 +29,30 @@ func (client *Client) hasStamps(ctx context.Context, home format.Home) (bool, er
 	return len(stamps) > 0 && len(home.Stamps) > 0 && client.isSameStamp(stamps[0], home.Stamps[0]), err
 }
 
+func (client *Client) isFolder() bool {
+	return client.Options.Address != "" && bucketIn(client.Options.Address) == ""
+}
+
+// requireOriginal refuses a home in a folder whose files have been copied, until somebody has recovered it. A backup drive
+// gets the home's path just by being plugged in.
+func (client *Client) requireOriginal(ctx context.Context) error {
+	v := client.Current()
+	if !client.isFolder() || !client.AtHome() || !v.isUpgraded() || len(v.Home.Stamps) == 0 || client.mayWriteToClosed() {
+		return nil
+	}
+	stamps, err := client.askOfMarker(ctx, v.Home)
+	if len(stamps) == 0 || client.isSameStamp(stamps[0], v.Home.Stamps[0]) {
+		return err
+	}
+	restored := fmt.Errorf("%s takes no work yet, since its files are copies of the home's. If a backup has got the home's path, put the home back", client.Name)
+	return remedy.RecoverRewound.About(client.Name, restored, ". If it was restored from a backup, recover it from one laptop")
+}
+
 const (
 	// coarsestStamp is how far a drive may round a file's time.
 	coarsestStamp = 2 * time.Second
+	// exFATStep is how far that rounds one, perhaps only once the drive is taken out.
+	exFATStep = 10 * time.Millisecond
 	// zoneStep divides the difference between any two time zones. FAT keeps local times, which each machine reads in its own.
 	zoneStep     = 15 * time.Minute
 	farthestZone = 26 * time.Hour
@@ -45,7 +68,7 @@ func (client *Client) isSameStamp(one, other string) bool {
 		apart -= apart.Round(zoneStep)
 	}
 	isRounded := first.Nanosecond() == 0 || second.Nanosecond() == 0
-	return apart == 0 || isRounded && apart.Abs() <= coarsestStamp
+	return apart.Abs() <= exFATStep || isRounded && apart.Abs() <= coarsestStamp
 }
 
 // timeIn reads a stamp. Up to format 5, a folder's has the file's number, and then its time in seconds.

@@ -1,11 +1,15 @@
-# X7: a backup drive that gets the home's letter passes for it (open)
+# X7: a backup drive that got the home's letter passed for it
 
-The tester of outside services, a model, showed it with `backup-drive-under-the-homes-letter-is-called-home.sh`. The backup stands at the home's own address, so [naming addresses](../named-home.md) can't help. To a laptop it is a restore that nobody has recovered yet.
+**Found by** the tester of outside services, a model.
 
-[X7.patch](X7.patch) refuses a sync with a folder whose marker has another time than the home's record, until somebody runs `remote recover`. The script then passes. The patch is not applied, for these reasons:
+**How it showed.** A sync with the backup was called saved at the home.
 
-- It also refuses the first syncs after each restore by `cp -r`. Many fault scripts need such a sync to bring their fault about. Of nine that were tried, all nine met the refusal and still passed, so they might have tested nothing. They must first restore with `cp -a`, and so must the Go tests and the page's.
-- It lacks two parts. A push is not checked, and an upgrade must record the marker's time anew, or a home that was restored long ago would ask.
-- Explorer, the Finder and `rsync -a` keep a file's time, so their copies would still pass.
+**Cause.** The backup stands at the home's own address, so [naming addresses](../named-home.md) can't help. To a laptop it is a restore that nobody has recovered yet.
 
-Comparing the stored time of the last manifest that a laptop saw was not built. It tells nothing once anybody else has synced before the backup.
+**Fix.** A folder whose marker has another time than the home's record takes no sync, push or deletion until somebody recovers it, or names it the home again. An upgrade records the marker's time anew, so a home that was restored long ago asks nothing.
+
+Explorer, the Finder and `cp -a` keep a file's time. Such a copy at the home's path is the same in every bit, and so is a restore. Comparing the stored time of the last manifest that a laptop saw was not built, since it tells nothing once anybody else has synced before the backup.
+
+**Test.** `backup-drive-under-the-homes-letter-is-called-home` and `restored-folder-takes-work-once-recovered`. Many older tests need a sync with a restored host that nobody has recovered. A build that logs each refusal found those, and they now restore with the files' times. The same build then showed that none meets the refusal.
+
+**Cost.** One listing of a small folder in each sync or push. After a restore by `cp -r`, the guide's `remote recover` can't be left out.

@@ -86,7 +86,7 @@ func (a *gallery) expectSaved(files ...tabletrail.File) {
 
 func (a *gallery) backUp() (restore func()) {
 	backup := filepath.Join(a.TempDir(), "backup")
-	must.Do(os.CopyFS(backup, os.DirFS(a.host)))
+	apitest.CopyHost(backup, a.host)
 	return func() {
 		must.Do(os.RemoveAll(a.host))
 		must.Do(os.Rename(backup, a.host))

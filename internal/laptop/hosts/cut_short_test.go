@@ -51,7 +51,7 @@ func TestACloneThatWasCutShortGoesOnAfterARestore(t *testing.T) {
 	ana := apitest.Founder(t, host, "")
 	ana.Exec("UPDATE t SET note = 'kept' WHERE k = 'a'")
 	ana.SyncWith("origin")
-	must.Do(os.CopyFS(backup, os.DirFS(host)))
+	apitest.CopyHost(backup, host)
 	ana.Exec("UPDATE t SET note = 'lost' WHERE k = 'a'")
 	ana.SyncWith("origin")
 	syncAPack(ana, "origin")
@@ -61,7 +61,7 @@ func TestACloneThatWasCutShortGoesOnAfterARestore(t *testing.T) {
 		}
 	})
 	must.Do(os.RemoveAll(host))
-	must.Do(os.CopyFS(host, os.DirFS(backup)))
+	apitest.CopyHost(host, backup)
 
 	db := must.Get(tabletrail.Clone(t.Context(), host, dir, tabletrail.CloneOptions{}))
 	defer db.Close()

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"tabletrail"
 	"tabletrail/internal/base/must"
@@ -43,10 +44,17 @@ func filesOf(host string) map[string][]byte {
 
 // restore makes a host's files those of a backup.
 func restore(host string, backup map[string][]byte) {
+	times := map[string]time.Time{} // with new ones, the host would wait for a recovery
+	for name := range backup {
+		if info, err := os.Stat(filepath.Join(host, name)); err == nil {
+			times[name] = info.ModTime()
+		}
+	}
 	must.Do(os.RemoveAll(host))
 	for name, data := range backup {
 		must.Do(os.MkdirAll(filepath.Dir(filepath.Join(host, name)), 0o777))
 		must.Do(os.WriteFile(filepath.Join(host, name), data, 0o666))
+		must.Do(os.Chtimes(filepath.Join(host, name), times[name], times[name]))
 	}
 }
 

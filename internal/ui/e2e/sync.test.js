@@ -167,7 +167,7 @@ test("work that a restored home has lost, and that clashes with newer work, is r
   const ana = database("Ana", survey);
   const [ben] = share(ana, "Ben");
   const host = join(root, "host");
-  cpSync(host, `${host}-backup`, { recursive: true });
+  cpSync(host, `${host}-backup`, { recursive: true, preserveTimestamps: true });
   commit(ana, "UPDATE counts SET n = n + 1");
   run(ana, "sync");
   rmSync(host, { recursive: true });

@@ -11,10 +11,10 @@ story() {
   must on office rule locked traps; must on office sync -m rules; cloned ben caz
   for n in ben caz; do must on $n remote add stick "$W/stick"; done
   must on caz sql "$1"; must on caz sync stick -m first; must on ben sync stick
-  cp -r host backup
+  cp -a host backup
   [ "$holds" = chained ] || must on caz remote remove stick --force
   must on caz sql "$2"; quiet caz sync -m second
-  rm -r host; cp -r backup host
+  rm -r host; cp -a backup host
   quiet ben sync; quiet office sync; must on office review --accept $(waiting); must on office sync -m review
   must on caz remote recover; quiet caz sync
   want "$holds, $1, $2: once the hold is back" "$(traps)" "$4"

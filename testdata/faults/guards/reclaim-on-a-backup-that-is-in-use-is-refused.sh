@@ -5,7 +5,7 @@
 survey ana ben
 backup; rm -rf host carla logins/carla
 trigger && new=moved || new=host
-cp -r backup $new
+cp -a backup $new
 for n in ana ben; do must $n remote set origin "$W/$new"; must $n sync; done
 commit ben "INSERT INTO visits VALUES ('ford')"; may ben sync
 exits 0 as carla-2 clone "$W/$new" carla-2

@@ -6,7 +6,7 @@
 survey ana ben
 backup; rm -rf host carla logins/carla
 trigger && new=moved || new=host
-cp -r backup $new
+cp -a backup $new
 for n in ana ben; do must $n remote set origin "$W/$new"; must $n sync; done
 exits 0 as carla-2 clone "$W/$new" carla-2
 exits 1 on carla-2 members reclaim; key=$(grep -oE '[0-9a-f]{64}' <<<"$said") || broke "no key: $said"

@@ -10,8 +10,8 @@ else
   home=host
 fi
 joins mal; joins ana; save mal "INSERT INTO t VALUES (1, '')"; save ana "INSERT INTO t VALUES (2, '')"; must on office sync
-must cp -r $home backup; save mal "INSERT INTO t VALUES (3, 'honest')"; must on ana sync
-rm -r $home; must cp -r backup $home
+must cp -a $home backup; save mal "INSERT INTO t VALUES (3, 'honest')"; must on ana sync
+rm -r $home; must cp -a backup $home
 must on office members revoke mal@example.org
 mend ana; take_forks office; runs office verify --merges; want "the exit code of verify" $code 0
 want "Mal's row on main" "$(ask office "SELECT v FROM t WHERE id = 3")" honest

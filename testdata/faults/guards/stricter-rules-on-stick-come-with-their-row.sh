@@ -7,9 +7,9 @@ must on office rule curators office@example.org,dev@example.org; must on office 
 must on office remote add second "$W/second"; must on office sync second; must on office remote home second
 must on office remote remove origin; must on office remote remove second; must on office remote add origin "$W/second"; must on office sync
 id=0; for n in dev ana; do joins $n; save $n "INSERT INTO t VALUES ($((++id)))"; must on $n remote add stick "$W/stick"; done
-must on dev sync; must cp -r second backup
+must on dev sync; must cp -a second backup
 must on dev rule locked species; must on dev sync -m lock; must on dev sync stick
 must on ana sync stick; edit ana "INSERT INTO species VALUES ('yeti')"
-if triggered; then rm -r second; must cp -r backup second; fi
+if triggered; then rm -r second; must cp -a backup second; fi
 works ana sync stick; works ana sync; works office sync
 want "the locked rows on main" "$(ask office "SELECT count(*) FROM species")" 0

@@ -12,10 +12,10 @@ survey "CREATE TABLE traps (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO trap
 must on office rule locked traps; must on office sync -m rules; cloned ben caz dev
 for n in ben caz; do must on $n remote add stick "$W/stick"; done
 must on caz sql "UPDATE traps SET n = n + 3; UPDATE notes SET note = 'caz'"; must on caz sync stick -m three; must on ben sync stick
-cp -r host backup
+cp -a host backup
 quiet caz sync; [ $? = 3 ] || exit 2
 if [ "${CASE:-}" = earlier ]; then accept; [ "$(count)" = 13 ] || exit 2; last=office; else last=caz; fi
-rm -r host; cp -r backup host
+rm -r host; cp -a backup host
 control || edit dev "UPDATE notes SET note = 'dev'"
 quiet ben sync; [[ $? = [03] ]] || exit 2
 if [ $last = caz ]; then accept; [ "$(count)" = 13 ] || exit 2; fi

@@ -8,11 +8,11 @@ survey "CREATE TABLE traps (id INTEGER PRIMARY KEY, place TEXT); INSERT INTO tra
 must on office rule locked traps; must on office sync -m rules; cloned ben caz
 for n in ben caz; do must on $n remote add stick "$W/stick"; done
 must on caz sql "UPDATE traps SET id = 2 WHERE id = 1"; must on caz sync stick -m two; must on ben sync stick
-cp -r host backup
+cp -a host backup
 if control; then place=ford; else place=weir; fi
 must on caz sql "UPDATE traps SET id = 3 WHERE place = '$place'"
 quiet caz sync -m three; [ $? = 3 ] || exit 2
-rm -r host; cp -r backup host
+rm -r host; cp -a backup host
 quiet ben sync; [[ $? = [03] ]] || exit 2
 quiet office sync; must on office review --accept $(waiting); must on office sync -m review
 [ "$(key)" = 2 ] || exit 2

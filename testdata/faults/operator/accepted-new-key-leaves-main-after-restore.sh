@@ -10,9 +10,9 @@ survey "CREATE TABLE traps (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO trap
 must on office rule locked traps; must on office sync -m rules; cloned ben caz dev
 for n in ben caz; do must on $n remote add stick "$W/stick"; done
 must on caz sql "UPDATE traps SET id = 2; UPDATE notes SET note = 'caz'"; must on caz sync stick -m two; must on ben sync stick
-cp -r host backup
+cp -a host backup
 quiet caz sync; [ $? = 3 ] || exit 2
-rm -r host; cp -r backup host
+rm -r host; cp -a backup host
 control || edit dev "UPDATE notes SET note = 'dev'"
 quiet ben sync; [[ $? = [03] ]] || exit 2
 quiet office sync; quiet office review --accept $(waiting) || quiet office resolve --theirs --table notes; must on office sync -m review

@@ -18,10 +18,10 @@ story() {
   for n in ben caz; do must on $n remote add stick "$W/stick"; done
   edit office "$(note office) WHERE id = 1"
   add caz 1 "$(note caz)"; must on caz sync stick; must on ben sync stick
-  cp -r host backup
+  cp -a host backup
   add caz 4; add ben 16 "$(note ben) WHERE id = 1"; quiet caz sync
   add caz 64 "$(note 'caz again')"; quiet caz sync
-  control || { rm -r host; cp -r backup host; }
+  control || { rm -r host; cp -a backup host; }
   quiet ben sync; review
   quiet caz remote recover; quiet caz sync; quiet office sync
   for _ in 1 2 3; do review; quiet office sync; done

@@ -15,9 +15,9 @@ must on caz sql "UPDATE t SET n = n + 1, note = 'one'"; must on caz sync stick -
 must on caz sql "UPDATE t SET n = n + 4, note = 'four'"; must on caz commit -m four
 control && must on caz sync stick
 must on ben sync stick
-cp -r host backup
+cp -a host backup
 quiet caz sync; [ $? = 3 ] || exit 2
-rm -r host; cp -r backup host
+rm -r host; cp -a backup host
 quiet ben sync; [[ $? = [03] ]] || exit 2
 review; must on office commit -m review
 edit office "UPDATE t SET n = n + 16"

@@ -8,12 +8,12 @@ survey "CREATE TABLE traps (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO trap
 must on office rule curators office@example.org,ines@example.org; must on office rule locked traps; must on office sync -m rules; cloned ben caz dev ines
 for n in ben caz; do must on $n remote add stick "$W/stick"; done
 must on caz sql "UPDATE traps SET n = n + 3; UPDATE notes SET note = 'caz'"; must on caz sync stick -m three; must on ben sync stick
-cp -r host backup
+cp -a host backup
 quiet caz sync; [ $? = 3 ] || exit 2
 must on office sync; must on office review --accept $(waiting); must on office sync
 n=10; control && n=9
 edit office "UPDATE traps SET n = $n"
-rm -r host; cp -r backup host
+rm -r host; cp -a backup host
 edit dev "UPDATE notes SET note = 'dev'"
 quiet ben sync; [[ $? = [03] ]] || exit 2
 must on ines sync; edit ines "UPDATE traps SET n = n + 5"

@@ -22,10 +22,10 @@ survey "CREATE TABLE traps (id INTEGER PRIMARY KEY, name TEXT, n COUNTER); INSER
 must on office rule curators office@example.org,ines@example.org; must on office rule locked traps; must on office sync -m rules; cloned ben caz dev ines
 for n in ben caz; do must on $n remote add stick "$W/stick"; done
 must on caz sql "$held; UPDATE notes SET note = 'caz'"; must on caz sync stick -m traps; must on ben sync stick
-cp -r host backup
+cp -a host backup
 quiet caz sync; [ $? = 3 ] || exit 2
 accept office; accepted=$(traps)
-rm -r host; cp -r backup host
+rm -r host; cp -a backup host
 control || edit dev "UPDATE notes SET note = 'dev'"
 quiet ben sync; [[ $? = [03] ]] || exit 2
 accept ines; [ "$(traps)" = "$accepted" ] || exit 2

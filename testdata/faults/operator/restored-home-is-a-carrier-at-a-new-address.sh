@@ -3,8 +3,8 @@
 # Expected: his sync says that this is the home. CONTROL=1: the home is not restored.
 . "$(dirname "$0")/lib.sh"
 survey "CREATE TABLE t (id INTEGER PRIMARY KEY)"
-cp -r host backup
-control || { mv host lost; cp -r backup host; }
+cp -a host backup
+control || { mv host lost; cp -a backup host; }
 edit office "INSERT INTO t VALUES (1)"
 ln -s host share
 must as ben clone "$W/share" ben

@@ -13,10 +13,10 @@ must on office rule curators office@example.org,ines@example.org; must on office
 for n in ben caz; do must on $n remote add stick "$W/stick"; done
 must on caz sql "UPDATE traps SET n = 15; UPDATE notes SET note = 'caz'"; must on caz sync stick -m recount; must on ben sync stick
 edit dev "UPDATE traps SET n = 50"
-cp -r host backup
+cp -a host backup
 quiet caz sync; [ $? = 3 ] || exit 2
 keep_devs office
-rm -r host; cp -r backup host
+rm -r host; cp -a backup host
 edit dev "UPDATE notes SET note = 'dev'"
 quiet ben sync; keep_devs ines
 control || edit ines "UPDATE traps SET n = n + 5"

@@ -11,11 +11,11 @@ story() {
   must on office rule curators office@example.org,dev@example.org; must on office rule locked traps; must on office sync -m rules; cloned ben caz dev
   for n in ben caz; do must on $n remote add stick "$W/stick"; done
   must on caz sql "UPDATE traps SET n = n + 3"; must on caz sync stick -m three; must on ben sync stick
-  cp -r host backup
+  cp -a host backup
   quiet caz sync; [ $? = 3 ] || exit 2
   must on office sync; first=$(waiting)
   P=
-  rm -r host; cp -r backup host
+  rm -r host; cp -a backup host
   must on dev sync; quiet ben sync; second=$(on ben review --list | grep -o '^review/[^ ]*')
   must on office remote recover; quiet office sync; on office review --list
   accept_both "$order" "$first" "$second"

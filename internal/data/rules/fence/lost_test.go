@@ -22,12 +22,12 @@ func TestALostMainWaitsOnlyForRowsThatWereFrozenSince(t *testing.T) {
 			const counts = "SELECT group_concat(n) FROM counts"
 			s := newSurvey(t)
 			backup := t.TempDir()
-			must.Do(os.CopyFS(backup, os.DirFS(s.host)))
+			apitest.CopyHost(backup, s.host)
 			s.ben.DB.Author = s.ines.DB.Author
 			wantHeld(s.ben, "UPDATE counts SET n = 3 WHERE bird = 'swan'; INSERT INTO visits VALUES (4, 'weir', true, '')", 0)
 			wantHeld(s.ana, "UPDATE counts SET n = n + 1 WHERE visit = 2", 0)
 			must.Do(os.RemoveAll(s.host))
-			must.Do(os.CopyFS(s.host, os.DirFS(backup)))
+			apitest.CopyHost(s.host, backup)
 
 			wantHeld(s.ines, story.since, 0)
 			must.Get(s.ana.DB.RecoverRemote(t.Context(), "origin"))
