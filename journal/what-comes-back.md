@@ -32,3 +32,6 @@ Two of the next 2,000 seeds failed, and in both the answer gave just what its ta
 In 6246 the model wanted a child back that the losing side had typed over ours, and had never deleted. It no longer demands a new row that the tangle showed for the losing side alone.
 In 6315 somebody imported a file and deleted a site in one commit. The model took the file's later edits to follow that deletion, and so called the site a bystander. It now knows that a file has seen no edit by hand.
 The excuse for an original that comes back as it was shown covered tables that clash whole too. It now covers only tangles.
+
+Later seeds found three faults of the rule: [A71](bugs/A71-kept-site-took-a-swapped-code.md), [A72](bugs/A72-child-of-a-copy-stayed-gone.md) and [A73](bugs/A73-copies-came-back-beside-their-original.md).
+In two more the model asked too much. In 704575 it wanted a value that was written only in a query's copy, whose own deletion nobody had overruled. In 706616 it wanted a sighting that an earlier answer had shown and typed over.

@@ -26,15 +26,19 @@ type keptRow struct {
 	clashes map[int]*record.Conflict
 }
 
-// withDeletedWork merges the keeper's row with what some deletions removed. With mayMove, that includes a corrected key.
+// withDeletedWork merges the keeper's row with what some deletions removed. With mayMove, that includes a corrected key,
+// and any other value by which children refer to it.
 func (r *rescue) withDeletedWork(ctx context.Context, l *table.Layout, row rowops.Row, endings []ending, mayMove bool) (keptRow, error) {
 	values, err := rowops.Decode(l, row.Key, row.Data)
-	kept := keptRow{row, l, values, map[int]*record.Conflict{}}
+	kept := keptRow{row, l, slices.Clone(values), map[int]*record.Conflict{}}
 	for n := 0; n < len(endings) && err == nil; n++ {
 		err = r.mergeEnding(ctx, &kept, endings[:n+1])
 	}
 	if err != nil || len(endings) == 0 {
 		return kept, err
+	}
+	if !mayMove {
+		r.leaveTargets(&kept, values)
 	}
 	kept.Data = l.Recode(row.Data, kept.values)
 	if !mayMove || l.Keyless() {
@@ -49,6 +53,19 @@ func (r *rescue) withDeletedWork(ctx context.Context, l *table.Layout, row rowop
 		kept.Row = kept.Under(key)
 	}
 	return kept, err
+}
+
+// leaveTargets gives a kept row the keeper's values again in the columns that children refer to.
+func (r *rescue) leaveTargets(kept *keptRow, keepers []value.Value) {
+	for _, link := range r.editor.Catalog().Links() {
+		if link.Broken != nil || link.Target.ID != kept.table.ID {
+			continue
+		}
+		for _, i := range link.TargetColumns {
+			kept.values[i] = keepers[i]
+			delete(kept.clashes, i)
+		}
+	}
 }
 
 // mergeEnding merges in the row that the last of some deletions removed.

@@ -36,6 +36,9 @@ type Answer struct {
 	Copies []string
 	// Tangled says that the product chose which rows to show together. That is no reason for any of them to change.
 	Tangled bool
+	// Originals has the row of a delete conflict, if the side that was taken lacks the copy that a query has since made of it.
+	// Whoever deleted that copy deleted another row, and is not overruled.
+	Originals []string
 	// Declines has the rows that a tangle showed only for the side that was not taken, and that the base lacks.
 	Declines []string
 	// Unheard has the rows that were edited by hand in one commit with an earlier import of the file that is theirs. The file

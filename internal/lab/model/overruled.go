@@ -47,11 +47,20 @@ func (m *Model) unreturned(at Viewpoint, got Version, answers []Answer, says map
 			return e.bit&latest.no != 0 && (m.Said(e.past, f, false) || slices.ContainsFunc(m.placesEnded(e, f), isLeft))
 		}
 		drops := func(a Answer) bool { return m.mayDrop(a, f) || m.dropsAsShown(a, f) }
-		if !slices.ContainsFunc(m.events, stands) && !slices.ContainsFunc(answers, drops) {
+		if !slices.ContainsFunc(m.events, stands) && !slices.ContainsFunc(answers, drops) && !m.wasAnsweredAway(at.Seen, f) {
 			faults = append(faults, Fault{Harm: Unreturned, Fact: f, by: latest.no})
 		}
 	}
 	return faults
+}
+
+// wasAnsweredAway reports whether an earlier answer about a value's cell showed it, and chose another. That decision has said
+// nothing of the value, if a deletion that waited had ended it already.
+func (m *Model) wasAnsweredAway(seen Events, f Fact) bool {
+	drops := func(a Answer) bool {
+		return a.Column == f.Column && m.isOneOf(a.Rows, f.Row) && slices.Contains(a.Shown, f.Value) && !slices.Contains(a.Chosen, f.Value)
+	}
+	return slices.ContainsFunc(m.events, func(e event) bool { return e.bit&seen != 0 && slices.ContainsFunc(e.answers, drops) })
 }
 
 // wasDeletedAgain reports whether somebody who had a deletion has deleted its place once more, when that no longer had some value.
@@ -75,8 +84,9 @@ func (m *Model) mayDrop(a Answer, f Fact) bool {
 	if f.Column == Titled && m.isOneOf(a.Rows, f.Row) {
 		return !slices.ContainsFunc(a.Took, func(side Version) bool { return m.Has(side, f) })
 	}
+	isOfCopy := m.isOneOf(a.Copies, f.Row) || m.isOneOf(a.Originals, f.Row)
 	tookBase := a.Column == "" && len(a.Took) == 0 && !a.Both
-	return a.Column == f.Column && m.isOneOf(a.Rows, f.Row) || tookBase && m.Tangle(a.Rows)[f.Row] || m.isOneOf(a.Copies, f.Row)
+	return a.Column == f.Column && m.isOneOf(a.Rows, f.Row) || tookBase && m.Tangle(a.Rows)[f.Row] || isOfCopy
 }
 
 // dropsAsShown reports whether a value was back before an answer, which took a side that it showed without that value.

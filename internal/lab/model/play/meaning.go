@@ -27,12 +27,14 @@ func (d desk) meaning(c tabletrail.Conflict, take string) model.Answer {
 	case "ours":
 		answer.Took = []model.Version{d.ours.Version, d.now.Version}
 		answer.Declines = declined(c, tabletrail.Ours)
+		answer.Originals = d.originals(c, answer.Rows, d.ours)
 		answer.Removes = removed(c, tabletrail.Ours)
 		answer.Chosen = valuesShown(c.Sides[tabletrail.Ours].Text())
 	case "theirs":
 		d.joinInDroppedTable(c)
 		answer.Took = theirs
 		answer.Declines = declined(c, tabletrail.Theirs)
+		answer.Originals = d.originals(c, answer.Rows, d.theirs(c)...)
 		answer.Removes = removed(c, tabletrail.Theirs)
 		answer.Chosen = valuesShown(c.Sides[tabletrail.Theirs].Text())
 	case "base":
@@ -58,6 +60,20 @@ func (d desk) copies(c tabletrail.Conflict, rows []string) []string {
 		return rows
 	}
 	return slices.DeleteFunc(slices.Clone(rows), func(row string) bool { return c.Kind != "tangle" || !d.wasCopied(row) })
+}
+
+// originals returns those rows of a delete conflict that some sides have with an older ID than their newest.
+func (d desk) originals(c tabletrail.Conflict, rows []string, sides ...tables) (found []string) {
+	for _, row := range rows {
+		isOlder := func(side tables) bool {
+			id, births := side.table(stem(c.Table)).ids[row], d.born[row]
+			return id != "" && !id.Is(births[len(births)-1])
+		}
+		if c.Kind == "delete" && d.wasCopied(row) && slices.ContainsFunc(sides, isOlder) {
+			found = append(found, row)
+		}
+	}
+	return found
 }
 
 func versionsOf(sides []tables) (versions []model.Version) {
