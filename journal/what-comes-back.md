@@ -35,3 +35,6 @@ The excuse for an original that comes back as it was shown covered tables that c
 
 Later seeds found three faults of the rule: [A71](bugs/A71-kept-site-took-a-swapped-code.md), [A72](bugs/A72-child-of-a-copy-stayed-gone.md) and [A73](bugs/A73-copies-came-back-beside-their-original.md).
 In two more the model asked too much. In 704575 it wanted a value that was written only in a query's copy, whose own deletion nobody had overruled. In 706616 it wanted a sighting that an earlier answer had shown and typed over.
+In 708461 it called a row a bystander in which each side had drawn its own UUID. [A74](bugs/A74-child-of-a-keyless-time-stayed-gone.md) and [A75](bugs/A75-copy-under-a-passing-key-doubled-a-row.md) were real.
+
+Seed 708873 still fails. The answer `base` brings a site back with its sample, and a renumbering that had waited then merges cleanly. The model takes that answer to have overruled the waiting key too. Nothing is lost there, and the model has been given no excuse.

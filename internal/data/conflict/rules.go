@@ -33,6 +33,9 @@ func ruleConflict(h split.Hold) *record.Conflict {
 	} else if len(h.Along) > 0 {
 		what += ", and changes to " + strings.Join(h.Along, ", ") + " go with that"
 	}
+	if h.Respelling != nil {
+		what += " (the rows under its new keys land either way)"
+	}
 	c.Sides[Ours].Data = []byte("does without that")
 	c.Sides[Theirs] = rowops.Row{Key: []byte(h.Rule), Data: []byte(what)}
 	c.Authors[Theirs] = strings.Join(h.Authors, record.AuthorSeparator)
@@ -48,12 +51,20 @@ func (t *turn) applyRules(ctx context.Context) (*history.Commit, error) {
 	t.ruled = nil
 	var out []split.Hold
 	allAnswered := true
+	t.respelled = nil
+	accepted := false
 	for _, h := range holds {
+		h, doubts := t.spare(h)
 		c := ruleConflict(h)
 		t.ruled = append(t.ruled, c)
 		a, answered := t.answerToRule(c)
 		allAnswered = allAnswered && answered
-		if !a.takes(Theirs) {
+		if a.takes(Theirs) {
+			accepted = true
+			continue
+		}
+		t.respelled = append(t.respelled, doubts...)
+		if doubts == nil || len(h.Keys) > 0 {
 			out = append(out, h)
 		}
 	}
@@ -61,7 +72,7 @@ func (t *turn) applyRules(ctx context.Context) (*history.Commit, error) {
 		return t.head, nil
 	}
 	rest, whole, err := branch.Without(ctx, t.series.ours, out)
-	if err == nil && whole && allAnswered && len(out) < len(holds) {
+	if err == nil && whole && allAnswered && accepted {
 		err = fmt.Errorf("nothing on it can be taken without the work that %s: give its rule conflicts one answer", out[0].Reason)
 	}
 	if err == nil && allAnswered {

@@ -18,6 +18,9 @@ type turn struct {
 	answers []storedAnswer
 	// ruled are its conflicts of kind rule. emptied are those that were accepted, and all of whose work was turned down with another.
 	ruled, emptied []*record.Conflict
+	// respelled are the rows whose new keys those turn down, and sparesNone says that this has failed: see rules_respelled.go.
+	respelled  []bases.Doubt
+	sparesNone bool
 	// doubts are the places in which it is made to clash.
 	doubts []bases.Doubt
 	// unasked is set with them.
@@ -223,7 +226,10 @@ func (t *turn) begin(ctx context.Context) error {
 	for i := 0; i < len(t.ruled) && err == nil; i++ {
 		err = t.open.conflicts.Add(t.ruled[i])
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return t.keepSpellings(ctx)
 }
 
 // replayRound gives the answers of one statement again.

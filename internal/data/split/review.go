@@ -27,6 +27,8 @@ type Hold struct {
 	Inseparable bool
 	// Authors made any of that.
 	Authors []string
+	// Respelling, unless it is nil, is a way to turn it down that takes less along.
+	Respelling *Respelling
 }
 
 // A Branch is work under review.
@@ -131,21 +133,30 @@ func (r Branch) breaches(ctx context.Context, inForce rules.Rules) ([]rules.Brea
 
 func (r Branch) describe(ctx context.Context, breaches []rules.Breach) (holds []Hold, err error) {
 	for _, breach := range breaches {
-		h := Hold{Breach: breach}
-		b, err := r.holding(ctx, breach)
+		h, b, err := r.describeOne(ctx, breach)
 		if err == nil {
-			err = b.pickUntil(ctx, b.canPutBack)
+			h.Respelling, err = r.respellingOf(ctx, b, h)
 		}
-		h.Inseparable = errors.Is(err, errInseparable)
-		if err != nil && !h.Inseparable {
-			return nil, err
-		}
-		if err := cmp.Or(b.count(ctx, &h), b.findAuthors(ctx, &h)); err != nil {
+		if err != nil {
 			return nil, err
 		}
 		holds = append(holds, h)
 	}
 	return holds, nil
+}
+
+// describeOne returns the hold of a breach, and a backlog in which all that goes with it is picked.
+func (r Branch) describeOne(ctx context.Context, breach rules.Breach) (Hold, *backlog, error) {
+	h := Hold{Breach: breach}
+	b, err := r.holding(ctx, breach)
+	if err == nil {
+		err = b.pickUntil(ctx, b.canPutBack)
+	}
+	h.Inseparable = errors.Is(err, errInseparable)
+	if err == nil || h.Inseparable {
+		err = cmp.Or(b.count(ctx, &h), b.findAuthors(ctx, &h))
+	}
+	return h, b, err
 }
 
 // holding returns the branch as a backlog of which just these breaches are picked.

@@ -41,8 +41,8 @@ type Answer struct {
 	Originals []string
 	// Declines has the rows that a tangle showed only for the side that was not taken, and that the base lacks.
 	Declines []string
-	// Unheard has the rows that were edited by hand in one commit with an earlier import of the file that is theirs. The file
-	// follows that event, and has seen none of those edits.
+	// Unheard has the rows in which a side has work that the other had not seen, though the events don't show that. A file follows
+	// an earlier import, and has seen none of the edits by hand in that commit. And a UUID that a new column drew is no fact.
 	Unheard []string
 	// Both says that it asked for each side's row, under any key, and so for no loss.
 	Both bool

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
 )
 
@@ -100,6 +101,9 @@ func (t *tracker) endedOnTheWay(ctx context.Context, side Side) (map[string]ende
 	}
 	ended := map[string]endedRow{}
 	versions := newVersions(t.merger.Graph, t.Layout)
+	if err == nil && t.canClashWhole() {
+		err = t.requireReadableRefills(versions, commits)
+	}
 	for _, commit := range commits {
 		if len(commit.Parents) > 1 {
 			continue
@@ -114,6 +118,31 @@ func (t *tracker) endedOnTheWay(ctx context.Context, side Side) (map[string]ende
 		}
 	}
 	return ended, err
+}
+
+// requireReadableRefills has the table clash whole if a query filled it while it had another key for a time. Nothing then
+// says which rows that has ended.
+func (t *tracker) requireReadableRefills(versions *versions, commits []*history.Commit) error {
+	hadKey := false
+	for _, commit := range commits {
+		if len(commit.Parents) != 1 {
+			continue
+		}
+		parent, err := t.merger.Graph.Load(commit.Parents[0])
+		if err != nil {
+			return err
+		}
+		before, errBefore := versions.in(parent)
+		after, err := versions.in(commit)
+		if err := errors.Join(errBefore, err); err != nil {
+			return err
+		}
+		hadKey = hadKey || before != nil && before.SameKeyColumns()
+		if hadKey && after != nil && !after.SameKeyColumns() && commit.RecordsFillings(after.From.ID) {
+			return &UnmatchedError{t.Table}
+		}
+	}
+	return nil
 }
 
 // madeByRefills returns the keys of the rows that a side's refills have made.

@@ -42,6 +42,7 @@ func (d desk) meaning(c tabletrail.Conflict, take string) model.Answer {
 	}
 	answer.Disputed = d.disputed(c, answer.Rows, theirs)
 	answer.Tangled = c.Kind == "tangle"
+	answer.Unheard = givenUUIDs(c)
 	answer.Copies = d.copies(c, answer.Rows)
 	if c.Kind == "rule" {
 		answer.Accepts = take == "theirs"
@@ -142,6 +143,20 @@ func removed(c tabletrail.Conflict, taken tabletrail.Side) []string {
 		return nil
 	}
 	return namesIn(c.Sides[tabletrail.Ours].Text() + c.Sides[tabletrail.Theirs].Text())
+}
+
+var shownUUID = regexp.MustCompile(`\{[^{}]*"` + model.MadeUp + `":"[^{}]*\}`)
+
+// givenUUIDs returns the rows that a conflict shows with a UUID, if each side has drawn its own since the base.
+func givenUUIDs(c tabletrail.Conflict) []string {
+	var rows [3][]string
+	for side, shown := range c.Sides {
+		rows[side] = namesIn(strings.Join(shownUUID.FindAllString(shown.Text(), -1), " "))
+	}
+	if len(rows[tabletrail.Base]) > 0 || len(rows[tabletrail.Ours]) == 0 || len(rows[tabletrail.Theirs]) == 0 {
+		return nil
+	}
+	return slices.Concat(rows[:]...)
 }
 
 // declined returns the new rows that a tangle shows for one side alone, if the other is taken.
