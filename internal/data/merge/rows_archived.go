@@ -12,11 +12,11 @@ import (
 	"tabletrail/internal/storage/tree"
 )
 
-// A side that copies a row to another table and deletes it has moved it. If the other side has deleted the row, the two
-// don't agree: it would live on in the copy. So the row and its copy are a tangle. The same goes for a cell that the copying
+// A side that copies a row to another table and deletes it has moved it. If the other side has deleted or edited the row,
+// it would live on as it was in the copy. So the row and its copy are a tangle. The same goes for a cell that the copying
 // side has reset, and to which the other side has given that very value.
 
-// clashArchived finds the rows of this table that one side has moved so, and the other has changed alike.
+// clashArchived finds the rows of this table that one side has moved so, and the other has changed.
 func (r *rowMerger) clashArchived(ctx context.Context, mover Side) error {
 	if len(r.seen.Contested) == 0 || r.joining || r.plan.Sides[Base] == nil {
 		return nil
@@ -37,9 +37,9 @@ func (r *rowMerger) clashArchived(ctx context.Context, mover Side) error {
 	return nil
 }
 
-// clashCopiesIn pairs the rows that both sides have changed alike with the mover's new rows in one table.
+// clashCopiesIn pairs the rows that both sides have changed with the mover's new rows in one table.
 func (r *rowMerger) clashCopiesIn(ctx context.Context, archive *tablePlan, mover Side) error {
-	rows, cells, err := r.changedAlike(ctx, mover)
+	rows, cells, err := r.changedByBoth(ctx, mover)
 	if len(rows) == 0 || err != nil {
 		return err
 	}
@@ -67,8 +67,9 @@ func (r *rowMerger) clashCopiesIn(ctx context.Context, archive *tablePlan, mover
 	return err
 }
 
-// changedAlike returns the base's rows that both sides have deleted or edited alike. For the latter it has the columns in which they agree.
-func (r *rowMerger) changedAlike(ctx context.Context, mover Side) (rows []rowops.Row, cells [][]int, err error) {
+// changedByBoth returns the base's rows that the other side has changed, and the mover has deleted or edited alike. For the
+// latter it has the columns in which they agree.
+func (r *rowMerger) changedByBoth(ctx context.Context, mover Side) (rows []rowops.Row, cells [][]int, err error) {
 	others := map[string][]byte{}
 	for _, side := range [...]Side{mover.Other(), mover} {
 		changes, err := r.mergedChanges(ctx, r.plan, side)
@@ -86,7 +87,7 @@ func (r *rowMerger) changedAlike(ctx context.Context, mover Side) (rows []rowops
 				return nil, nil, err
 			case side != mover && c.Old != nil:
 				others[string(c.OldKey)] = slices.Clone(c.New)
-			case len(columns) > 0 || isShared && c.New == nil && other == nil:
+			case len(columns) > 0 || isShared && c.New == nil:
 				rows = append(rows, rowops.Row{Key: bytes.Clone(c.OldKey), Data: slices.Clone(c.Old)})
 				cells = append(cells, columns)
 			}
@@ -229,13 +230,21 @@ func textOf(l *table.Layout, row rowops.Row, columns []int) (string, error) {
 	return string(text), nil
 }
 
-// clashCopy makes a tangle of a row and its copy, unless either has a conflict already.
+// clashCopy makes a tangle of a row and its copy, in place of the row's delete conflict. Any other conflict of theirs stands instead.
 func (r *rowMerger) clashCopy(members []record.Member, archive *tablePlan, mover Side) error {
 	key, copyKey := members[0].Sides[Base].Key, members[1].Sides[mover].Key
-	for _, place := range [][]byte{record.RowPlace(r.rows.Name, key), record.RowPlace(archive.Layout.Name, copyKey)} {
-		for _, err := range r.found.All(place) {
+	for _, err := range r.found.All(record.RowPlace(archive.Layout.Name, copyKey)) {
+		return err
+	}
+	for c, err := range r.found.All(record.RowPlace(r.rows.Name, key)) {
+		if err != nil || c.Kind != record.Delete || c.Source != len(r.sources) || c.Sides[mover].Data != nil {
 			return err
 		}
+		members[0].Sides = c.Sides
+		if err := r.found.Remove(c); err != nil {
+			return err
+		}
+		break
 	}
 	rows, errRows := r.merged.Table(archive.Layout.Name)
 	c, err := record.ForTangle(r.plan.Layout, key, members)

@@ -167,3 +167,26 @@ main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1',
 ours: CREATE TABLE a AS SELECT * FROM t; ALTER TABLE t DROP n
 theirs: DELETE FROM t WHERE plot = 'p1'
 conflicts: schema,t,-,n
+
+== a row is corrected while it moves to an archive
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n COUNTER); INSERT INTO t VALUES ('p1', 10), ('p2', 20), ('p3', 30)
+ours: CREATE TABLE a AS SELECT * FROM t; DELETE FROM t
+theirs: UPDATE t SET n = n + 1 WHERE plot = 'p1'; UPDATE t SET plot = 'p4' WHERE plot = 'p2'
+conflicts: tangle,t,["p1"],- / tangle,t,["p2"],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM a => p3,30
+want: SELECT * FROM t => p1,11 / p4,20
+
+== a row that comes back from an archive has all that was written in it, and its children
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n COUNTER); INSERT INTO t VALUES ('p1', 10);
+  CREATE TABLE c (jar TEXT PRIMARY KEY, plot TEXT REFERENCES t ON DELETE CASCADE); INSERT INTO c VALUES ('j1', 'p1')
+ours: UPDATE t SET n = n + 5
+ours: CREATE TABLE a AS SELECT * FROM t; DELETE FROM t
+theirs: UPDATE t SET n = n + 1
+conflicts: tangle,t,["p1"],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM t => p1,16
+want: SELECT * FROM c => j1,p1
+want: SELECT count(*) FROM a => 0
