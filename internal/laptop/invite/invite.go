@@ -174,6 +174,8 @@ func (inv Invitation) withAddress(ctx context.Context, l *laptop.Laptop, stored 
 	configured := open.ConfiguredEndpoint(ctx, inv.URL, open.Options{Endpoint: stored.Endpoint, Key: kept})
 	inv.Endpoint = cmp.Or(o.Endpoint, configured, stored.Endpoint)
 	switch {
+	case o.Endpoint == "" && configured != "" && dial.IsRedirected(ctx, stored):
+		return inv, errors.New("the environment now names another server than at the last sync, which may hold only a copy of the survey: sync first, or give the invitation's endpoint")
 	case o.NoKey:
 		return inv, nil
 	case o.Key.ID != "" || o.Key.Secret != "":
