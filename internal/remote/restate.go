@@ -54,12 +54,12 @@ func (client *Client) RestateLandings(ctx context.Context) error {
 // RecoveryRecord returns the record with which a recovery follows v. It says when that was.
 func (client *Client) RecoveryRecord(v *View) *format.Record {
 	now := client.advanceClock(client.landingTime(v)) + client.doubtOfTime(v)
-	return format.Restating([]format.Landing{{Move: format.Move{Ref: repo.Recovered}, Time: now}}, nil, now)
+	return format.Restating([]format.Landing{{Move: format.Move{Ref: repo.Restated + repo.Recovered}, Time: now}}, nil, now)
 }
 
 // adoptLandings gives a host that is about to be the home the old one's landings, in place of its own as a carrier.
-// If it has been given them before, it gets only those that are new.
-func (client *Client) adoptLandings(ctx context.Context, old chunk.Hash, again bool) error {
+// If it has been given them before, it gets only those that are new. A home that is gone may have had more.
+func (client *Client) adoptLandings(ctx context.Context, old chunk.Hash, again, isGone bool) error {
 	if old.IsZero() {
 		return nil
 	}
@@ -69,6 +69,9 @@ func (client *Client) adoptLandings(ctx context.Context, old chunk.Hash, again b
 			return client.landingsLacking(w, refs, []chunk.Hash{old}, w.Metadata.Remotes[client.Name].Landings)
 		}
 		landings, err := client.landingsLacking(w, refs, []chunk.Hash{old}, chunk.Hash{})
+		if isGone {
+			landings = append(landings, repo.Landing{Tip: repo.Tip{Branch: repo.Recovered}, Time: now - 1})
+		}
 		for _, branch := range refs.Names() {
 			if format.IsShared(branch) { // it may be ahead of the old home's
 				landings = append(landings, repo.Landing{Tip: repo.Tip{Branch: branch, Commit: refs[branch]}, Time: now, Until: until})

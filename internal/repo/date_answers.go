@@ -49,7 +49,7 @@ func (w *Work) atDate(name string, head *history.Commit, date string) (*history.
 		w.Repo.Unsettled(fmt.Sprintf("%s is not settled yet: this laptop knows of no later landing, so others may get another commit than %s for it",
 			date, found.Hash.Short()))
 	} else if w.Repo.Unsettled != nil && w.Metadata.mayLackWork(home.Landings, branch, end.Unix()) {
-		w.Repo.Unsettled(fmt.Sprintf("%s is not settled yet: the host was recovered since, and a laptop may still put back work that had landed after %s by then",
+		w.Repo.Unsettled(fmt.Sprintf("%s is not settled yet: the host was recovered or replaced since, and a laptop may still put back work that had landed after %s by then",
 			date, found.Hash.Short()))
 	}
 	branches, err := history.LoadRefs(w.Repo.Store, home.Branches)
@@ -79,17 +79,20 @@ func (w *Work) isSettled(list chunk.Hash, branch string, at int64) bool {
 // mayLackWork reports whether a Unix time lies between a recovery and the branch's last landing that is known from before that.
 func (n *Metadata) mayLackWork(list chunk.Hash, branch string, at int64) bool {
 	var recovered, restated int64 = math.MaxInt64, math.MaxInt64
-	for l, err := range n.landingsIn(list, branch, Restated+branch, Recovered) {
+	for l, err := range n.landingsIn(list, branch, Restated+branch, Restated, Restated+Recovered) {
 		switch {
 		case err != nil:
 			return true
+		case l.Branch == Restated:
+			return recovered < restated
 		case l.Time <= at:
-		case l.Branch == Recovered:
+		case l.Branch == Restated+Recovered:
 			recovered = l.Time
-		case l.Branch == branch: // it came before each recovery that has been passed
-			recovered = math.MaxInt64
 		default:
-			restated = min(restated, l.Time)
+			recovered = math.MaxInt64 // this came before each recovery that has been passed
+			if l.Branch != branch {
+				restated = min(restated, l.Time)
+			}
 		}
 	}
 	return recovered < restated

@@ -14,7 +14,8 @@ import (
 // Restated comes before the branch's name in such a landing. By itself it voids all earlier ones, which were a carrier's.
 const Restated = "^"
 
-// Recovered is the name of the entry that says when a host was recovered. Work that landed before may not be back yet.
+// Recovered takes the place of a branch in the restated entry that says when a home was recovered, or replaced by force.
+// Work that landed before may not be back yet.
 const Recovered = "?recovered"
 
 // Timeline yields the landings of a branch in a list, newest first, with each restated one in its place.
