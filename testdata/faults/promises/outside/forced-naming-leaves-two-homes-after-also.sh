@@ -3,7 +3,7 @@
 # The old home comes back, and the office syncs with it. Right: that closes it, so Ben is refused there. CONTROL=1: Ana waits for the office.
 . "$(dirname "$0")/lib.sh"
 start "$COUNTS" ana ben; rules
-cp -r host new; mv host down
+cp -a host new; mv host down
 must on ana remote set origin "$W/new"
 if triggered; then must also ana; edit ana "INSERT INTO counts VALUES (0, 5)"; quiet ana sync; fi
 must on office remote set origin "$W/new"; must on office remote recover; must on office remote home origin --force; must on office sync

@@ -5,8 +5,8 @@
 start "$COUNTS"; rules names trusted
 if triggered; then joins ana; else must "$T" clone "$W/host" ana; fi
 save ana "INSERT INTO counts VALUES (0, 5)"; must on office sync
-cp -r host new; rm -r host
+cp -a host new; rm -r host
 must on office remote set origin "$W/new"; must on office remote recover; must on office remote home origin --force; must on office sync
-cp -r new host
+cp -a new host
 save office "INSERT INTO counts VALUES (2, 20)"
 not_home ana
