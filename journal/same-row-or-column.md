@@ -6,7 +6,8 @@ A place, a label or a name used to be taken as proof. Each can pass to another r
 
 ODK and Kobo know a repeat's row by its place. A changed row was already taken for a new one. A row that looks unchanged is now new as well, if its submission was edited and one of these holds:
 
-- The last download had a later row that looks the same, and either a later row has changed or left, or the source leaves some answers out.
+- The last download had a later row that looks the same, and a later row has changed or left.
+- The source leaves some of its answers out.
 - It has a private cell that this laptop can't read.
 - It is nested in a row that is new.
 
@@ -14,7 +15,7 @@ A submission counts as edited if any of its answers has changed. ODK's `Edits` a
 
 The import reads the download once to find these rows, and again if there are any (`internal/files/source_repeats.go`). The first try decided row by row. It could not see a later row's change, and a private cell had been kept before anybody knew that its row was another.
 
-One case has no cure. If a member is replaced by another with the same imported answers, only the ignored name differs. A digest of that name in the history would give it away.
+If a member is replaced by another with the same imported answers, only the ignored name differs. A digest of that name in the history would give it away, so the second rule doubts every such row.
 
 ## A source's columns and secrets
 

@@ -1,15 +1,20 @@
 package files
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/origin"
 	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/tree"
 )
 
 // Rows without a key would come in twice if their file did. The history has no digest of a file, but it names the first rows
@@ -35,7 +40,7 @@ func (im *importer) askAddedAgain(ctx context.Context, d *draft) error {
 		return err
 	}
 	for _, i := range slices.Backward(imports) {
-		rows, err := d.describeRepeated(i, added)
+		rows, err := im.repeatedRows(ctx, d, i, added)
 		if err != nil {
 			return err
 		}
@@ -48,13 +53,54 @@ func (im *importer) askAddedAgain(ctx context.Context, d *draft) error {
 	return nil
 }
 
+// repeatedRows is describeRepeated for an import's rows as they are now, or else as they came in.
+func (im *importer) repeatedRows(ctx context.Context, d *draft, i repo.Import, added []addedRow) ([]string, error) {
+	if rows, err := d.describeRepeated(i, d.current, added); rows != nil || err != nil {
+		return rows, err
+	}
+	first, err := im.sampleAsImported(ctx, i)
+	if err != nil {
+		return nil, err
+	}
+	return d.describeRepeated(i, first, added)
+}
+
+// sampleAsImported returns the sampled rows of an import that the table still has, as they were before any correction.
+func (im *importer) sampleAsImported(ctx context.Context, i repo.Import) (tree.Tree, error) {
+	none := im.work.Repo.Env.Trees.Open(chunk.Hash{})
+	if i.Commit == nil || i.Undone {
+		return none, nil
+	}
+	changes, err := im.work.ChangesBeside(ctx, i, im.table.Layout)
+	if err != nil {
+		return none, err
+	}
+	rows, last := none.Edit(), slices.MaxFunc(i.Sample, bytes.Compare)
+	for change, err := range changes {
+		if errors.Is(err, table.ErrRekey) || err == nil && bytes.Compare(change.Key, last) > 0 {
+			break
+		}
+		isStillThere := false
+		if err == nil && change.New != nil && slices.ContainsFunc(i.Sample, func(key []byte) bool { return bytes.Equal(key, change.Key) }) {
+			_, isStillThere, err = im.table.Rows.Get(change.Key)
+		}
+		if isStillThere {
+			err = rows.Put(change.Key, change.New)
+		}
+		if err != nil {
+			return none, err
+		}
+	}
+	return rows.Flush(ctx)
+}
+
 // wasAnotherFile reports whether this laptop knows that an import read other bytes from another path. One equal row is then chance.
 func (im *importer) wasAnotherFile(i repo.Import) bool {
 	r := im.records.Last(func(r *origin.Record) bool { return r.ID == i.ID })
 	return r != nil && r.Path != im.path && r.Lone != "" && !slices.Contains([]string{"", r.Lone}, stampOf(im.path))
 }
 
-// An addedRow is the contentHash of a row that a draft adds without a key, and its place among those.
+// An addedRow is the hashOfValues of a row that a draft adds without a key, and its place among those.
 type addedRow struct {
 	hash  uint64
 	place int
@@ -71,7 +117,7 @@ func (d *draft) readAdded() (added []addedRow, err error) {
 		if err == nil && p.madeUp {
 			var row []value.Value
 			if row, err = origin.Decode(d.layout, p.key, p.cells); err == nil {
-				added = append(added, addedRow{contentHash(row, columns), len(added)})
+				added = append(added, addedRow{d.hashOfValues(row, columns), len(added)})
 			}
 		}
 		if err != nil {
@@ -83,16 +129,16 @@ func (d *draft) readAdded() (added []addedRow, err error) {
 }
 
 // describeRepeated describes the sampled rows of an import, if the draft has most of them, all moved down equally far.
-func (d *draft) describeRepeated(i repo.Import, added []addedRow) (most []string, err error) {
+func (d *draft) describeRepeated(i repo.Import, among tree.Tree, added []addedRow) (most []string, err error) {
 	byShift := map[int][]string{}
 	seen := map[uint64]bool{}
 	for place, key := range i.Sample {
-		row, err := origin.Row(d.layout, d.current, key)
+		row, err := origin.Row(d.layout, among, key)
 		if err != nil {
 			return nil, err
 		}
 		if row != nil {
-			sampled := addedRow{contentHash(row, d.contentColumns()), place}
+			sampled := addedRow{d.hashOfValues(row, d.contentColumns()), place}
 			for _, shift := range d.shiftsOf(sampled, added, len(i.Sample), seen[sampled.hash]) {
 				byShift[shift] = append(byShift[shift], origin.Describe(d.layout, row))
 				if len(byShift[shift]) > len(most) {
@@ -109,7 +155,7 @@ func (d *draft) describeRepeated(i repo.Import, added []addedRow) (most []string
 }
 
 // shiftsOf returns how far new rows at the top of a file may have pushed a row of a sample. A sample that is not full was a
-// whole file, which must then be the end of this one. A common row, or a lone one, is somewhere in any file and shows no shift.
+// whole file, which must then be the end of this one. A common row is somewhere in any file and shows no shift.
 func (d *draft) shiftsOf(row addedRow, added []addedRow, sampled int, isRepeated bool) (shifts []int) {
 	first, _ := slices.BinarySearchFunc(added, addedRow{row.hash, 0}, addedRow.compare)
 	end, _ := slices.BinarySearchFunc(added, addedRow{row.hash, len(added)}, addedRow.compare)
@@ -118,7 +164,7 @@ func (d *draft) shiftsOf(row addedRow, added []addedRow, sampled int, isRepeated
 	if _, isInPlace := slices.BinarySearchFunc(equal, row, addedRow.compare); isInPlace || !isInOrder && len(equal) > 0 {
 		shifts = append(shifts, 0)
 	}
-	if !isInOrder || isRepeated || sampled == 1 || len(equal) > history.MostSampled {
+	if !isInOrder || isRepeated || len(equal) > history.MostSampled {
 		return shifts
 	}
 	for _, other := range equal {

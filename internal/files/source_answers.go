@@ -14,11 +14,15 @@ const (
 	answerNotSecret  = "not-secret"
 	answerSameSheets = "same-sheets"
 	emptiedPrefix    = "emptied:"
+	renamedPrefix    = "renamed:"
 	retiredPrefix    = "retired:"
 )
 
 // answerEmptied says that one member's cells were emptied on the server. It has no comma, and needs no quotes in a shell.
 func answerEmptied(member string) string { return emptiedPrefix + url.QueryEscape(member) }
+
+// answerRenamed says that a heading is a question's new name, under which old submissions have no answer.
+func answerRenamed(heading string) string { return renamedPrefix + url.QueryEscape(heading) }
 
 // answerRetired says that a repeat is no longer downloaded.
 func answerRetired(repeat string) string { return retiredPrefix + url.QueryEscape(repeat) }
@@ -34,7 +38,7 @@ func (j *sourceImport) choice(text string, answers ...string) Choice {
 
 func (j *sourceImport) refuseUnknownAnswers() error {
 	for _, answer := range splitSaves(j.SameAs) {
-		isAboutOne := strings.HasPrefix(answer, emptiedPrefix) || strings.HasPrefix(answer, retiredPrefix)
+		isAboutOne := strings.HasPrefix(answer, emptiedPrefix) || strings.HasPrefix(answer, renamedPrefix) || strings.HasPrefix(answer, retiredPrefix)
 		if !slices.Contains([]string{SameAsNone, answerBeginAgain, answerNotSecret, answerSameSheets}, answer) && !isAboutOne {
 			return fmt.Errorf("%q answers no question that a source asks", answer)
 		}

@@ -14,6 +14,7 @@ import (
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/grid"
 	"tabletrail/internal/files/xlsx"
+	"tabletrail/internal/storage/tree"
 )
 
 // Kobo numbers the rows of each download from 1, and a repeat's rows name their parents by those numbers. Only a
@@ -139,15 +140,28 @@ func (j *sourceImport) missingRepeats(sheets []string) (parts []*part) {
 	return parts
 }
 
-// askMissingRepeat returns a Question if such a repeat would lose several rows, since it may have left the form or the export.
+// askMissingRepeat returns a Question if such a repeat would lose rows, since it may have left the form or the export. An edit
+// of its submission accounts for a single one.
 func (im *importer) askMissingRepeat(_ context.Context, d *draft) error {
 	f := im.feed
-	if f == nil || !f.isMissing || d.Deleted < 2 || f.source.hasAnswer(answerEmptied(f.name)) {
+	if f == nil || !f.isMissing || d.Deleted == 0 || f.source.hasAnswer(answerEmptied(f.name)) {
 		return nil
+	}
+	rows := fmt.Sprintf("%d rows", d.Deleted)
+	if d.Deleted == 1 {
+		rows = "a row"
+		for change, err := range tree.Diff(d.base, d.rows) {
+			if err != nil {
+				return err
+			}
+			if submission := d.submissionOf(change.Key); f.source.edited[submission] || !f.submissions[submission] {
+				return nil
+			}
+		}
 	}
 	return &Question{
 		Kind: AskRepeat,
-		Why:  fmt.Sprintf("the workbook has no sheet %s any more, which had %d rows", f.name, d.Deleted),
+		Why:  fmt.Sprintf("the workbook has no sheet %s any more, which had %s", f.name, rows),
 		Choices: []Choice{
 			f.source.choice("The repeat has left the form or the export, and its rows stay", answerRetired(f.name)),
 			f.source.choice("Those rows were deleted", answerEmptied(f.name)),

@@ -78,6 +78,8 @@ func (d *draft) mayBeWithheld(key []byte) bool {
 	return d.feed.source.withheld[submission]
 }
 
+const namesakeSuffix = "_answer"
+
 // renameNamesakes gives another name to a question, such as deviceid, that is called as one of Central's own columns is.
 func (im *importer) renameNamesakes() {
 	s, f := im.sheet, im.feed
@@ -87,7 +89,7 @@ func (im *importer) renameNamesakes() {
 		if own < 0 || at == own || s.places[at] < 0 {
 			continue
 		}
-		question, name := s.Names[at], s.Names[at]+"_answer"
+		question, name := s.Names[at], s.Names[at]+namesakeSuffix
 		wasRenamed := f.past != nil && f.past.headings[name] != ""
 		if s.places[own] < 0 && !wasRenamed {
 			continue

@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -12,6 +13,7 @@ import (
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/setting"
+	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -24,6 +26,10 @@ func (j *sourceImport) recallSecrets() error {
 	if err != nil {
 		return err
 	}
+	sealed, err := j.sealedColumns()
+	if err != nil {
+		return err
+	}
 	secrets := sourceOptions{Types: map[string]string{}, Columns: map[string]string{}}
 	for _, f := range fields {
 		var d download
@@ -31,7 +37,7 @@ func (j *sourceImport) recallSecrets() error {
 			return fmt.Errorf("%w: the record of a download", chunk.ErrCorrupt)
 		}
 		if table.Fold(d.Source) == table.Fold(j.Source) {
-			secrets.learnSecrets(&d)
+			secrets.learnSecrets(&d, sealed)
 		}
 	}
 	private := slices.Collect(maps.Keys(secrets.Types))
@@ -47,16 +53,45 @@ func (j *sourceImport) recallSecrets() error {
 	return nil
 }
 
+// sealedColumns returns the types of the columns that are private now, though no download may have shown that. For a source
+// that begins again, it adds those that had been made so when they were dropped.
+func (j *sourceImport) sealedColumns() (_ map[table.ID]value.Type, err error) {
+	var columns []table.Column
+	if j.pasts == nil {
+		var retypings []repo.Retyping
+		retypings, err = j.work.Retypings()
+		for _, r := range retypings {
+			columns = append(columns, r.Column)
+		}
+	}
+	for _, l := range j.work.Data.Catalog.Tables {
+		columns = append(columns, l.Columns...)
+	}
+	return privateTypes(columns), err
+}
+
+// privateTypes returns those of some columns. If one is listed several times, the last counts.
+func privateTypes(columns []table.Column) map[table.ID]value.Type {
+	types := map[table.ID]value.Type{}
+	for _, c := range columns {
+		types[c.ID] = c.Type
+	}
+	maps.DeleteFunc(types, func(_ table.ID, t value.Type) bool { return t.Kind != value.KindPrivate })
+	return types
+}
+
 // learnSecrets brings the secrets up to date with the next download.
-func (s *sourceOptions) learnSecrets(d *download) {
+func (s *sourceOptions) learnSecrets(d *download, sealed map[table.ID]value.Type) {
 	isNamed := func(heading string) bool { return d.Options.Columns[heading] != "" }
 	s.Ignore = joinLists(slices.DeleteFunc(s.Ignore, isNamed), d.Options.Ignore)
 	maps.Copy(s.Columns, d.Options.Columns)
 	maps.Copy(s.Types, d.Options.Types)
+	types := privateTypes(d.Schema.Columns)
+	maps.Copy(types, sealed)
 	for heading, id := range d.Headings {
-		at := slices.IndexFunc(d.Schema.Columns, func(c table.Column) bool { return c.ID == id })
-		if at >= 0 && d.Schema.Columns[at].Type.Kind == value.KindPrivate && !isPrivateType(s.Types[heading]) {
-			s.Types[qualified(d.Part, heading)] = d.Schema.Columns[at].Type.String()
+		name := qualified(d.Part, heading)
+		if t, isPrivate := types[id]; isPrivate && !isPrivateType(cmp.Or(s.Types[name], s.Types[heading])) {
+			s.Types[name] = t.String()
 		}
 	}
 	maps.DeleteFunc(s.Types, func(_, declared string) bool { return !isPrivateType(declared) })
@@ -81,6 +116,25 @@ func (j *sourceImport) secrets() []string {
 	return joinLists(j.Ignore, private)
 }
 
+// secretHeadings returns the secrets, and every heading that has fed a private column, with or without its new name.
+func (j *sourceImport) secretHeadings() []string {
+	all := j.secrets()
+	for _, im := range j.parts {
+		private := privateTypes(im.table.Columns)
+		for heading, id := range im.feed.next.Headings {
+			if _, isPrivate := private[id]; isPrivate {
+				all = append(all, heading)
+			}
+		}
+	}
+	for heading, to := range j.Columns {
+		if hasNamesake(all, to) {
+			all = append(all, heading)
+		}
+	}
+	return all
+}
+
 // askMovedSecret returns a Question if a download lacks a secret and has a new heading. A question that is renamed, or moved
 // into a group, looks just like that. A download with the headings of all versions has it under both.
 func (j *sourceImport) askMovedSecret() error {
@@ -94,7 +148,7 @@ func (j *sourceImport) askMovedSecret() error {
 		gained = append(gained, im.gainedHeadings()...)
 	}
 	lost = j.settleSecrets(lost, isOffered)
-	namesakes := slices.DeleteFunc(slices.Clone(gained), func(name string) bool { return j.pasts[""] == nil || !hasNamesake(j.secrets(), name) })
+	namesakes := slices.DeleteFunc(slices.Clone(gained), func(name string) bool { return j.pasts[""] == nil || !hasNamesake(j.secretHeadings(), name) })
 	if len(lost)+len(namesakes) == 0 || len(gained) == 0 || j.hasAnswer(answerNotSecret) {
 		return nil
 	}
@@ -117,7 +171,9 @@ func (j *sourceImport) settleSecrets(lost []string, isOffered func(string) bool)
 	known := slices.DeleteFunc(slices.Clone(offered), func(name string) bool {
 		return isNumber(name) || !slices.Contains(past.last.Options.Ignore, name) && !isPrivateType(past.last.Options.Types[name])
 	})
-	named := slices.DeleteFunc(offered, func(name string) bool { return isNumber(name) || slices.Contains(known, name) })
+	named := slices.DeleteFunc(offered, func(name string) bool {
+		return isNumber(name) || slices.Contains(known, name) || j.given.Types[name] == "" && !slices.Contains(j.given.Ignore, name)
+	})
 	next := &j.parts[0].feed.next
 	for _, name := range lost {
 		// A download of 0.5.0 records no answers, so a secret of the same name must show where it went.
@@ -163,8 +219,7 @@ func (im *importer) gainedHeadings() (gained []string) {
 			continue
 		}
 		c, name := im.table.Columns[i], qualified(f.name, f.headings[at])
-		isOld := f.past != nil && slices.Contains(slices.Collect(maps.Values(f.past.headings)), c.ID)
-		if !isOld && c.Type.Kind != value.KindPrivate && findHeading(named, name) < 0 && findHeading(named, f.headings[at]) < 0 {
+		if !im.wasFed(i) && c.Type.Kind != value.KindPrivate && findHeading(named, name) < 0 && findHeading(named, f.headings[at]) < 0 {
 			gained = append(gained, name)
 		}
 	}

@@ -102,7 +102,7 @@ func (w *Work) requirePrivateAsIn(ctx context.Context, version chunk.Hash, isMai
 		case !slices.Contains(onceHad, column):
 			var binds bool
 			if binds, err = w.sealingBinds(ctx, column, other); binds && err == nil {
-				err = w.requireNoNewValue(ctx, column, parents)
+				err = cmp.Or(w.requireNoPlainDownload(column), w.requireNoNewValue(ctx, column, parents))
 			}
 		case isMain:
 			err = w.requireMeantPublic(column, ahead)

@@ -6,6 +6,6 @@
 
 **Fix.** The sampled rows may all have moved down equally far. A sample of one row raises no question if this laptop knows that it came from another file.
 
-**Test.** `file-that-grows-at-the-top-doubles-its-rows.sh`, `TestAFileThatGrowsAtItsTopIsKnown` and `TestAListOfCodesIsNoNumber`.
+**Test.** `file-that-grows-at-the-top-doubles-its-rows.sh`, `file-of-one-row-grows-at-the-top.sh`, `TestAFileThatGrowsAtItsTopIsKnown` and `TestAListOfCodesIsNoNumber`.
 
-**Cost.** A later import without keys hashes and sorts all its new rows, in 16 bytes each. A file of one row that grows at its top is not recognised.
+**Cost.** A later import without keys hashes and sorts all its new rows, in 16 bytes each. A file that ends with the only row of an earlier one is asked about.

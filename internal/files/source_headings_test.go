@@ -1,0 +1,67 @@
+package files
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+)
+
+func TestOldAnswersOutliveEveryRenamingOfTheirQuestion(t *testing.T) {
+	headings := []string{"hh_size", "HH_size", "hh-size", "group-size"}
+	for seed := range uint64(10) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		key := []string{"uuid:%d", "uuid:%d/member[1]"}[seed%2]
+		d := newDB(t, "SELECT 1")
+		var askedAs, want []string
+		for night := range 6 {
+			heading := headings[min(night, 1)*random.IntN(len(headings))]
+			askedAs = append(askedAs, heading)
+			want = append(want, fmt.Sprint(night))
+			lines := []string{"KEY," + heading}
+			for n, then := range askedAs {
+				line := fmt.Sprintf(key+",", n)
+				if then == heading {
+					line += want[n]
+				}
+				lines = append(lines, line)
+			}
+			o := fromServer
+			if heading == "group-size" {
+				o.Columns = map[string]string{heading: "hh_size"}
+			}
+			if done := d.download(strings.Join(lines, " "), o); done.Conflicts > 0 {
+				t.Fatalf("seed %d: the headings %q clash", seed, askedAs)
+			}
+			d.expect("SELECT hh_size FROM people", strings.Join(want, " "))
+		}
+	}
+}
+
+func TestANewHeadingWithSomeOfTheOldAnswersIsAskedAbout(t *testing.T) {
+	for words, want := range map[string]string{"renamed": "30 41", "emptied": "30 NULL"} {
+		d := newDB(t, "SELECT 1")
+		d.download("KEY,Age a,30 b,41", fromServer)
+		d.answer("", d.write("next.csv", "KEY,age\na,30\nb,\n"), fromServer, AskRepeat, words)
+		d.expect("SELECT age FROM people", want)
+	}
+}
+
+func TestAnOptionStaysWithTheHeadingThatItMeant(t *testing.T) {
+	d := newDB(t, "SELECT 1")
+	d.download("KEY,hh_size,hh-size,Phone a,1,2,555", ImportOptions{Source: "people", Ignore: []string{"hh_size"}})
+	d.download("KEY,hh-size,Phone a,2,555 b,3,556", ImportOptions{Source: "people", Ignore: []string{"phone"}})
+	d.download("KEY,hh-size,Phone a,2,555 b,3,556 c,4,557", fromServer)
+	d.download("KEY,hh-size,PHONE a,2, b,3, c,4, d,5,558", fromServer)
+	d.expect("SELECT * FROM people", "'a',2,555 'b',3,NULL 'c',4,NULL 'd',5,NULL")
+}
+
+func TestAFileIsKnownAfterAllItsRowsWereCorrected(t *testing.T) {
+	d := newDB(t, "CREATE TABLE seen (trap TEXT, n INTEGER)")
+	d.load("seen", d.write("seen.csv", "trap,n\na,1\nb,2\nc,3\n"), ImportOptions{})
+	d.commit()
+	d.colleague("UPDATE seen SET trap = upper(trap)")
+	d.ask("seen", "seen.csv", ImportOptions{}, AskRepeat, "again")
+	d.colleague("DELETE FROM seen")
+	d.load("seen", "seen.csv", ImportOptions{})
+}

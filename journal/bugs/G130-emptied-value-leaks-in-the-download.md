@@ -1,0 +1,11 @@
+# G130: a value that was taken out leaked in its download
+
+**Found by** the tester of the clients, a model. A commit was refused for a column that had been sealed elsewhere. The user emptied the cell as advised, and the download's record still sent it.
+
+**Cause.** The guard looked only at the tables.
+
+**Fix.** It also refuses a download that has brought a value for that column, and says to restore the table, sync and import again.
+
+**Test.** `value-taken-out-as-advised-leaks-in-the-download.sh`.
+
+**Cost.** None.
