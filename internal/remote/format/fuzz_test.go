@@ -102,7 +102,7 @@ func FuzzTicket(f *testing.F) {
 		f.Add(name)
 	}
 	f.Add(FileName{Epoch: 2, ID: ID{3}}.String())
-	f.Add(Offer{7, ID{4}}.Name(1))
+	f.Add(Offer{Generation: 7, Laptop: ID{4}}.Name(1))
 	f.Fuzz(func(t *testing.T, name string) {
 		asked, isTicket := ListedTicket(bucket.File{Name: name, Size: 9})
 		_, isFile := ParseFileName(name)

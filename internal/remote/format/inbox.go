@@ -81,11 +81,17 @@ type Offer struct {
 	// Generation is the last that the laptop had seen.
 	Generation uint64
 	Laptop     ID
+	// Guest is set if it asks only for the time to make one swap. Laptop is then its request.
+	Guest bool
 }
 
 // Name returns the offer's name in a folder of the inbox.
 func (o Offer) Name(folder uint64) string {
-	return fmt.Sprintf("%soffer-%d-%s", InboxPrefix(folder), o.Generation, o.Laptop)
+	kind := "offer"
+	if o.Guest {
+		kind = "guest"
+	}
+	return fmt.Sprintf("%s%s-%d-%s", InboxPrefix(folder), kind, o.Generation, o.Laptop)
 }
 
 // ParseOffer reads a file's name, and reports whether it is an offer's.
@@ -94,7 +100,7 @@ func ParseOffer(name string) (o Offer, ok bool) {
 	if len(parts) != 3 {
 		return o, false
 	}
-	o = Offer{Generation: parseNumber(parts[1]), Laptop: ParseID(parts[2])}
+	o = Offer{Generation: parseNumber(parts[1]), Laptop: ParseID(parts[2]), Guest: parts[0] == "guest"}
 	return o, o.Name(folder) == name
 }
 

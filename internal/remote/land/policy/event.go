@@ -35,6 +35,8 @@ type ManifestSeen struct {
 	Streak uint64
 	// Merges is set if the lander merges the queue, and Leaving if it asks for a successor.
 	Merges, Leaving bool
+	// Guest is set if it has only been given the time for one swap of its own.
+	Guest bool
 	// RoundTrip is about how long a small request takes on an idle link.
 	RoundTrip time.Duration
 

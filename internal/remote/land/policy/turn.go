@@ -26,7 +26,14 @@ func (s *State) anotherIsNamed() bool {
 }
 
 // patience is how long a lander may go without a swap, while work waits, before it counts as stalled.
-func (s *State) patience() time.Duration { return 1500*time.Millisecond + 4*s.host.RoundTrip }
+// A guest's link may be far slower than this laptop's.
+func (s *State) patience() time.Duration {
+	usual := 1500*time.Millisecond + 4*s.host.RoundTrip
+	if s.host.Guest {
+		return max(usual, format.LanderLife)
+	}
+	return usual
+}
 
 // silence returns how long the lander is known to have made no swap, since it was given something to do.
 func (s *State) silence(askedAt time.Time) time.Duration {

@@ -1,0 +1,74 @@
+package remote
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"tabletrail/internal/base/async"
+	"tabletrail/internal/remote/format"
+)
+
+// A writer on a slow link loses every swap while others keep syncing. So it asks to be their guest. The next swap of one who
+// has seen that names it as the lander, and all others then wait for its one swap.
+
+const (
+	// A writer asks once it has lost leastLosses swaps, and has tried for askAfter.
+	leastLosses = 3
+	askAfter    = 10 * time.Second
+	// longestRace is how long it may go on losing before it gives up.
+	longestRace = 5 * time.Minute
+)
+
+// A race is one request's run of lost swaps.
+type race struct {
+	client  *Client
+	request format.ID
+	losses  int
+	// firstLostAt is when the first was lost, and askedAt when it last asked to be a guest.
+	firstLostAt, askedAt time.Time
+}
+
+// next returns the view on which to try again after a loss.
+func (r *race) next(ctx context.Context) (*View, error) {
+	if r.losses == 0 {
+		r.firstLostAt = time.Now()
+	}
+	pause := r.client.Backoff(r.losses, 200*time.Millisecond, 8*time.Second)
+	r.losses++
+	switch lasted := time.Since(r.firstLostAt); {
+	case r.losses < leastLosses || lasted < askAfter:
+	case lasted > longestRace:
+		return nil, fmt.Errorf("%w: other laptops have won every swap for %v, and nothing was saved. Try again when they are done", ErrUnreachable, longestRace)
+	default:
+		return r.awaitInvitation(ctx, pause)
+	}
+	if err := async.Sleep(ctx, pause); err != nil {
+		return nil, err
+	}
+	return r.client.awaitTurn(ctx)
+}
+
+// awaitInvitation returns a view that names the request as the guest or, after a pause, any view that names no guest.
+func (r *race) awaitInvitation(ctx context.Context, pause time.Duration) (v *View, err error) {
+	end := time.Now().Add(pause)
+	for v = r.client.Current(); v.Lander.ID != r.request && (time.Now().Before(end) || v.HasLander() && v.Lander.Guest); {
+		if time.Since(r.askedAt) > format.RenewEvery {
+			r.askedAt = time.Now()
+			offer := format.Offer{Generation: v.Generation, Laptop: r.request, Guest: true}
+			if err := r.client.Bucket.Put(ctx, offer.Name(v.Inbox.Folder), nil); err != nil {
+				return nil, err
+			}
+		}
+		if err := async.Sleep(ctx, format.LeastPoll); err != nil {
+			return nil, err
+		}
+		if v, err = r.client.ReadManifest(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return v, nil
+}
+
+// Decides reports whether the view's tail has the verdict on a request.
+func (v *View) Decides(request format.ID) bool { return findVerdict(v.Tail, request) != nil }
