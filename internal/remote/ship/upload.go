@@ -52,26 +52,13 @@ const mostRounds = 3
 
 // run returns once a listing shows all of the shipment. An answer to an upload is not enough, since it may be days old,
 // and the host may have been restored since.
-func (u *upload) run(ctx context.Context, begun bool) error {
+func (u *upload) run(ctx context.Context, begun bool) (err error) {
 	var found holdings
-	for round := 0; ; round++ {
-		var err error
-		if begun || round > 0 {
-			if found, err = u.look(ctx); err != nil {
-				return err
-			}
-		}
-		if begun && round == 0 {
-			u.client.Link.Distrust()
-			u.task.Skip(found.bytes(u.Shipment))
-		}
+	if begun {
+		found, err = u.takeStock(ctx)
+	}
+	for round := 0; err == nil && !found.isWhole(u.Shipment); round++ {
 		switch {
-		case found.isWhole(u.Shipment):
-			return nil
-		case begun && round == 0 && !found.list && len(found.pieces) == 0:
-			return errNotBegun
-		case round == 0 && !found.mayBecomeWhole(u.Shipment):
-			return errVoid
 		case round == mostRounds:
 			return errors.New("the host doesn't list the files that it has taken")
 		case !found.list:
@@ -80,9 +67,28 @@ func (u *upload) run(ctx context.Context, begun bool) error {
 		if err == nil {
 			err = u.putPieces(ctx, found)
 		}
-		if err != nil {
-			return err
+		if err == nil {
+			found, err = u.look(ctx)
 		}
+	}
+	return err
+}
+
+// takeStock is look for a shipment that an earlier command began. It fails if that is not worth going on with.
+func (u *upload) takeStock(ctx context.Context) (holdings, error) {
+	found, err := u.look(ctx)
+	if err != nil {
+		return found, err
+	}
+	u.client.Link.Distrust()
+	u.task.Skip(found.bytes(u.Shipment))
+	switch {
+	case !found.list && len(found.pieces) == 0:
+		return found, errNotBegun
+	case !found.mayBecomeWhole(u.Shipment):
+		return found, errVoid
+	default:
+		return found, nil
 	}
 }
 
