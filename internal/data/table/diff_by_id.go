@@ -3,8 +3,6 @@ package table
 import (
 	"bytes"
 	"iter"
-	"maps"
-	"slices"
 
 	"tabletrail/internal/storage/tree"
 )
@@ -33,7 +31,7 @@ func (c RowChange) clone() RowChange {
 }
 
 // DiffByID yields what some changes did to each row. A row that was replaced ends before the next comes. They are in
-// key order, except that the rows which may have moved come last, since only those are kept in memory. A change is
+// key order, except that the rows which may have moved come last, since those must be sorted. A change is
 // valid until the next.
 func DiffByID(changes tree.Changes) iter.Seq2[RowChange, error] {
 	return func(yield func(RowChange, error) bool) {
@@ -42,19 +40,18 @@ func DiffByID(changes tree.Changes) iter.Seq2[RowChange, error] {
 			yield(RowChange{}, err)
 			return
 		}
+		defer strays.close()
 		for c, err := range halves(changes) {
-			if err == nil && strays.keep(c) {
-				continue
+			if err == nil && strays.mayHave(c) {
+				if err = strays.keep(c); err == nil {
+					continue
+				}
 			}
 			if !yield(c, err) || err != nil {
 				return
 			}
 		}
-		for _, c := range strays.paired() {
-			if !yield(c, nil) {
-				return
-			}
-		}
+		strays.yieldPaired(yield)
 	}
 }
 
@@ -81,58 +78,6 @@ func yieldHalves(c tree.Change, yield func(RowChange, error) bool) (more bool) {
 		return false
 	}
 	return c.New == nil || yield(RowChange{NewKey: c.Key, New: c.New}, nil)
-}
-
-// strays has the halves that may be of moves, by their rows' first keys.
-type strays map[string][]RowChange
-
-// straysIn finds the first keys of the rows that may have moved. At least one end of a move is away from that key.
-func straysIn(changes tree.Changes) (strays, error) {
-	found := strays{}
-	for c, err := range changes {
-		if err != nil {
-			return nil, err
-		}
-		for _, cells := range [...][]byte{c.Old, c.New} {
-			if first := FormerKey(cells); len(first) > 0 && !SameID(c.Old, c.New) {
-				found[string(first)] = nil
-			}
-		}
-	}
-	return found, nil
-}
-
-// keep takes a change if it may be half of a move, and reports whether it did.
-func (s strays) keep(c RowChange) bool {
-	if len(s) == 0 || c.Old != nil && c.New != nil {
-		return false
-	}
-	first := c.ID().First
-	kept, isStray := s[first]
-	if !isStray {
-		return false
-	}
-	c = c.clone()
-	at := slices.IndexFunc(kept, func(half RowChange) bool {
-		return (half.Old == nil && c.New == nil || half.New == nil && c.Old == nil) && half.ID().Is(c.ID())
-	})
-	switch {
-	case at < 0:
-		s[first] = append(kept, c)
-	case c.Old == nil:
-		kept[at].NewKey, kept[at].New = c.NewKey, c.New
-	default:
-		kept[at].OldKey, kept[at].Old = c.OldKey, c.Old
-	}
-	return true
-}
-
-// paired returns the changes that were kept, in the order of their rows' first keys.
-func (s strays) paired() (all []RowChange) {
-	for _, first := range slices.Sorted(maps.Keys(s)) {
-		all = append(all, s[first]...)
-	}
-	return all
 }
 
 // A KeyChange says that the row with one key got another.

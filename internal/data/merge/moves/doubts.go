@@ -74,7 +74,7 @@ func (t *tracker) changedInPlace(side Side) (map[string]bool, error) {
 		if err != nil {
 			return nil, err
 		}
-		if isUnborn(c.Old) && (c.New != nil || s.went[string(c.Key)] != nil) {
+		if isUnborn(c.Old) && (c.New != nil || s.went(c.Key) != nil) {
 			t.changed[side][string(c.Key)] = true
 		}
 	}

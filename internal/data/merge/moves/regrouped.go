@@ -37,7 +37,7 @@ func (s *shifts) noteWhole(c table.RowChange) {
 
 // tieParts ties each whole to the rows that came or went with one of its births.
 func (s *shifts) tieParts(changes tree.Changes) error {
-	if len(s.wholes) == 0 || len(s.went)+len(s.ended)+len(s.strays) == 0 {
+	if len(s.wholes) == 0 || len(s.all)+len(s.ended)+len(s.strays) == 0 {
 		return nil
 	}
 	for c, err := range table.DiffByID(changes) {

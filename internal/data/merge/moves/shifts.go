@@ -12,8 +12,7 @@ import (
 
 // shifts are all that one side did to a table but edit its rows, as their IDs tell.
 type shifts struct {
-	// went and came have both ends of each move.
-	went, came map[string][]byte
+	journeys
 	// ended has the keys of the base's rows that are gone. It is true where another row has the key now.
 	ended map[string]bool
 	// strays has, by their first keys, the keys of the new rows that have moved.
@@ -37,7 +36,7 @@ func (t *tracker) shiftsOf(side Side) (*shifts, error) {
 	}
 	s := noShifts
 	if t.Traced[side] && (side == Ours || t.Shifted) {
-		s = &shifts{went: map[string][]byte{}, came: map[string][]byte{}, ended: map[string]bool{}, strays: map[string][][]byte{}}
+		s = &shifts{ended: map[string]bool{}, strays: map[string][][]byte{}}
 		s.regrouped = map[string][][]byte{}
 		s.wholes = map[string][]whole{}
 		if err := s.read(t, side); err != nil {
@@ -57,6 +56,7 @@ func (s *shifts) read(t *tracker, side Side) error {
 		s.note(c)
 		s.noteWhole(c)
 	}
+	s.sort()
 	for key := range s.ended {
 		s.ended[key] = replaced[key]
 	}
@@ -81,8 +81,7 @@ func (s *shifts) note(c table.RowChange) {
 	s.byQuery = s.byQuery || joinsCopy(c)
 	switch {
 	case c.Moved():
-		s.went[string(c.OldKey)] = c.NewKey
-		s.came[string(c.NewKey)] = c.OldKey
+		s.add(c.OldKey, c.NewKey)
 	case c.New == nil:
 		s.ended[string(c.OldKey)] = false
 		s.endedByQuery = s.endedByQuery || c.ID().ByQuery()
@@ -108,7 +107,7 @@ func (t *tracker) shiftsAt(ctx context.Context, side Side, key []byte) (*shifts,
 
 // touches reports whether a row moved from or to a key, took another's place there, or was parted or joined.
 func (s *shifts) touches(key []byte) bool {
-	return s.went[string(key)] != nil || s.came[string(key)] != nil || s.ended[string(key)] || s.regroups(key)
+	return s.went(key) != nil || s.came(key) != nil || s.ended[string(key)] || s.regroups(key)
 }
 
 func (s *shifts) hasEnded(key []byte) bool {
@@ -116,12 +115,14 @@ func (s *shifts) hasEnded(key []byte) bool {
 	return isEnded
 }
 
-func (s *shifts) isEmpty() bool { return len(s.went)+len(s.ended)+len(s.regrouped) == 0 }
+func (s *shifts) isEmpty() bool { return len(s.all)+len(s.ended)+len(s.regrouped) == 0 }
 
 // keys returns, in order, the keys that a row moved from or to, and those whose rows have ended or were regrouped.
 func (s *shifts) keys() []string {
-	keys := slices.AppendSeq(slices.AppendSeq(slices.Collect(maps.Keys(s.went)), maps.Keys(s.came)), maps.Keys(s.ended))
-	keys = slices.AppendSeq(keys, maps.Keys(s.regrouped))
+	keys := slices.AppendSeq(slices.Collect(maps.Keys(s.ended)), maps.Keys(s.regrouped))
+	for _, j := range s.all {
+		keys = append(keys, j.from(), j.to())
+	}
 	slices.Sort(keys)
 	return slices.Compact(keys)
 }
