@@ -55,7 +55,7 @@ func (l *laptop) inviteAll(staff []*laptop) {
 	}
 	list := filepath.Join(l.Dir, "staff.csv")
 	l.must(os.WriteFile(list, []byte(strings.Join(lines, "\n")), 0o666))
-	l.ask(nil, "invite", "--list", list, filepath.Dir(l.invitation("")), "--no-key")
+	l.ask(nil, "invite", "--list", list, filepath.Dir(l.invitation("")), "--no-key", "--endpoint", l.machine.Endpoint)
 	for _, person := range people {
 		l.must(dropEndpoint(l.invitation(person)))
 	}
