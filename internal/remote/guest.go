@@ -2,7 +2,6 @@ package remote
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"tabletrail/internal/base/async"
@@ -19,6 +18,14 @@ const (
 	// longestRace is how long it may go on losing before it gives up.
 	longestRace = 5 * time.Minute
 )
+
+// A BusyError says that others have kept a command from getting through. Like an outage, that may pass.
+type BusyError string
+
+func (e BusyError) Error() string { return string(e) }
+
+// Unwrap returns ErrUnreachable.
+func (BusyError) Unwrap() error { return ErrUnreachable }
 
 // A race is one request's run of lost swaps.
 type race struct {
@@ -39,7 +46,7 @@ func (r *race) next(ctx context.Context) (*View, error) {
 	switch lasted := time.Since(r.firstLostAt); {
 	case r.losses < leastLosses || lasted < askAfter:
 	case lasted > longestRace:
-		return nil, fmt.Errorf("%w: other laptops have won every swap for %v, and nothing was saved. Try again when they are done", ErrUnreachable, longestRace)
+		return nil, BusyError("other laptops have won every swap for five minutes, and nothing was saved: try again when they are done")
 	default:
 		return r.awaitInvitation(ctx, pause)
 	}

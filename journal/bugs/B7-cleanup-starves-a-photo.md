@@ -6,7 +6,7 @@
 
 **Cause.** A shipment that cleanup had voided was sent again without limit.
 
-**Fix.** After three tries the command exits 7, and names the cause. It can't do better, since a grace of nothing asks cleanup to take whatever is unfinished.
+**Fix.** After three tries the command exits 7, and names the cause. It can't do better, since a grace of nothing asks cleanup to take whatever is unfinished. Seed 240 of the simulation meets this bound too, and refused the first form of the error, which was of no kind. It is now of the kind that a later try may cure, as an outage is.
 
 **Test.** `cleanup-in-a-loop-starves-a-slow-photo`.
 

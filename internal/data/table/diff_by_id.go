@@ -26,10 +26,6 @@ func (c RowChange) Moved() bool {
 	return c.Old != nil && c.New != nil && !bytes.Equal(c.OldKey, c.NewKey)
 }
 
-func (c RowChange) clone() RowChange {
-	return RowChange{bytes.Clone(c.OldKey), bytes.Clone(c.Old), bytes.Clone(c.NewKey), bytes.Clone(c.New)}
-}
-
 // DiffByID yields what some changes did to each row. A row that was replaced ends before the next comes. They are in
 // key order, except that the rows which may have moved come last, since those must be sorted. A change is
 // valid until the next.

@@ -196,7 +196,7 @@ func (s *sender) ship(ctx context.Context, files []value.File) error {
 		}
 		s.task.Grow(totalOf(files).Bytes)
 	}
-	return fmt.Errorf("cleanup has removed the upload %d times before it was whole: give cleanup a grace that is longer than an upload takes", mostVoids)
+	return remote.BusyError("cleanup keeps removing the upload before it is whole: give cleanup a grace that is longer than an upload takes")
 }
 
 func totalOf(files []value.File) (t Tally) {
