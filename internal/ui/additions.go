@@ -1,6 +1,7 @@
 package ui
 
 import (
+	"slices"
 	"strings"
 
 	"tabletrail"
@@ -17,6 +18,18 @@ func additionOf(c tabletrail.Column, typed string, exact bool) (text string, isA
 		return "", false, wrongValue(c, "%s can be read in two ways. Type +%s to take that away, or =%[2]s to make it the count.", quoted(text), text)
 	}
 	return strings.TrimPrefix(text, "="), false, nil
+}
+
+// withPlainCounts returns a new row's cells without the signs that set a count or add to it. Both start from nothing there.
+func withPlainCounts(t *tabletrail.Table, edits []cellEdit) []cellEdit {
+	plain := slices.Clone(edits)
+	for n, edit := range plain {
+		if i, err := t.Position(edit.Column); err == nil && t.Columns[i].Type == "COUNTER" && edit.Value != nil {
+			text, _, _ := additionOf(t.Columns[i], *edit.Value, true) // which refuses nothing that is exact
+			plain[n].Value = &text
+		}
+	}
+	return plain
 }
 
 // settledValue reads the value that is typed for a clash. A count has several values then, so none can be added to.

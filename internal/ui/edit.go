@@ -238,6 +238,8 @@ func (w rowWriter) write(ctx context.Context, edit rowEdit) (id tabletrail.RowID
 		if edit.Cells, amounts, err = takeAdditions(t, edit.Cells, w.finder == nil); err != nil {
 			return nil, nil, err
 		}
+	} else {
+		edit.Cells = withPlainCounts(t, edit.Cells)
 	}
 	cells, err := w.read(ctx, state.Working(), t, edit.Cells)
 	if err != nil {

@@ -60,6 +60,9 @@ func parseCell(c tabletrail.Column, typed cell) (tabletrail.Value, error) {
 		return v, err
 	}
 	why := misfit.Why
+	if c.Type == "FILE" {
+		why = "it takes a file, so choose one, or drop one on the cell"
+	}
 	if size, limited := strings.CutPrefix(c.Type, "VARCHAR("); limited {
 		why += ", and there is room for " + strings.TrimSuffix(size, ")")
 	}

@@ -298,10 +298,10 @@ export function grid(table, listing, signal, on, tie) {
    */
   function paste(block) {
     act(() => {
+      on.say("");
       if (isBlock(selected) || block.flat().length > 1) return commands.paste(block);
       const [cells] = withCopiedParents(page, block, [[{ position: selected.at.column, value: block[0][0], pasted: true }]]);
       refuseDoubtful([cells], page.columns);
-      on.say("");
       enter(cells, false);
       return select(selected);
     });

@@ -1,5 +1,6 @@
 // The list of typed values that were not saved. It never takes the focus, so the keys that follow a mistake still go to
 // the cells that they were meant for.
+import { fileOf } from "../attached/cell.js";
 import { address, button, fill, h } from "../dom.js";
 import { count, isSealed, visible } from "../format.js";
 import { forget, mostProblems, onEdit, refused, sourceOf } from "./edits.js";
@@ -23,7 +24,7 @@ function placeOf({ table, columns, row, kind, cells }) {
  * Spells a new row by what was typed, which leaves out IDs that were made up.
  * @param {EditedCell[]} cells
  */
-const spellCells = (cells) => cells.map((cell) => cell.title ?? cell.value).filter((text) => text && !isSealed(text) && !/^[\da-f-]{36}$/.test(text)).join(", ");
+const spellCells = (cells) => cells.map((cell) => cell.title ?? fileOf(cell.value)?.name ?? cell.value).filter((text) => text && !isSealed(text) && !/^[\da-f-]{36}$/.test(text)).join(", ");
 
 /**
  * Spells an edit with its values, as in "counts › n of Weir: 12".
