@@ -25,6 +25,6 @@ What is private or ignored is recalled from every download in the history, wheth
 
 ## An export's labels
 
-A row under a new key is asked about if most of its filled cells have changed too, and at least two. Under another row's key, all its cells must agree and one must be filled. Asking whenever a key and any other cell change was tried, and broke four tests of ordinary corrections. So a row of two columns that is typed over still passes for a correction.
+A row under a new key is asked about if most of its filled cells have changed too, and at least two. Under another row's key, all its cells must agree and one must be filled. Asking whenever a key and any other cell change was tried, and broke four tests of ordinary corrections. Asking whenever the only other cell changes broke two, in which a count was corrected with its key. So that is asked about if some table refers to this one, or if the cell is a text and no part of the key has stayed.
 
 A new row may not take the key of a row that the file lacks, unless the import deletes that row. This holds only if some row has a label, since a file whose labels are all empty is matched by its keys.

@@ -25,6 +25,16 @@ func (f *feed) isBookkeeping(at int) bool {
 	return (isCentrals || slices.Contains(bookkeeping, object)) && !slices.Contains(editMarks, heading)
 }
 
+// showsEveryEdit reports whether an edit of a private cell would show in another. A list that is no server's may have no mark,
+// and a server's may be left out.
+func (im *importer) showsEveryEdit() bool {
+	at := slices.IndexFunc(im.feed.headings, func(heading string) bool { return slices.Contains(editMarks, heading) })
+	if at < 0 {
+		return im.hasServerKey()
+	}
+	return im.sheet.places[at] >= 0
+}
+
 // answerColumns returns those in which a changed cell shows an edit. One that the form's own table has just gained shows none.
 func (im *importer) answerColumns() (columns []int) {
 	f := im.feed

@@ -170,6 +170,48 @@ func (d *draft) spareCorrections(ctx context.Context) (err error) {
 	return err
 }
 
+// sealBase is for the columns that were made private after a download. Their sealing is no correction, so in each row that
+// changes, both downloads get the table's cell in place of the plain value that it holds. Only a reader can tell that it does.
+func (d *draft) sealBase(ctx context.Context) (err error) {
+	columns := d.layout.ColumnsOf(value.KindPrivate)
+	if len(columns) == 0 {
+		return nil
+	}
+	base, rows := d.base.Edit(), d.rows.Edit()
+	for change, err := range tree.Diff(d.base, d.rows) {
+		if err == nil && change.Old != nil {
+			err = d.sealChange(change, columns, base, rows)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if d.base, err = base.Flush(ctx); err == nil {
+		d.rows, err = rows.Flush(ctx)
+	}
+	return err
+}
+
+func (d *draft) sealChange(change tree.Change, columns []int, base, rows *tree.Editor) error {
+	before, after, current, err := decodeChange(d.layout, change, d.current)
+	if current == nil || err != nil {
+		return err
+	}
+	for _, i := range columns {
+		if value.LooksSealed(before[i]) || !isSameText(before[i], d.env.Shown(current[i])) {
+			continue
+		}
+		if after != nil && after[i].Equal(before[i]) {
+			after[i] = current[i]
+		}
+		before[i] = current[i]
+	}
+	if after != nil {
+		err = rows.Put(change.Key, d.layout.Recode(change.New, after))
+	}
+	return errors.Join(err, base.Put(change.Key, d.layout.Recode(change.Old, before)))
+}
+
 // keepMisfit is for a download's cell that doesn't fit its column. If the last download had the same text, the row gets that,
 // and so doesn't edit the cell. The office must have corrected it before it changed the type.
 func (r *rowReader) keepMisfit(cell *grid.Cell, column int) (isKept bool, err error) {
