@@ -106,19 +106,27 @@ type undoPlanner struct {
 	others            history.Refs
 }
 
-func (p *undoPlanner) findOtherNames() error {
-	w := p.work
-	p.onHost = w.Repo.Graph.Ancestry()
+// onHosts returns what the remotes' branches and tags hold.
+func (w *Work) onHosts() (*history.Ancestry, error) {
+	held := w.Repo.Graph.Ancestry()
 	for _, remote := range w.Metadata.Remotes {
 		for _, list := range []chunk.Hash{remote.Branches, remote.Tags} {
 			refs, err := history.LoadRefs(w.Repo.Store, list)
 			if err == nil {
-				err = w.Repo.AddHeads(p.onHost, refs)
+				err = w.Repo.AddHeads(held, refs)
 			}
 			if err != nil {
-				return err
+				return nil, err
 			}
 		}
+	}
+	return held, nil
+}
+
+func (p *undoPlanner) findOtherNames() (err error) {
+	w := p.work
+	if p.onHost, err = w.onHosts(); err != nil {
+		return err
 	}
 	p.others = history.Refs{}
 	for name, h := range w.Branches {

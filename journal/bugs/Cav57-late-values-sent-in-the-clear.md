@@ -1,0 +1,25 @@
+# Cav57 and G129: values were sent in the clear after their column had become private
+
+- **Found by** the testers of the guards and of their fixes, both models.
+- **How it showed.** A laptop committed a value, and a curator had made its column private meanwhile. The sync uploaded it, even from a side branch of a laptop that knew.
+- **Cause.** Only a commit was checked, and a sync uploads before it fetches.
+- **Fix.** The manifest has a digest of the private columns of `main`. A laptop that finds a new one fetches first. Every sync and push then writes its unsent commits again, with the new values sealed in their tables, downloads and notes.
+- **Tests.** `TestLateValuesAreSealedOnEveryRoad`, `older-branch-uploads-what-it-knows-to-be-private`, `sealed-commit-and-its-backup-count-once`, and the four scripts `late-*` in promises/guards.
+- **Cost.** 18 bytes in the manifest, and one more read for each push. After a change to the private columns, each laptop's next sync catches up before it saves. Each rewritten commit is compared with its new parent, so the time grows with commits times sealed rows. That was not measured.
+
+## Options
+
+| option | result |
+| --- | --- |
+| Fetch before every upload. | Not built. A laptop that is far behind on a poor link would never save. |
+| Fetch first if the laptop knows of a group. | Not built. A curator often makes the group and the column in one sitting. |
+| Put the commits on top of the sealing. | Not built. They would claim to have seen work that they had not, and a clash would stop the save. |
+| Keep the parents and the definitions, and seal only the cells. | Taken. |
+
+A sealed cell in a `REAL` column first read as damage, and a sum passed it over. So a branch's head may be sent with one only where the host merges it with the private column. Otherwise the sync refuses until that has been merged.
+
+A backup of the folder still has the first commits, and may send them too. So the new ones disown their additions, as a copied folder does, and such a count clashes where it could have doubled.
+
+## What is left
+
+Only commits on the list that `undo` uses are written again. Any other may be on a host or a colleague's laptop already.
