@@ -35,6 +35,13 @@ func NewCatalog() *Catalog {
 	return &Catalog{tree: btree.NewBTreeGOptions(byName, btree.Options{NoLocks: true})}
 }
 
+// Copy returns a catalog that later changes of this one don't reach. It takes constant time.
+func (c *Catalog) Copy() *Catalog {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return &Catalog{tree: c.tree.Copy(), bytes: c.bytes}
+}
+
 // Get returns the object called name.
 func (c *Catalog) Get(name string) (Object, bool) {
 	c.mu.RLock()

@@ -81,9 +81,10 @@ func (s *state) Apply(data []byte) error {
 	return nil
 }
 
-func (s *state) Snapshot() ([]byte, error) {
-	v := s.Load()
-	return json.Marshal(snapshot{v.horizon, slices.Collect(v.objects())})
+func (s *state) Snapshot() func() ([]byte, error) {
+	now := s.Load()
+	v := &view{now.Copy(), now.horizon}
+	return func() ([]byte, error) { return json.Marshal(snapshot{v.horizon, slices.Collect(v.objects())}) }
 }
 
 func (s *state) Restore(data []byte) error {

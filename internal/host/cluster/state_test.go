@@ -31,7 +31,7 @@ func TestHorizonSurvivesASnapshotAndRefusesLatePuts(t *testing.T) {
 	before := filled(t, 2500)
 	after := new(state)
 	err := errors.Join(apply(before, command{Horizon: 10}), apply(before, command{Horizon: 5}))
-	data, failure := before.Snapshot()
+	data, failure := before.Snapshot()()
 	if err := errors.Join(err, failure, after.Restore(data)); err != nil {
 		t.Fatal(err)
 	}
@@ -52,7 +52,7 @@ func BenchmarkSnapshot(b *testing.B) {
 		s := filled(b, objects)
 		b.Run(fmt.Sprint(objects), func(b *testing.B) {
 			for b.Loop() {
-				if _, err := s.Snapshot(); err != nil {
+				if _, err := s.Snapshot()(); err != nil {
 					b.Fatal(err)
 				}
 			}

@@ -13,6 +13,7 @@ import (
 	"io"
 	stdlog "log"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,8 +45,8 @@ var (
 type Machine interface {
 	// Apply runs a command, deterministically. The result goes to the proposer.
 	Apply(command []byte) error
-	// Snapshot returns the whole state.
-	Snapshot() ([]byte, error)
+	// Snapshot returns a function that encodes the whole state as it is now. That may run beside the other methods.
+	Snapshot() func() ([]byte, error)
 	// Restore replaces the state with a snapshot. An empty one is the first state.
 	Restore(snapshot []byte) error
 }
@@ -247,7 +248,8 @@ func (l *Log) handle(ready raft.Ready) error {
 		l.apply(entry)
 	}
 	l.reads.confirm(ready.ReadStates)
-	return l.compact()
+	l.startCompaction()
+	return nil
 }
 
 func (l *Log) restore(snapshot *pb.Snapshot) error {
@@ -256,16 +258,30 @@ func (l *Log) restore(snapshot *pb.Snapshot) error {
 	return l.machine.Restore(snapshot.Data)
 }
 
-func (l *Log) compact() error {
+// startCompaction encodes the state beside the loop, since that can take longer than an election's timeout.
+func (l *Log) startCompaction() {
 	if l.applied.Index < l.nextCompact {
-		return nil
+		return
 	}
-	state, err := l.machine.Snapshot()
-	if err != nil {
+	l.nextCompact = math.MaxUint64
+	index, encode := l.applied.Index, l.machine.Snapshot()
+	go func() {
+		state, err := encode()
+		_ = l.post(context.Background(), func() error { // fails only when stopping
+			if err != nil {
+				return err
+			}
+			return l.compact(index, state)
+		})
+	}()
+}
+
+func (l *Log) compact(index uint64, state []byte) error {
+	l.planCompaction(state)
+	if err := l.journal.compact(index, state, l.compactEvery); !errors.Is(err, raft.ErrSnapOutOfDate) { // the leader may have sent a later one
 		return err
 	}
-	l.planCompaction(state)
-	return l.journal.compact(l.applied.Index, state, l.compactEvery)
+	return nil
 }
 
 // planCompaction waits for about as many bytes of entries as the snapshot has,

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -19,11 +20,23 @@ import (
 // These tests hold the rules that only a rare race would expose. Package
 // hostcmd tests whole nodes under faults.
 
-type counter struct{ atomic.Int64 }
+type counter struct {
+	atomic.Int64
+	// encoding is held to keep a snapshot from being finished.
+	encoding sync.Mutex
+}
 
-func (c *counter) Apply([]byte) error        { c.Add(1); return nil }
-func (c *counter) Snapshot() ([]byte, error) { return make([]byte, c.Load()), nil }
-func (c *counter) Restore(b []byte) error    { c.Store(int64(len(b))); return nil }
+func (c *counter) Apply([]byte) error     { c.Add(1); return nil }
+func (c *counter) Restore(b []byte) error { c.Store(int64(len(b))); return nil }
+
+func (c *counter) Snapshot() func() ([]byte, error) {
+	state := make([]byte, c.Load())
+	return func() ([]byte, error) {
+		c.encoding.Lock()
+		defer c.encoding.Unlock()
+		return state, nil
+	}
+}
 
 type member struct {
 	atomic.Pointer[Log]
@@ -107,5 +120,20 @@ func TestProposalOutlivesItsLeaderAndCountsOnce(t *testing.T) {
 	must.Do(l.Propose(t.Context(), nil))
 	if got := m.applied.Load(); got != 2 {
 		t.Errorf("two proposals were applied %d times", got)
+	}
+}
+
+func TestProposalsGoOnWhileASnapshotIsEncoded(t *testing.T) {
+	t.Parallel()
+	members, _ := newTrio(t)
+	for _, m := range members {
+		m.applied.encoding.Lock()
+		t.Cleanup(m.applied.encoding.Unlock)
+	}
+	for range 40 {
+		must.Do(members[0].Load().Propose(t.Context(), nil))
+	}
+	if got := members[0].applied.Load(); got != 40 {
+		t.Errorf("%d of 40 proposals were applied", got)
 	}
 }
