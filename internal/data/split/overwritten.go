@@ -18,23 +18,7 @@ import (
 // An edit writes over waiting work if it sets a cell in which it had somebody else's waiting write. Adding to a count
 // leaves that write in it, and so does an edit of another cell, or of a new row under the key that it freed.
 
-// overwrittenHolds returns the splits whose held rows some edits write over. The edits are among the commits of a backlog.
-func (s *Splitter) overwrittenHolds(ctx context.Context, reader writeReader, edits, commits []*history.Commit) (reviews []chunk.Hash, err error) {
-	if near, err := s.behind.MayBeIn(s.Graph, s.reviews, commits[len(commits)-1]); err != nil || !near && !slices.ContainsFunc(commits, (*history.Commit).WaitsForReview) {
-		return nil, err
-	}
-	for _, review := range s.reviews {
-		found, err := s.overwritesHold(ctx, reader, edits, commits, review)
-		if err != nil {
-			return nil, err
-		}
-		if found {
-			reviews = append(reviews, review.Hash)
-		}
-	}
-	return reviews, nil
-}
-
+// overwritesHold reports whether some edits, which are among some commits, write over the rows that a review holds.
 func (s *Splitter) overwritesHold(ctx context.Context, reader writeReader, edits, commits []*history.Commit, review *history.Commit) (bool, error) {
 	work, err := s.Graph.WorkBehind(review)
 	if err != nil {

@@ -28,17 +28,16 @@ func (s *Splitter) Whole(ctx context.Context, m *merge.Merger, tip *history.Comm
 func (s *Splitter) waitWhole(ctx context.Context, b *backlog, tip *history.Commit) (Outcome, error) {
 	out := Outcome{Waits: b.tip(), Made: b.made}
 	earlier, sent, err := s.joinedEarlier(tip)
+	if err == nil {
+		err = s.joinBeside(ctx, b, &out)
+	}
 	if earlier == nil || err != nil {
 		return out, err
 	}
 	if sent.Hash == tip.Hash {
-		return Outcome{Waits: earlier}, nil
+		return Outcome{Waits: earlier, Beside: out.Beside}, nil
 	}
-	both, err := b.join(ctx, out.Waits, earlier) // so that its branch goes on
-	if both != nil && both != out.Waits {
-		out.Waits = both
-		out.Made = append(out.Made, both)
-	}
+	err = b.joinWaiting(ctx, &out, earlier) // so that its branch goes on
 	return out, err
 }
 
@@ -47,7 +46,7 @@ func (s *Splitter) waitWhole(ctx context.Context, b *backlog, tip *history.Commi
 func (s *Splitter) joinedEarlier(tip *history.Commit) (joined, sent *history.Commit, err error) {
 	own := s.Graph.Ancestry(tip)
 	for _, head := range s.whole {
-		sent, err := s.beforeJoins(head)
+		sent, err := BeforeJoins(s.Graph, head)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -61,9 +60,10 @@ func (s *Splitter) joinedEarlier(tip *history.Commit) (joined, sent *history.Com
 	return nil, nil, nil
 }
 
-func (s *Splitter) beforeJoins(c *history.Commit) (_ *history.Commit, err error) {
+// BeforeJoins returns the commit that a lander began with, if the head of a review branch is its join with others.
+func BeforeJoins(g *history.Graph, c *history.Commit) (_ *history.Commit, err error) {
 	for err == nil && len(c.Parents) > 1 && rules.IsRejoining(c) {
-		c, err = s.Graph.Load(c.Parents[0])
+		c, err = g.Load(c.Parents[0])
 	}
 	return c, err
 }

@@ -15,32 +15,44 @@ import (
 // heard of its hold, can't know that a revert, a restore or an edit would do that.
 
 // Withdrawn returns the waiting work from which some commits take rows without leave. A curator gives that by reviewing them.
+// It leaves out the splits that they have not heard of, which stay whatever the commits do: see beside.go.
 func (s *Splitter) Withdrawn(ctx context.Context, commits []*history.Commit) (reviews []chunk.Hash, err error) {
 	edits := s.editsByMembers(commits)
 	if len(edits) == 0 {
 		return nil, nil
 	}
+	reopened := reopenedMerges{}
+	brought := hashesOf(commits)
+	for _, review := range s.reviews {
+		if !brought[review.Hash] {
+			continue
+		}
+		if taken, err := s.takesRowsFrom(ctx, reopened, commits[len(commits)-1], review); err != nil {
+			return nil, err
+		} else if taken {
+			reviews = append(reviews, review.Hash)
+		}
+	}
+	whole, err := s.overwrittenWhole(ctx, writeReader{graph: s.Graph, reopened: reopened}, edits, commits)
+	return append(reviews, whole...), err
+}
+
+// takesRowsFrom reports whether any member's commit, between a review and a tip, undoes or writes over another's rows there.
+func (s *Splitter) takesRowsFrom(ctx context.Context, reopened reopenedMerges, tip, review *history.Commit) (bool, error) {
+	since, err := s.Graph.Ancestry(review).Missing(tip)
+	if err != nil {
+		return false, err
+	}
+	edits := s.editsByMembers(since)
 	for _, c := range edits {
 		if len(c.Parents) != 1 || !c.Fields.WentBack() {
 			continue
 		}
-		for _, review := range s.reviews {
-			withdraws, err := s.withdraws(ctx, c, review)
-			if err != nil {
-				return nil, err
-			}
-			if withdraws {
-				reviews = append(reviews, review.Hash)
-			}
+		if withdraws, err := s.withdraws(ctx, c, review); withdraws || err != nil {
+			return withdraws, err
 		}
 	}
-	reader := writeReader{graph: s.Graph, reopened: reopenedMerges{}}
-	holds, err := s.overwrittenHolds(ctx, reader, edits, commits)
-	if err != nil {
-		return nil, err
-	}
-	whole, err := s.overwrittenWhole(ctx, reader, edits, commits)
-	return slices.Concat(reviews, holds, whole), err
+	return s.overwritesHold(ctx, writeReader{graph: s.Graph, reopened: reopened}, edits, since, review)
 }
 
 // editsByMembers returns those of some commits that no curator has made or reviewed, and that are not the program's.

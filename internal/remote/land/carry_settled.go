@@ -5,14 +5,15 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/dispute"
 	"tabletrail/internal/data/rules"
+	"tabletrail/internal/data/split"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/repo"
 )
 
-// isSettledLater reports whether a load clashes with a host that has these refs, and a member has settled that in a later tip: one of the
-// cargo, or the laptop's own. The load then travels inside that tip. Sent before it, it would be held, and only a curator may
-// answer for what is held, so all that the crew has built on the answer would wait.
+// isSettledLater reports whether a load clashes with a host that has these refs, and must travel inside a later tip in which
+// a member has settled that: one of the cargo, or the laptop's own. Otherwise all that the crew has built on the answer would wait.
 func (s *syncer) isSettledLater(ctx context.Context, refs history.Refs, load remote.Load, cargo []remote.Load) (bool, error) {
 	if !s.client.AtHome() || load.Branch != repo.MainBranch || refs[repo.MainBranch].IsZero() {
 		return false, nil
@@ -32,7 +33,8 @@ func (s *syncer) isSettledLater(ctx context.Context, refs history.Refs, load rem
 	return false, nil
 }
 
-// tipsThatAnswer returns those of some tips in which somebody who is no curator has settled a merge of a load's work.
+// tipsThatAnswer returns those of some tips in which somebody who is no curator has settled a merge of a load's work, and
+// that must take the load along.
 func (s *syncer) tipsThatAnswer(ctx context.Context, refs history.Refs, load remote.Load, tips []remote.Load) (later []*history.Commit, err error) {
 	g := s.client.Repo.Graph
 	var heads []*history.Commit
@@ -58,14 +60,41 @@ func (s *syncer) tipsThatAnswer(ctx context.Context, refs history.Refs, load rem
 			continue
 		}
 		tip, err := firstWith(g, heads, load.Tip, answer)
+		along := false
+		if tip != nil && err == nil {
+			along, err = takesAlong(ctx, g, inForce, main, answer, load.Tip)
+		}
 		if err != nil {
 			return nil, err
 		}
-		if tip != nil {
+		if along {
 			later = append(later, tip)
 		}
 	}
 	return later, nil
+}
+
+// takesAlong reports whether an answer could not land beside the work that it settles, were that held. It never takes
+// work along whose values it drops with their column: those must reach a curator.
+func takesAlong(ctx context.Context, g *history.Graph, inForce rules.Rules, main, answer, work *history.Commit) (bool, error) {
+	if redefines, err := answersDefinition(g, answer); err != nil || !redefines && !inForce.HoldBacklog {
+		return false, err
+	}
+	change, err := g.DeltaSince(ctx, main, work)
+	if err != nil {
+		return false, err
+	}
+	drops, err := split.DropsValues(ctx, g, answer, change)
+	return !drops && err == nil, err
+}
+
+func answersDefinition(g *history.Graph, answer *history.Commit) (bool, error) {
+	for place, err := range dispute.Places(g, answer) {
+		if len(place.Keys) == 0 || err != nil {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // firstWith returns the first of some heads that has an answer, or nil if there is none or the answer doesn't follow some work.
