@@ -23,7 +23,7 @@ type Request struct {
 	DecidedAt uint64
 	// Job is the joining that its owner tries for: the one with its verdict, or else the last before that.
 	Job Stretch
-	// HeldMeanwhile are the verdicts that sent any work to review while it was undecided.
+	// HeldMeanwhile are the verdicts that sent any work to review while it was undecided, unless their branch has ended since.
 	HeldMeanwhile []format.Verdict
 	// inFlight is the generation that a swap of its own would make, if that swap may have been or may yet be applied.
 	inFlight uint64
@@ -88,6 +88,9 @@ func (q *Request) noteHolds(records []*format.Record) {
 			if v.Outcome == format.InReview {
 				q.HeldMeanwhile = append(q.HeldMeanwhile, v)
 			}
+		}
+		for _, m := range rec.Moves {
+			q.HeldMeanwhile = slices.DeleteFunc(q.HeldMeanwhile, func(v format.Verdict) bool { return v.Branch == m.Ref && m.Head.IsZero() })
 		}
 	}
 }

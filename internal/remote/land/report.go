@@ -90,16 +90,21 @@ func (s *syncer) noteSaved() {
 	}
 }
 
-// orFirstTry returns the verdict on an earlier try to send the same work, if that is why this one found nothing to do.
+// orFirstTry returns the verdict on an earlier try to send some of this work, if that has held rows during this sync and
+// the rest has landed.
 func (s *syncer) orFirstTry(v format.Verdict) format.Verdict {
-	if v.Outcome != format.AlreadyThere || s.undecided == nil {
+	if v.Outcome != format.AlreadyThere && v.Outcome != format.Landed || s.undecided == nil {
 		return v
 	}
 	for _, held := range s.undecided.HeldMeanwhile {
 		isFirstTry := func(sent repo.Sent) bool {
-			return sent.Request == held.Request.String() && sent.Branch == s.branch && sent.Tip == s.tip.Hash
+			if sent.Request != held.Request.String() || sent.Branch != s.branch {
+				return false
+			}
+			tip, err := s.client.Repo.Graph.Load(sent.Tip)
+			return err == nil && s.buildsOn(tip)
 		}
-		if slices.ContainsFunc(s.notes.Remotes[s.client.Name].Sent, isFirstTry) {
+		if !held.Whole && slices.ContainsFunc(s.notes.Remotes[s.client.Name].Sent, isFirstTry) {
 			return held
 		}
 	}
