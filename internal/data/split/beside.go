@@ -89,7 +89,7 @@ func (s *Splitter) joinBeside(ctx context.Context, b *backlog, out *Outcome) err
 // joinWaiting joins what waits with each of some commits that it doesn't clash with.
 func (b *backlog) joinWaiting(ctx context.Context, out *Outcome, others ...*history.Commit) error {
 	for _, other := range others {
-		both, err := b.join(ctx, out.Waits, other)
+		both, err := join(ctx, b.shared, out.Waits, other)
 		if err != nil {
 			return err
 		}

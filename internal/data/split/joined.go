@@ -76,10 +76,7 @@ func (t *trial) asksAbout(ctx context.Context, held *dispute.Holdings) (bool, er
 // OnlyJoined reports whether some commits have a review among them just by such joins, and no member has since answered
 // for its rows. Whether anybody has written over those is for Withdrawn to say.
 func (s *Splitter) OnlyJoined(ctx context.Context, commits []*history.Commit, review *history.Commit) (bool, error) {
-	choosesIt := func(c *history.Commit) bool {
-		return slices.Contains(c.Parents, review.Hash) && (len(c.Parents) < 2 || !rules.IsRejoining(c))
-	}
-	if !review.WaitsForReview() || slices.ContainsFunc(commits, choosesIt) {
+	if !review.WaitsForReview() || Chose(commits, review) {
 		return false, nil
 	}
 	held, err := dispute.HoldingsOf(s.Graph, review)
@@ -97,6 +94,13 @@ func (s *Splitter) OnlyJoined(ctx context.Context, commits []*history.Commit, re
 		}
 	}
 	return true, nil
+}
+
+// Chose reports whether any of some commits goes on from a review, other than by such a join.
+func Chose(commits []*history.Commit, review *history.Commit) bool {
+	return slices.ContainsFunc(commits, func(c *history.Commit) bool {
+		return slices.Contains(c.Parents, review.Hash) && (len(c.Parents) < 2 || !rules.IsRejoining(c))
+	})
 }
 
 // following returns those of some commits, given oldest first, that descend from any of some others.

@@ -45,6 +45,11 @@ func Reviews(w *repo.Work, remoteName string) (reviews []Review, err error) {
 		if err == nil && head.WaitsForReview() && w.Head.Hash != shared.Hash {
 			settled, err = own.Contains(head)
 		}
+		if settled && len(head.Holding().Rules) > 0 { // a rule still holds the rows that were only joined
+			var unshared []*history.Commit
+			unshared, err = g.Ancestry(shared).Missing(w.Head)
+			settled = split.Chose(unshared, head)
+		}
 		if err != nil {
 			return nil, err
 		}
