@@ -35,13 +35,13 @@ type Row struct {
 	Author, Reason string
 }
 
-// Count returns how many rows and definitions wait on a review branch. untried is as for [Rows].
-func Count(ctx context.Context, g *history.Graph, shared, review *history.Commit, untried bool) (int, error) {
+// Count returns how many rows and definitions wait on a review branch. untried and below are as for [Rows].
+func Count(ctx context.Context, g *history.Graph, shared, review *history.Commit, untried bool, below ...*history.Commit) (int, error) {
 	if review.WaitsForReview() {
 		return review.Holding().Rows, nil
 	}
 	start := startOnce(ctx, g, shared)
-	input, err := inputFor(ctx, g, start, shared, review)
+	input, err := inputFor(ctx, g, start, shared, review, below...)
 	if err != nil {
 		return 0, err
 	}
@@ -58,9 +58,9 @@ func Count(ctx context.Context, g *history.Graph, shared, review *history.Commit
 }
 
 // Changes returns what a review branch changes, as a review of it sees that. A decision that waits is a change, though
-// it may leave a value as it was: its old row has cells that are rowops.Unknown.
-func Changes(ctx context.Context, g *history.Graph, shared, review *history.Commit) (table.Delta, error) {
-	input, err := inputFor(ctx, g, startOnce(ctx, g, shared), shared, review)
+// it may leave a value as it was: its old row has cells that are rowops.Unknown. below is as for [Rows].
+func Changes(ctx context.Context, g *history.Graph, shared, review *history.Commit, below ...*history.Commit) (table.Delta, error) {
+	input, err := inputFor(ctx, g, startOnce(ctx, g, shared), shared, review, below...)
 	if err != nil {
 		return table.Delta{}, err
 	}
@@ -81,9 +81,9 @@ func startOnce(ctx context.Context, g *history.Graph, shared *history.Commit) st
 	}
 }
 
-// inputFor returns what a review takes in for a branch. It seldom has to build the shared head's tables.
-func inputFor(ctx context.Context, g *history.Graph, start starter, shared, review *history.Commit) (input merge.Input, err error) {
-	landed := g.Ancestry(shared)
+// inputFor returns what a review takes in for a branch, after those below it. It seldom has to build the shared head's tables.
+func inputFor(ctx context.Context, g *history.Graph, start starter, shared, review *history.Commit, below ...*history.Commit) (input merge.Input, err error) {
+	landed := g.Ancestry(append(slices.Clip(below), shared)...)
 	input.Theirs.Commit = review
 	if input.Bases, err = landed.Bases(review); err != nil {
 		return input, err
@@ -101,6 +101,9 @@ func inputFor(ctx context.Context, g *history.Graph, start starter, shared, revi
 		return input, err
 	}
 	m.Guard()
+	for _, head := range below {
+		m.Pass(head, "")
+	}
 	return m.InputFor(ctx, review)
 }
 
@@ -108,6 +111,7 @@ func inputFor(ctx context.Context, g *history.Graph, start starter, shared, revi
 type listing struct {
 	graph        *history.Graph
 	main, review *history.Commit
+	below        []*history.Commit
 	shared       table.Snapshot
 	change       table.Delta
 	// virtualBase says that the change is from no commit's tables, so that parts of its base may be unknown.
@@ -130,10 +134,10 @@ var errEnough = errors.New("no more rows are wanted")
 
 // Rows yields what waits on a review branch, in order of table and key. If a name is given, it yields only what is in
 // that table. The branch may hold a whole backlog, which is merged on trial unless it is untried. main is
-// as for [rules.Rules.WithNamesAt].
-func Rows(ctx context.Context, g *history.Graph, main, shared, review *history.Commit, untried bool, name string) iter.Seq2[Row, error] {
+// as for [rules.Rules.WithNamesAt]. below are the heads of other branches that it contains, whose rows are left to those.
+func Rows(ctx context.Context, g *history.Graph, main, shared, review *history.Commit, untried bool, name string, below ...*history.Commit) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
-		l := &listing{graph: g, main: main, review: review, decided: map[chunk.Hash][]bases.Doubt{}}
+		l := &listing{graph: g, main: main, review: review, below: below, decided: map[chunk.Hash][]bases.Doubt{}}
 		err := l.open(ctx, shared, untried)
 		if err == nil {
 			err = l.each(ctx, name, func(row Row) error {
@@ -154,7 +158,7 @@ func (l *listing) open(ctx context.Context, shared *history.Commit, untried bool
 		return err
 	}
 	start := startOnce(ctx, l.graph, shared)
-	input, err := inputFor(ctx, l.graph, start, shared, l.review)
+	input, err := inputFor(ctx, l.graph, start, shared, l.review, l.below...)
 	if err != nil {
 		return err
 	}

@@ -31,7 +31,7 @@ func CountHeld(ctx context.Context, l *laptop.Laptop, w *repo.Work, onlyOwn bool
 		if onlyOwn && !coauthored && !self.Is(review.Head.Author) {
 			continue
 		}
-		rows, err := split.Count(ctx, w.Repo.Graph, review.Shared, review.Head, remote.IsUntried(review.Branch))
+		rows, err := split.Count(ctx, w.Repo.Graph, review.Shared, review.Head, remote.IsUntried(review.Branch), review.Below...)
 		if err != nil {
 			return 0, 0, err
 		}

@@ -3,6 +3,7 @@ package inspect
 import (
 	"context"
 	"iter"
+	"slices"
 	"time"
 
 	"tabletrail/internal/data/history"
@@ -20,6 +21,8 @@ type Review struct {
 	Head, Shared *history.Commit
 	// Main is the survey's head, if that is another branch.
 	Main *history.Commit
+	// Below are the heads of the other review branches that it contains. Their rows count as theirs.
+	Below []*history.Commit
 }
 
 // Reviews returns them in order of name. It leaves out held rows that the current branch has settled.
@@ -39,6 +42,7 @@ func Reviews(w *repo.Work, remoteName string) (reviews []Review, err error) {
 		return nil, err
 	}
 	own := g.Ancestry(w.Head)
+	var heads []*history.Commit
 	for _, name := range names {
 		head, err := g.Load(branches[name])
 		settled := false
@@ -54,10 +58,24 @@ func Reviews(w *repo.Work, remoteName string) (reviews []Review, err error) {
 			return nil, err
 		}
 		if !settled {
-			reviews = append(reviews, Review{name, head, shared, main})
+			reviews = append(reviews, Review{Branch: name, Head: head, Shared: shared, Main: main})
+			heads = append(heads, head)
 		}
 	}
-	return reviews, nil
+	landed := g.Ancestry(shared)
+	for i := 0; i < len(reviews) && err == nil; i++ {
+		reviews[i].Below, err = HeadsBelow(landed, heads[i], heads)
+	}
+	return reviews, err
+}
+
+// HeadsBelow returns those heads of review branches that one of them contains. landed is the history of the shared head.
+func HeadsBelow(landed *history.Ancestry, head *history.Commit, heads []*history.Commit) ([]*history.Commit, error) {
+	if head.WaitsForReview() || len(heads) < 2 {
+		return nil, nil
+	}
+	commits, err := landed.Missing(head)
+	return slices.DeleteFunc(commits, func(c *history.Commit) bool { return c.Hash == head.Hash || !remote.Among(heads, c.Hash) }), err
 }
 
 // A HeldRow is a row or a definition that waits for review.
@@ -75,7 +93,7 @@ type HeldRow struct {
 func HeldRows(ctx context.Context, g *history.Graph, reviews []Review, tableName string) iter.Seq2[HeldRow, error] {
 	return func(yield func(HeldRow, error) bool) {
 		for _, review := range reviews {
-			for row, err := range split.Rows(ctx, g, review.Main, review.Shared, review.Head, remote.IsUntried(review.Branch), tableName) {
+			for row, err := range split.Rows(ctx, g, review.Main, review.Shared, review.Head, remote.IsUntried(review.Branch), tableName, review.Below...) {
 				held := HeldRow{Row: row, Branch: review.Branch, Since: review.Head.Time.UTC()}
 				if row.Table != nil {
 					var text []byte
