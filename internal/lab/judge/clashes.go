@@ -62,13 +62,21 @@ func (j *judge) reviewsClash() {
 			continue
 		}
 		tips := j.tipsOf(c)
-		isSplit := j.splits(j.lane) && !c.Report.WaitsWhole && slices.ContainsFunc(tips, j.wasSplit)
+		isSplit := j.splits(j.lane) && !c.Report.WaitsWhole && (slices.ContainsFunc(tips, j.wasSplit) || j.splitFirstTry(c))
 		if c.Report.UpToDate && c.Report.HeldRows != nil && !c.Report.WaitsWhole && !isSplit {
 			j.want(j.wasSettledMeanwhile(c), "%v was sent to review and is up to date, but it was not split, or not by main at home", c)
 		}
 		to := j.headAfterDeciding(c)
 		j.want(isSplit || j.mayAllWait(c, tips, to), "all of %v waits, but it clashes with nothing in %.12s, or could have been split", c, to)
 	}
+}
+
+// splitFirstTry reports whether a sync has the work of an earlier one of its laptop's, which never heard that it was split.
+func (j *judge) splitFirstTry(c *Call) bool {
+	return slices.ContainsFunc(j.Calls, func(early *Call) bool {
+		isFirstTry := early.Verb == "sync" && early.Remote == c.Remote && j.isOwn(c.Laptop, early) && early.End <= c.Start && !early.ForReview
+		return isFirstTry && j.has(c.offered(), early.offered()) && !j.has(j.headBefore(c), early.offered()) && j.wasSplit(early.offered())
+	})
 }
 
 // mayAllWait reports whether any of a sync's tips had cause to wait whole, by the time that the lane reached a head.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tabletrail/internal/base/disk/crashfs"
+	"tabletrail/internal/base/must"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/members/audit"
 	"tabletrail/internal/remote"
@@ -231,7 +232,7 @@ func (l *Laptop) syncOnce(to *host, saved func()) (s Synced, err error) {
 						s.Report, s.Merged = r, time.Since(start)
 					}
 				})
-				p.checkOutcome(r)
+				p.checkOutcome(began, r)
 			},
 			UpToDate: func(r land.Report) {
 				s.UpToDate = time.Since(start)
@@ -273,16 +274,28 @@ func (l *Laptop) syncOnce(to *host, saved func()) (s Synced, err error) {
 	return s, err
 }
 
-// checkOutcome checks where a sync says that its work is. What waits may be an earlier tip of its own, from the stick.
-func (p *process) checkOutcome(r land.Report) {
+// checkOutcome checks where a sync says that its work is. What waits may be an earlier tip of its own, from the stick,
+// or one that the host had not merged as the sync began.
+func (p *process) checkOutcome(began moment, r land.Report) {
 	ref := p.laptop.branch
 	if r.Outcome == land.InReview {
 		ref = r.ReviewBranch
 	}
 	p.expect(func(a *auditor) bool {
 		waitsEarlier := func(c land.Carried) bool { return c.ReviewBranch == ref && a.everHeld(ref, c.Tip.Hash) }
-		return a.everHeld(ref, r.Commit) || slices.ContainsFunc(r.Carried, waitsEarlier) && a.everHeld(p.laptop.branch, r.Commit)
+		isEarlier := slices.ContainsFunc(r.Carried, waitsEarlier) || a.heldFirstTry(ref, began.refs[p.laptop.branch], r.Commit)
+		return a.everHeld(ref, r.Commit) || isEarlier && a.everHeld(p.laptop.branch, r.Commit)
 	}, "said %s, and %s never held its commit", r.Outcome, ref)
+}
+
+// heldFirstTry reports whether a review branch has held a commit on a tip's own line, which a shared head lacks.
+func (a *auditor) heldFirstTry(ref string, shared, tip chunk.Hash) bool {
+	for c := must.Get(a.graph.Load(tip)); len(c.Parents) > 0 && !a.descends(shared, c.Hash); c = must.Get(a.graph.Load(c.Parents[0])) {
+		if a.everHeld(ref, c.Hash) {
+			return true
+		}
+	}
+	return false
 }
 
 func (p *process) checkUpToDate(began moment, own chunk.Hash) error {
