@@ -47,7 +47,8 @@ func (b *backlog) holdBeside(ctx context.Context, review *history.Commit) error 
 	const reason = "it refers to a row that waits"
 	referrers, err := b.referrersTo(ctx, review, held)
 	for _, r := range referrers {
-		if p := b.held.parts[r.table]; r.key == nil {
+		p := b.held.parts[r.table]
+		if r.key == nil {
 			b.held.holdTables([]*part{p}, reason)
 		} else {
 			b.held.holdRow(p, r.key, reason)
