@@ -21,7 +21,7 @@ func readsToAdmit(t *testing.T, colleagues int) int64 {
 	for i := 1; i <= colleagues; i++ {
 		l.fork("laptop", "main").exec(fmt.Sprintf("UPDATE t SET n = 2 WHERE id = %d; INSERT INTO samples VALUES (-%[1]d, '')", i)).commit()
 		h.land(l.head("laptop"))
-		l.on("stick").merge("laptop")
+		l.on("stick").merge(h.reviews[i-1].Hash.String())
 	}
 	for i, name := range []string{"ana", "ben"} {
 		l.fork(name, "stick").exec(fmt.Sprintf(load, 10_000, "samples", 10_000*i, "printf('%0100d', i)"))

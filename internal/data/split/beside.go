@@ -19,11 +19,11 @@ import (
 
 // mustStay reports whether a member has written over another's rows in a review that could not land by itself. That edit
 // may have come with an earlier sync.
-func (s *Splitter) mustStay(ctx context.Context, b *backlog, review *history.Commit) (bool, error) {
+func (s *Splitter) mustStay(ctx context.Context, reopened reopenedMerges, b *backlog, review *history.Commit) (bool, error) {
 	if !s.Rules.Guarded() {
 		return false, nil
 	}
-	if taken, err := s.takesRowsFrom(ctx, reopenedMerges{}, b.tip(), review); !taken {
+	if taken, err := s.takesRowsFrom(ctx, reopened, b.tip(), review); !taken {
 		return false, err
 	}
 	alone, err := s.open(ctx, b.shared, review)
@@ -64,7 +64,7 @@ func (s *Splitter) maySplitBeside(b *backlog) bool {
 	return b.unjoined != nil && !s.Rules.HoldBacklog && !b.unproved && !b.untraced && !slices.ContainsFunc(b.unjoined.input.Brought, decides)
 }
 
-// joinBeside joins what waits with the reviews that stay, and with the head of the branch that it goes on from. Work that
+// joinBeside joins what waits with the branches of the reviews that stay, and with those that it goes on from. Work that
 // changes a definition is not joined, since held values might go with their column.
 func (s *Splitter) joinBeside(ctx context.Context, b *backlog, out *Outcome) error {
 	for _, review := range b.beside {
@@ -73,18 +73,26 @@ func (s *Splitter) joinBeside(ctx context.Context, b *backlog, out *Outcome) err
 	if len(b.beside) == 0 || b.change.From.Hash() != b.change.To.Hash() {
 		return nil
 	}
-	var earlier []*history.Commit
-	brought := hashesOf(b.input.Brought)
+	var heads []*history.Commit
+	brought, stays := hashesOf(b.input.Brought), hashesOf(b.beside)
 	for _, head := range s.whole {
-		sent, err := BeforeJoins(s.Graph, head)
+		sent, err := beforeJoins(s.Graph, head)
 		if err != nil {
 			return err
 		}
-		if sent != head && brought[sent.Hash] {
-			earlier = append(earlier, head)
+		switch {
+		case stays[sent.Hash]:
+			out.Beside = append(out.Beside, head.Hash)
+		case sent.WaitsForReview() && brought[sent.Hash]:
+			out.Replaces = append(out.Replaces, head.Hash)
+		default:
+			continue
 		}
+		heads = append(heads, head)
 	}
-	return b.joinWaiting(ctx, out, slices.Concat(earlier, b.beside)...)
+	below := history.Union(heads, b.beside)
+	slices.Reverse(below) // the newest brings most of the others along
+	return b.joinWaiting(ctx, out, below...)
 }
 
 // joinWaiting joins what waits with each of some commits that it doesn't clash with.

@@ -46,7 +46,7 @@ func (s *Splitter) waitWhole(ctx context.Context, b *backlog, tip *history.Commi
 func (s *Splitter) joinedEarlier(tip *history.Commit) (joined, sent *history.Commit, err error) {
 	own := s.Graph.Ancestry(tip)
 	for _, head := range s.whole {
-		sent, err := BeforeJoins(s.Graph, head)
+		sent, err := beforeJoins(s.Graph, head)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -60,8 +60,8 @@ func (s *Splitter) joinedEarlier(tip *history.Commit) (joined, sent *history.Com
 	return nil, nil, nil
 }
 
-// BeforeJoins returns the commit that a lander began with, if the head of a review branch is its join with others.
-func BeforeJoins(g *history.Graph, c *history.Commit) (_ *history.Commit, err error) {
+// beforeJoins returns the commit that a lander began with, if the head of a review branch is its join with others.
+func beforeJoins(g *history.Graph, c *history.Commit) (_ *history.Commit, err error) {
 	for err == nil && len(c.Parents) > 1 && rules.IsRejoining(c) {
 		c, err = g.Load(c.Parents[0])
 	}

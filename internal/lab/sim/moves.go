@@ -121,6 +121,7 @@ func (a *auditor) checkMove(by *process, m move, old chunk.Hash) error {
 		}
 	case m.ref == repo.MainBranch:
 		return fmt.Errorf("%s was deleted", m.ref)
+	case review && a.isReplacedJoin(old):
 	case review:
 		if !a.descends(a.refs[shared], old) && (by.deleting != move{m.ref, old} || !a.descends(a.refs[repo.MainBranch], old)) {
 			return fmt.Errorf("%s was removed with work that %s lacks", m.ref, shared)
@@ -136,6 +137,12 @@ func (a *auditor) checkMove(by *process, m move, old chunk.Hash) error {
 		return fmt.Errorf("the commits of the deleted %s are out of reach", m.ref)
 	}
 	return nil
+}
+
+// isReplacedJoin reports whether a review branch's head is a lander's join, and waits on another branch now.
+func (a *auditor) isReplacedJoin(head chunk.Hash) bool {
+	hasIt := func(name string) bool { return a.descends(a.refs[name], head) }
+	return len(must.Get(a.graph.Load(head)).Fields.Tagged(history.TagJoined)) > 0 && slices.ContainsFunc(remote.Reviews(a.refs, repo.MainBranch), hasIt)
 }
 
 // checkSurvey checks what only the home promises, given where the refs that have just moved were before.
