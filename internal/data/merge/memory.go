@@ -23,7 +23,7 @@ type memory struct {
 
 func newMemory(g *history.Graph) *memory {
 	mem := &memory{graph: g, book: counts.NewBook(g), disputes: &dispute.Memory{}}
-	mem.finder = bases.NewFinder(func(ctx context.Context, first *history.Commit) (bases.Merge, error) {
+	mem.finder = bases.NewFinder(g, func(ctx context.Context, first *history.Commit) (bases.Merge, error) {
 		m, err := mem.Start(ctx, first)
 		if err != nil {
 			return nil, err

@@ -19,6 +19,7 @@ type Merge interface {
 
 // A Finder works out bases, and keeps the virtual ones. It is not safe for concurrent use.
 type Finder struct {
+	graph *history.Graph
 	start func(context.Context, *history.Commit) (Merge, error)
 	// virtual holds the virtual bases made so far, by the commits that they join.
 	virtual map[string]Version
@@ -26,8 +27,8 @@ type Finder struct {
 
 // NewFinder returns a finder that joins commits in the merges that start begins. Those should find their own bases
 // with this finder.
-func NewFinder(start func(context.Context, *history.Commit) (Merge, error)) *Finder {
-	return &Finder{start: start, virtual: map[string]Version{}}
+func NewFinder(g *history.Graph, start func(context.Context, *history.Commit) (Merge, error)) *Finder {
+	return &Finder{graph: g, start: start, virtual: map[string]Version{}}
 }
 
 // needsVirtualBase reports whether there are several nearest ancestors. Each then lacks what another has, which would
@@ -54,6 +55,10 @@ func (f *Finder) Base(ctx context.Context, ancestors []*history.Commit) (Version
 
 // join merges commits in the order given.
 func (f *Finder) join(ctx context.Context, commits []*history.Commit) (Version, error) {
+	commits, err := inJoiningOrder(f.graph, commits)
+	if err != nil {
+		return Version{}, err
+	}
 	m, err := f.start(ctx, commits[0])
 	if err != nil {
 		return Version{}, err
