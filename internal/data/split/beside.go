@@ -64,17 +64,21 @@ func (s *Splitter) maySplitBeside(b *backlog) bool {
 	return b.unjoined != nil && !s.Rules.HoldBacklog && !b.unproved && !b.untraced && !slices.ContainsFunc(b.unjoined.input.Brought, decides)
 }
 
-// joinBeside joins what waits with the branches of the reviews that stay, and with those that it goes on from. Work that
-// changes a definition is not joined, since held values might go with their column.
+// joinBeside joins what waits, if any review stays, with the branches of all those that it has not heard of. With only some
+// of a row's held versions, its base would be unknown. Work that changes a definition is not joined, since held values might go with their column.
 func (s *Splitter) joinBeside(ctx context.Context, b *backlog, out *Outcome) error {
-	for _, review := range b.beside {
-		out.Beside = append(out.Beside, review.Hash)
-	}
 	if len(b.beside) == 0 || b.change.From.Hash() != b.change.To.Hash() {
 		return nil
 	}
+	unheard, err := s.unheard(b.shared.Has, b.tip())
+	if err != nil {
+		return err
+	}
+	for _, review := range unheard {
+		out.Beside = append(out.Beside, review.Hash)
+	}
 	var heads []*history.Commit
-	brought, stays := hashesOf(b.input.Brought), hashesOf(b.beside)
+	brought, stays := hashesOf(b.input.Brought), hashesOf(unheard)
 	for _, head := range s.whole {
 		sent, err := beforeJoins(s.Graph, head)
 		if err != nil {
@@ -90,7 +94,7 @@ func (s *Splitter) joinBeside(ctx context.Context, b *backlog, out *Outcome) err
 		}
 		heads = append(heads, head)
 	}
-	below := history.Union(heads, b.beside)
+	below := history.Union(heads, unheard)
 	slices.Reverse(below) // the newest brings most of the others along
 	return b.joinWaiting(ctx, out, below...)
 }

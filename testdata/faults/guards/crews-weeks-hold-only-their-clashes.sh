@@ -3,7 +3,7 @@
 # edits the same traps. Right: every plain visit lands unasked, and once she has taken all that waits, every row and addition is there once.
 # SEED picks another week. Control: Carla edits nothing.
 . "$(dirname "$0")/lib.sh"
-seed=${SEED:-1}; crew=(ana ben mal); total=0 visits=0 finds=0
+seed=${SEED:-11}; crew=(ana ben mal); total=0 visits=0 finds=0
 roll() { seed=$(((seed * 1103515245 + 12345) % 2147483648)); die=$((seed / 65536 % $1)); }
 survey ana ben mal
 work carla "CREATE TABLE traps (id INTEGER PRIMARY KEY, n COUNTER, note TEXT); INSERT INTO traps VALUES (0, 0, ''), (1, 0, '');
