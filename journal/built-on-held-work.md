@@ -14,7 +14,7 @@ That ended B5, B13, Y6, Y7, Y11, Y13, G46, G57 and G58.
 | --- | --- |
 | A second branch with only the later edits | Not built. Its base has the first branch's additions, so its counts clash, and one curator can reject what another takes, as in B5 |
 | A second branch that is joined with the first | Taken. A review of it is as it was when all of the sync waited |
-| Join it with just the reviews that it touches | Tried. `crews-weeks-hold-only-their-clashes` then asked about plain additions in 7 of 15 weeks. A branch lacked a link of a row's chain, or stayed after its rows were taken over, or had its holds merged out of order. It is now joined with every review that it has not heard of |
+| Join it with just the reviews that it touches | Tried. `crews-weeks-hold-only-their-clashes` then asked about plain additions in 7 of 15 weeks. A branch lacked a link of a row's chain, or stayed after its rows were taken over, or had its holds merged out of order. It is now joined with every review that it has not heard of, and those stay too |
 | Hold every row that the two have in common | Tried. A revert of a held row then left a branch that changed nothing. Only clashes and rows that refer to held ones wait |
 | Look for the overwriting edit in the backlog alone | Not enough. That edit lands with its split, and the next sync would be joined and erase the value |
 | Always join a laptop that lacks the overwriting edit | Tried. The landed edit can leave the row with no known base, and that sync then waited whole. It is now split beside the review too |

@@ -18,10 +18,13 @@ import (
 // J has R1, since R2's rows are built on those. Whoever takes the second branch so takes the first too.
 
 // mustStay reports whether a member has written over another's rows in a review that could not land by itself. That edit
-// may have come with an earlier sync.
+// may have come with an earlier sync. A review that another branch is built on stays too, unless the backlog decides.
 func (s *Splitter) mustStay(ctx context.Context, reopened reopenedMerges, b *backlog, review *history.Commit) (bool, error) {
 	if !s.Rules.Guarded() {
 		return false, nil
+	}
+	if built, err := s.isBuiltOn(review); built && !b.decides() || err != nil {
+		return err == nil, err
 	}
 	if taken, err := s.takesRowsFrom(ctx, reopened, b.tip(), review); !taken {
 		return false, err
@@ -31,6 +34,21 @@ func (s *Splitter) mustStay(ctx context.Context, reopened reopenedMerges, b *bac
 		err = s.applyRules(ctx, alone)
 	}
 	return err == nil && alone.mustWait(), err
+}
+
+// isBuiltOn reports whether a later split was joined with a review. Its base would be unknown, were those rows held anew.
+func (s *Splitter) isBuiltOn(review *history.Commit) (built bool, err error) {
+	for i := 0; i < len(s.whole) && !built && err == nil; i++ {
+		var own *history.Commit
+		if own, err = beforeJoins(s.Graph, s.whole[i]); err == nil && own.WaitsForReview() && own.Hash != review.Hash {
+			built, err = s.Graph.IsAncestor(review, s.whole[i])
+		}
+	}
+	return built, err
+}
+
+func (b *backlog) decides() bool {
+	return slices.ContainsFunc(b.input.Brought, func(c *history.Commit) bool { return c.IsChosen() || c.TurnsDown() || !c.Resolutions.IsZero() })
 }
 
 // holdBeside picks what depends on the rows of a review that stays. Edits of those rows need no picking: they clash with the
@@ -60,8 +78,7 @@ func (b *backlog) holdBeside(ctx context.Context, review *history.Commit) error 
 // maySplitBeside reports whether a backlog that can't be split as it was joined may be as it was sent. That helps where
 // others' landed work has left the held rows without a known base. A decision about them must stay with them.
 func (s *Splitter) maySplitBeside(b *backlog) bool {
-	decides := func(c *history.Commit) bool { return c.IsChosen() || c.TurnsDown() || !c.Resolutions.IsZero() }
-	return b.unjoined != nil && !s.Rules.HoldBacklog && !b.unproved && !b.untraced && !slices.ContainsFunc(b.unjoined.input.Brought, decides)
+	return b.unjoined != nil && !s.Rules.HoldBacklog && !b.unproved && !b.untraced && !b.decides()
 }
 
 // joinBeside joins what waits, if any review stays, with the branches of all those that it has not heard of. With only some
