@@ -38,6 +38,14 @@ func TestOldAnswersOutliveEveryRenamingOfTheirQuestion(t *testing.T) {
 	}
 }
 
+func TestASubmissionThatMissesARenamingKeepsItsAnswer(t *testing.T) {
+	d := newDB(t, "SELECT 1")
+	d.download("KEY,Age a,30", fromServer)
+	d.download("KEY,age b,41", fromServer)
+	d.download("KEY,age a, b,41", fromServer)
+	d.expect("SELECT age FROM people", "30 41")
+}
+
 func TestANewHeadingWithSomeOfTheOldAnswersIsAskedAbout(t *testing.T) {
 	for words, want := range map[string]string{"renamed": "30 41", "emptied": "30 NULL"} {
 		d := newDB(t, "SELECT 1")

@@ -73,7 +73,7 @@ func (im *importer) spareOldAnswers(ctx context.Context, d *draft) (hadAny bool,
 // forgetLacked does so for one column. It counts the last download's answers that the draft lacks, and those that it repeats.
 func (im *importer) forgetLacked(ctx context.Context, d *draft, column int) (lacked, repeated int, err error) {
 	base := im.base.rows.Edit()
-	for p, err := range d.pairs(im.base.rows, false) {
+	for p, err := range d.pairs(im.base.rows, true) {
 		if err != nil {
 			return 0, 0, err
 		}
@@ -82,7 +82,7 @@ func (im *importer) forgetLacked(ctx context.Context, d *draft, column int) (lac
 		err = cmp.Or(wasErr, isErr)
 		switch {
 		case was == nil || is == nil || was[column].IsNull():
-		case is[column].IsNull():
+		case is[column].IsNull() || p.line == 0: // a later download may have that row
 			lacked++
 			was[column] = value.Value{}
 			err = base.Put(p.key, d.layout.Recode(p.old, was))

@@ -4,7 +4,7 @@
 
 **Cause.** Nothing recorded which heading, as the server wrote it, had fed a column.
 
-**Fix.** Each download records that. What a column's new heading lacks is no edit. See [the rule](../what-a-download-says.md).
+**Fix.** Each download records that. What a column's new heading lacks is no edit. The first try passed over the submissions that this download lacked, and the next one emptied those. See [the rule](../what-a-download-says.md).
 
 **Test.** `renamed-question-empties-the-old-answers.sh` and `TestOldAnswersOutliveEveryRenamingOfTheirQuestion`.
 
