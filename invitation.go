@@ -8,6 +8,7 @@ import (
 
 	"tabletrail/internal/base/seq"
 	"tabletrail/internal/data/filestore"
+	"tabletrail/internal/laptop/hosts"
 	"tabletrail/internal/laptop/invite"
 	"tabletrail/internal/members"
 	"tabletrail/internal/remote/dial"
@@ -33,6 +34,9 @@ type Invitation struct {
 	Spare bool `json:"spare,omitempty"`
 	// HostKeys open the survey's hosts, if those are encrypted.
 	HostKeys Pass `json:"host_keys,omitempty"`
+	// Renamings counts the times that the host, or a copy of it, had been named the home again. After the next, the
+	// invitation no longer says that its address is the home's.
+	Renamings uint16 `json:"renamings,omitempty"`
 }
 
 // A Pass is the secret of an invitation. It is never printed.
@@ -137,7 +141,19 @@ type JoinOptions struct {
 // kept in this user's own settings folder. If it is cut short, the same call goes on from where it was. If dir holds a copy
 // already, Join is Accept. It writes nothing to the host: the invitation is used up when the person's first work lands.
 // The error may wrap ErrUsedInvitation or ErrRevokedInvitation. A used spare still gives a copy that reads, but admits no laptop.
+// If the survey has moved away from the invitation's address, the copy is made all the same, and the error wraps ErrClosed.
 func Join(ctx context.Context, inv Invitation, dir string, o JoinOptions) (*DB, error) {
+	db, err := joinOrAccept(ctx, inv, dir, o)
+	if err != nil || o.From != "" {
+		return db, err
+	}
+	if err := hosts.RequireCurrentClone(db.repo); err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	return db, nil
+}
+
+func joinOrAccept(ctx context.Context, inv Invitation, dir string, o JoinOptions) (*DB, error) {
 	if db, err := opened(repo.Open(dir, repoOptions())); err == nil {
 		if err := db.Accept(ctx, inv); err != nil {
 			return nil, errors.Join(err, db.Close())

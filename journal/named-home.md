@@ -7,9 +7,11 @@ One home may have many addresses, and a copy of it must take no work. 0.5.0 told
 A host with the home's identity is the home only at an address that somebody has named. These count:
 
 - The addresses in the home's record, in any spelling: another path to one folder, or an endpoint with or without its scheme, port or last slash.
-- An invitation's, while the home is the host that it was made for.
+- An invitation's. The next swap adds it to the record.
 - One at which this laptop had found the home, also with an earlier release. So an upgrade asks nothing.
 - One that the user names with `remote home NAME --also`. The next swap adds it to the record.
+
+Each of these holds for one naming of the home. At first an invitation's held for as long as the host kept its identity, but a restored copy keeps that too (X19).
 
 An invitation's address, or one that the user names, must also have the marker file of the present naming. A former home lacks it, so it can't be opened again by mistake.
 

@@ -71,10 +71,38 @@ func (client *Client) Refusal() error {
 // what they read there would pass for the newest work.
 func (client *Client) RequireCurrent() error {
 	found := client.role.Load()
-	if found == nil || !isFormerHome(found.identity, found.home) || client.Name != Usual(client.Repo) {
+	if found == nil || !found.isLeft {
 		return nil
 	}
+	notes, err := client.Repo.Metadata()
+	if err != nil || client.Name != Usual(client.Repo) && len(notes.RemotesThatAre(repo.Home)) > 0 {
+		return err
+	}
 	return client.Refusal()
+}
+
+// IsFormerHome reports whether the host has been found to be one that the home has moved away from, or a copy of that.
+func (client *Client) IsFormerHome() bool {
+	found := client.role.Load()
+	return found != nil && found.isFormer
+}
+
+// findIfLeft completes the role of a host that is not the home. If the home has moved to a copy, both have one identity.
+// The former one then lacks the new marker, unless it has since been given a copy of the new home.
+func (client *Client) findIfLeft(ctx context.Context, notes *repo.Metadata, found *role) error {
+	found.isFormer = isFormerHome(found.identity, found.home)
+	found.isLeft = found.isFormer
+	if found.isFormer || len(found.home.NamingsOf(found.identity)) < 2 || !found.home.IsMarked() {
+		return nil
+	}
+	hasMarker, err := client.hasMarker(ctx, found.home)
+	if err != nil {
+		return err
+	}
+	wasNamed, err := client.wasNamedBefore(notes, found.home)
+	found.isFormer = !hasMarker
+	found.isLeft = found.isFormer || wasNamed
+	return err
 }
 
 func isFormerHome(identity format.ID, home format.Home) bool {
@@ -89,7 +117,7 @@ func MovedTo(r *repo.Repo, notes *repo.Metadata) string {
 	}
 	home, errHome := format.DecodeHome(notes.Home)
 	identity, errIdentity := KnownIdentity(r, stored)
-	if errHome != nil || errIdentity != nil || !isFormerHome(identity, home) { // a sync tells of any error
+	if errHome != nil || errIdentity != nil || !stored.Left && !isFormerHome(identity, home) { // a sync tells of any error
 		return ""
 	}
 	return home.Address
@@ -98,7 +126,7 @@ func MovedTo(r *repo.Repo, notes *repo.Metadata) string {
 func (client *Client) errClosed(found *role) error {
 	name, address := client.Name, found.home.Address
 	switch {
-	case found.identity.IsAlike(found.home.Host):
+	case found.identity.IsAlike(found.home.Host) && !found.isFormer:
 		copied := fmt.Errorf("%s %w, since it may be a copy of the survey's home, which is at %s", name, ErrClosed, address)
 		return remedy.LeaveCopy.About(name, copied, ". If it is the home itself, name it as another address of that. Otherwise use the home or a new carrier. If the home has been restored or moved, ask a curator")
 	case wasHome(found.identity, found.home):

@@ -240,10 +240,14 @@ func MoveRemote(l *laptop.Laptop, name string, to repo.Remote, key dial.Key, set
 		moved := old
 		if to.URL != old.URL || to.Endpoint != old.Endpoint { // it may be a copy
 			moved.Naming = 0
+			moved.Left = false
 			moved.Invited = ""
 			moved.AfterNaming = true
 		}
-		moved.Invited = cmp.Or(to.Invited, moved.Invited)
+		if to.Invited != "" {
+			moved.Invited = to.Invited
+			moved.InvitedAfter = to.InvitedAfter
+		}
 		moved.URL = to.URL
 		moved.Endpoint = to.Endpoint
 		moved.Key = to.Key

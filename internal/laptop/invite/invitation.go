@@ -39,6 +39,8 @@ type Invitation struct {
 	First    string         `json:"first,omitempty"`
 	Spare    bool           `json:"spare,omitempty"`
 	HostKeys members.Secret `json:"host_keys,omitempty"`
+	// Renamings counts the times that the host, or a copy of it, had been named the home again.
+	Renamings uint16 `json:"renamings,omitempty"`
 }
 
 // invitationFile is an Invitation as it is written. Check shows whether it has been changed by accident.
@@ -59,6 +61,9 @@ func (inv Invitation) check() string {
 	}
 	if inv.HostKeys != "" {
 		fields = append(fields, string(inv.HostKeys))
+	}
+	if inv.Renamings > 0 {
+		fields = append(fields, fmt.Sprint(inv.Renamings))
 	}
 	return chunk.Sum([]byte(strings.Join(fields, "\x00"))).Short()
 }

@@ -130,10 +130,27 @@ func remoteToJoin(l *laptop.Laptop, o Options) (repo.Remote, error) {
 	}
 	name := cmp.Or(o.Remote, notes.HomeRemote())
 	stored, err := dial.Stored(l.Repo, name)
-	if err == nil && o.Remote == "" && o.URL == "" && stored.Role == repo.Carrier {
-		err = fmt.Errorf("%s is a carrier, and this copy has no remote for the survey's home: add that and sync with it, or name the remote to invite to", name)
+	if err != nil || o.URL != "" || stored.Role != repo.Carrier {
+		return stored, err
+	}
+	if o.Remote == "" {
+		return stored, fmt.Errorf("%s is a carrier, and this copy has no remote for the survey's home: add that and sync with it, or name the remote to invite to", name)
+	}
+	isClosed, err := remote.WasHome(l.Repo, notes, name)
+	if isClosed {
+		err = fmt.Errorf("%s %w, since it is a former home or may be a copy of the home: invite to the home itself", name, remote.ErrClosed)
 	}
 	return stored, err
+}
+
+// renamingsOf returns an invitation's Renamings, for the host with an identity.
+func renamingsOf(l *laptop.Laptop, identity format.ID) (uint16, error) {
+	notes, err := l.Repo.Metadata()
+	if err != nil {
+		return 0, err
+	}
+	home, err := format.DecodeHome(notes.Home)
+	return uint16(max(0, len(home.NamingsOf(identity))-1)), err
 }
 
 // hostKeysOf returns what reads a laptop's, once for any number of invitations.
@@ -155,6 +172,9 @@ func invitationFor(ctx context.Context, l *laptop.Laptop, o Options, hostKeys fu
 		return inv, cmp.Or(err, fmt.Errorf("there is nothing to join at %s yet: sync first", stored.URL))
 	}
 	inv.Survey = survey.String()
+	if inv.Renamings, err = renamingsOf(l, survey); err != nil {
+		return inv, err
+	}
 	if stored.Encrypted {
 		if inv.HostKeys, err = hostKeys(); err != nil {
 			return inv, err

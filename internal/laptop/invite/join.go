@@ -217,6 +217,7 @@ func (inv Invitation) try(ctx context.Context, r *repo.Repo, dir string, present
 	stored, err := dial.Address(ctx, inv.URL, inv.Endpoint, inv.Key, dir)
 	stored.Unchosen = stored.Endpoint != "" && (stored.Endpoint != present.Endpoint || present.Unchosen)
 	stored.Invited = inv.Survey
+	stored.InvitedAfter = inv.Renamings
 	stored.Encrypted = inv.HostKeys != ""
 	if err == nil {
 		err = dial.Visitor{Repo: r, Invited: inv.invited()}.Try(ctx, stored, inv.Key, format.ParseID(inv.Survey))
