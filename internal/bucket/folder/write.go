@@ -136,14 +136,24 @@ func (b *Bucket) publish(temp, name string) error {
 	return b.fs.SyncDir(filepath.Dir(file))
 }
 
-// sweep removes what killed writers left over a day ago. If the clock is wrong it
-// may take a live writer's file, whose rename then fails and is repeated.
+// sweep removes what killed writers left over a day ago, by this machine's clock and by the file server's. It may still
+// take a live writer's. So it takes each away whole, by a rename, and that writer's own rename then fails.
 func (b *Bucket) sweep() {
+	folder, err := os.Stat(b.path(workDir))
+	if err != nil {
+		return
+	}
 	entries, _ := os.ReadDir(b.path(workDir))
 	for _, e := range entries {
 		isTemp := strings.HasPrefix(e.Name(), tempPrefix) || strings.HasPrefix(e.Name(), olderTempPrefix)
-		if info, err := e.Info(); err == nil && isTemp && time.Since(info.ModTime()) > 24*time.Hour {
-			b.discard(b.path(workDir + "/" + e.Name()))
+		info, err := e.Info()
+		if err != nil || !isTemp || min(time.Since(info.ModTime()), folder.ModTime().Sub(info.ModTime())) <= 24*time.Hour {
+			continue
+		}
+		if litter := b.path(workDir + "/" + e.Name()); !e.IsDir() {
+			b.discard(litter)
+		} else if taken := b.tempPath(); b.fs.Rename(litter, taken) == nil {
+			b.discard(taken)
 		}
 	}
 }
