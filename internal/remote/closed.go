@@ -81,12 +81,6 @@ func (client *Client) RequireCurrent() error {
 	return client.Refusal()
 }
 
-// IsFormerHome reports whether the host has been found to be one that the home has moved away from, or a copy of that.
-func (client *Client) IsFormerHome() bool {
-	found := client.role.Load()
-	return found != nil && found.isFormer
-}
-
 // findIfLeft completes the role of a host that is not the home. If the home has moved to a copy, both have one identity.
 // The former one then lacks the new marker, unless it has since been given a copy of the new home.
 func (client *Client) findIfLeft(ctx context.Context, notes *repo.Metadata, found *role) error {

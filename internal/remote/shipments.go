@@ -77,7 +77,7 @@ func addShipments(store chunk.Store, chain chunk.Hash, more []format.Shipment) (
 // saveShipments adds to what is stored of a host the shipments of the records that the stored mirror has not passed.
 // A host that was recovered may have lost any, so its chain starts again. The laptop has yet to look into that, and
 // into each loss that the log tells of, unless it is new and so has no files.
-func (m *mirror) saveShipments(store chunk.Store, stored *repo.Remote, old *mirror) (err error) {
+func (m *mirror) saveShipments(store chunk.Store, stored *repo.Remote, old *mirror, knowsHome bool) (err error) {
 	isNew := old.Identity == format.ID{} || old.Identity == m.Identity && old.Fetched.Generation == 0
 	if old.Identity != m.Identity {
 		if !stored.Shipments.IsZero() {
@@ -87,7 +87,7 @@ func (m *mirror) saveShipments(store chunk.Store, stored *repo.Remote, old *mirr
 		old = newMirror()
 	}
 	unseen := format.ShipmentsOf(slices.DeleteFunc(slices.Clone(m.passed), func(rec *format.Record) bool { return rec.Generation <= old.Fetched.Generation }))
-	if stored.Shipments, err = addShipments(store, stored.Shipments, unseen); isNew || err != nil {
+	if stored.Shipments, err = addShipments(store, stored.Shipments, unseen); isNew && !knowsHome || err != nil {
 		return err
 	}
 	losses, err := addShipments(store, chunk.Hash{}, slices.DeleteFunc(unseen, func(s format.Shipment) bool { return s.Kind != format.Lost }))

@@ -71,7 +71,7 @@ func (w *Work) Switch(ctx context.Context, name string) error {
 	if name == w.Branch {
 		return nil
 	}
-	shared, err := w.Metadata.RemoteBranches(w.Metadata.HomeRemote())
+	shared, err := w.Metadata.RemoteBranches(w.Metadata.LatestHome())
 	if err != nil {
 		return err
 	}

@@ -95,7 +95,7 @@ func (w *Work) pastOf(name string, head *history.Commit) iter.Seq2[moment, error
 
 // logOf returns the name of the remote whose log says when work landed on a remote, or in the Survey.
 func (n *Metadata) logOf(remote string) string {
-	if home := n.HomeRemote(); remote == Survey && n.Remotes[home].Role != Carrier {
+	if home := n.LatestHome(); remote == Survey && n.Remotes[home].Role != Carrier {
 		return home
 	}
 	return remote

@@ -124,7 +124,7 @@ func (w *Work) landingsOutside(known *history.Ancestry) (landings []Landing, err
 		return nil, err
 	}
 	landings = []Landing{{Tip: Tip{Commit: head.Hash}}}
-	home := w.Metadata.HomeRemote()
+	home := w.Metadata.LatestHome()
 	if w.Metadata.Remotes[home].Role == Carrier {
 		return landings, nil
 	}

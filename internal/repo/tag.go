@@ -39,7 +39,7 @@ func (n *Metadata) TagsLeftOn(carrier string) (history.Refs, error) {
 	if len(tags) == 0 || err != nil {
 		return nil, err
 	}
-	atHome, err := n.RemoteTags(n.HomeRemote())
+	atHome, err := n.RemoteTags(n.LatestHome())
 	maps.DeleteFunc(tags, func(name string, _ chunk.Hash) bool { return !atHome[name].IsZero() })
 	return tags, err
 }

@@ -150,7 +150,8 @@ func (b *Bucket) sweep() {
 		if err != nil || !isTemp || min(time.Since(info.ModTime()), folder.ModTime().Sub(info.ModTime())) <= 24*time.Hour {
 			continue
 		}
-		if litter := b.path(workDir + "/" + e.Name()); !e.IsDir() {
+		litter := b.path(workDir + "/" + e.Name())
+		if !e.IsDir() {
 			b.discard(litter)
 		} else if taken := b.tempPath(); b.fs.Rename(litter, taken) == nil {
 			b.discard(taken)

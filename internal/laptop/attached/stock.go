@@ -53,7 +53,7 @@ func TakeStock(ctx context.Context, l *laptop.Laptop) (*Stock, error) {
 		}
 	})
 	if err == nil {
-		found.Lost, err = ship.CountLost(l.Repo, w.Metadata, w.Metadata.HomeRemote())
+		found.Lost, err = ship.CountLost(l.Repo, w.Metadata, w.Metadata.LatestHome())
 	}
 	if err != nil {
 		return nil, err

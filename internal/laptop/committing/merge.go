@@ -36,7 +36,7 @@ func Merge(ctx context.Context, l *laptop.Laptop, message string, revisions ...s
 			}
 			sources[i] = repo.Source{Name: name, Commit: c}
 		}
-		branches, err := w.Metadata.RemoteBranches(w.Metadata.HomeRemote())
+		branches, err := w.Metadata.RemoteBranches(w.Metadata.LatestHome())
 		if err != nil {
 			return repo.MergeOutcome{}, err
 		}

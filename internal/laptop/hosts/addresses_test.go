@@ -1,10 +1,9 @@
 package hosts_test
 
 import (
-	"io/fs"
+	"errors"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"tabletrail"
@@ -12,53 +11,106 @@ import (
 	"tabletrail/internal/lab/apitest"
 )
 
-// linkedCopy makes a copy of a folder whose files are the very same ones.
-func linkedCopy(t *testing.T, dir string) string {
-	copied := t.TempDir()
-	must.Do(fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
-		must.Do(err)
-		if entry.IsDir() {
-			return os.MkdirAll(filepath.Join(copied, name), 0o777)
-		}
-		return os.Link(filepath.Join(dir, name), filepath.Join(copied, name))
-	}))
-	return copied
+// An arrival has Ana come to an address, and returns what opens her laptop once the home has left that.
+type arrival func(t *testing.T, office apitest.Person, address string) func() apitest.Person
+
+func invitationTo(office apitest.Person, address string) tabletrail.Invitation {
+	inv := must.Get(office.DB.Invite(office.Context(), tabletrail.InviteOptions{Person: "Ana <ana@example.org>", URL: address}))
+	office.SyncWith("origin")
+	return inv
 }
 
-func TestAPerfectCopyTakesNoWorkByAnyWayToIt(t *testing.T) {
-	host := t.TempDir()
-	ana := apitest.Founder(t, host, "")
-	copied := linkedCopy(t, host)
-	wantClosed(apitest.CloneAs(t, "ben", copied, ""), "origin")
-
-	ana.AddRemote("added", copied)
-	must.Get(ana.DB.Fetch(t.Context(), "added"))
-	wantClosed(ana, "added")
-
-	caz := apitest.CloneAs(t, "caz", host, "")
-	caz.NameAddress("origin")
-	must.Do(caz.DB.ChangeRemote(t.Context(), "origin", tabletrail.RemoteChange{URL: &copied}))
-	wantClosed(caz, "origin")
+func joinAs(t *testing.T, inv tabletrail.Invitation, want error) apitest.Person {
+	dir := t.TempDir()
+	db, err := tabletrail.Join(t.Context(), inv, dir, tabletrail.JoinOptions{})
+	if !errors.Is(err, want) {
+		t.Fatalf("joining gave %v, want %v", err, want)
+	}
+	if err != nil {
+		db = must.Get(tabletrail.Open(dir))
+	}
+	t.Cleanup(func() { must.Do(db.Close()) })
+	return apitest.Person{T: t, DB: db}
 }
 
-func TestAFormerHomeCannotBeNamedAsAnAddressOfItsCopy(t *testing.T) {
-	host := t.TempDir()
-	ana := apitest.Founder(t, host, "")
-	copied := linkedCopy(t, host)
-	must.Do(ana.DB.ChangeRemote(t.Context(), "origin", tabletrail.RemoteChange{URL: &copied}))
-	must.Do(ana.DB.SetHome(t.Context(), "origin", tabletrail.HomeOptions{Force: true}))
-	ana.AddRemote("former", host)
-	ana.NameAddress("former")
-	wantClosed(ana, "former")
+var arrivals = map[string]arrival{
+	"named": func(t *testing.T, _ apitest.Person, address string) func() apitest.Person {
+		ana := apitest.CloneAs(t, "ana", address, "")
+		ana.NameAddress("origin")
+		ana.WantRole("origin", true)
+		return func() apitest.Person { return ana }
+	},
+	"invited": func(t *testing.T, office apitest.Person, address string) func() apitest.Person {
+		ana := joinAs(t, invitationTo(office, address), nil)
+		ana.WantRole("origin", true)
+		return func() apitest.Person { return ana }
+	},
+	"joins late": func(t *testing.T, office apitest.Person, address string) func() apitest.Person {
+		inv := invitationTo(office, address)
+		return func() apitest.Person { return joinAs(t, inv, tabletrail.ErrClosed) }
+	},
 }
 
-func TestNoSpellingOfTheHomesAddressAsks(t *testing.T) {
-	_, bucket := apitest.NewBucket(t)
-	endpoint := apitest.Serve(t, bucket)
-	apitest.Founder(t, "s3://surveys/rivers", endpoint)
-	for _, url := range []string{"s3://surveys/rivers", "S3://surveys//rivers/"} {
-		for _, spelled := range []string{endpoint + "/", strings.TrimPrefix(endpoint, "http://"), endpoint + ", " + endpoint} {
-			apitest.CloneAs(t, "ben", url, spelled).WantRole("origin", true)
+func restoreAt(office apitest.Person, address string, isNamedFirst bool) {
+	must.Do(office.DB.ChangeRemote(office.Context(), "origin", tabletrail.RemoteChange{URL: &address}))
+	if isNamedFirst {
+		office.NameAddress("origin")
+		must.Get(office.DB.RecoverRemote(office.Context(), "origin"))
+		office.WantRole("origin", true)
+	}
+	must.Do(office.DB.SetHome(office.Context(), "origin", tabletrail.HomeOptions{Force: true}))
+}
+
+// departures make a copy of the home the new one.
+var departures = map[string]func(office apitest.Person, address string){
+	"moved": func(office apitest.Person, address string) {
+		office.AddRemote("new", address)
+		must.Do(office.DB.SetHome(office.Context(), "new", tabletrail.HomeOptions{}))
+	},
+	"restored":           func(office apitest.Person, address string) { restoreAt(office, address, false) },
+	"named and restored": func(office apitest.Person, address string) { restoreAt(office, address, true) },
+}
+
+func TestNoWordForAnAddressOutlastsItsNaming(t *testing.T) {
+	for how, arrive := range arrivals {
+		for why, depart := range departures {
+			t.Run(how+", "+why, func(t *testing.T) {
+				old, next := filepath.Join(t.TempDir(), "old"), filepath.Join(t.TempDir(), "new")
+				office := apitest.Founder(t, old, "")
+				comeBack := arrive(t, office, old)
+				office.SyncWith("origin")
+				must.Do(os.CopyFS(next, os.DirFS(old)))
+				depart(office, next)
+				must.Do(errors.Join(os.RemoveAll(old), os.CopyFS(old, os.DirFS(next))))
+
+				ana := comeBack()
+				_, errFetch := ana.DB.Fetch(t.Context(), "")
+				_, errSync := ana.DB.Sync(t.Context(), tabletrail.SyncOptions{})
+				if !errors.Is(errFetch, tabletrail.ErrClosed) || !errors.Is(errSync, tabletrail.ErrClosed) {
+					t.Errorf("at the mirror, a fetch gave %v, and a sync with no work %v", errFetch, errSync)
+				}
+				wantClosed(ana, "origin")
+				must.Do(ana.DB.ChangeRemote(t.Context(), "origin", tabletrail.RemoteChange{URL: &next}))
+				ana.WantRole("origin", true)
+			})
 		}
 	}
+}
+
+func TestAnInvitationCountsUnderALaterNamingIfItWasMadeThen(t *testing.T) {
+	dir := t.TempDir()
+	first := filepath.Join(dir, "first")
+	second := filepath.Join(dir, "second")
+	third := filepath.Join(dir, "third")
+	office := apitest.Founder(t, first, "")
+	must.Do(os.CopyFS(second, os.DirFS(first)))
+	restoreAt(office, second, false)
+	office.AddRemote("old", first)
+	must.Get(office.DB.Fetch(t.Context(), "old"))
+	if _, err := office.DB.Invite(t.Context(), tabletrail.InviteOptions{Person: "Ben", Remote: "old"}); !errors.Is(err, tabletrail.ErrClosed) {
+		t.Errorf("an invitation to the former home gave %v", err)
+	}
+	inv := invitationTo(office, third)
+	must.Do(os.Rename(second, third))
+	joinAs(t, inv, nil).WantRole("origin", true)
 }

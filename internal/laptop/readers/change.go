@@ -54,7 +54,7 @@ func asCurator(ctx context.Context, l *laptop.Laptop, deed string, do func(*chan
 // requireNothingLost refuses while the home lacks some of main that this laptop has seen there. The readers that it shows are
 // then not those to which a change would be made.
 func requireNothingLost(w *repo.Work) error {
-	isLost, err := remote.HasLostMain(w.Repo, w.Metadata.Remotes[w.Metadata.HomeRemote()])
+	isLost, err := remote.HasLostMain(w.Repo, w.Metadata.Remotes[w.Metadata.LatestHome()])
 	if isLost {
 		return errors.New("the host has lost some of main, and so perhaps of its readers, which this laptop has yet to put back: sync first")
 	}

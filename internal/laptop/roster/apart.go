@@ -145,7 +145,7 @@ func membersToLand(l *laptop.Laptop, w *repo.Work) (apart, shared *history.Commi
 	if catalog, err := w.Repo.Graph.Catalog(main); err != nil || catalog.Table(table.KeysTable) == nil {
 		return nil, nil, err
 	}
-	if shared, err = w.RemoteHead(w.Metadata.HomeRemote(), repo.MainBranch); shared == nil {
+	if shared, err = w.RemoteHead(w.Metadata.LatestHome(), repo.MainBranch); shared == nil {
 		return nil, nil, err
 	}
 	if apart, err = membersApart(l, w, shared, main); apart == nil || apart.Hash == main.Hash && w.Branch == repo.MainBranch {

@@ -72,7 +72,7 @@ func missedByRevocations(ctx context.Context, before, w *repo.Work, people map[s
 		return nil, err
 	}
 	log.edits = slices.DeleteFunc(log.edits, func(c *history.Commit) bool { return len(c.Parents) != 1 })
-	shared, err := before.RemoteHead(before.Metadata.HomeRemote(), repo.MainBranch)
+	shared, err := before.RemoteHead(before.Metadata.LatestHome(), repo.MainBranch)
 	if shared == nil {
 		return nil, err
 	}

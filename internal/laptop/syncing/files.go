@@ -44,7 +44,8 @@ func (f *fileSync) rowsSaved(o Options) func(land.Report) {
 		w := f.watch
 		due, err := f.counting.Wait()
 		mayHaveLost := f.host.Current().Identity != known && !f.before.Metadata.Remotes[f.host.Name].Shipments.IsZero()
-		f.told = due.Files == 0 && err == nil && !mayHaveLost && !f.endsHearsay()
+		mayKnowMore := f.host.AtHome() && f.before.Metadata.HasHomeBeside(f.host.Name) && !f.host.Repo.Files.IsUnused()
+		f.told = due.Files == 0 && err == nil && !mayHaveLost && !mayKnowMore && !f.endsHearsay()
 		w.rowsSaved = time.Since(w.began)
 		w.unsent = ship.Tally(due)
 		w.awaitsFiles = !f.told
@@ -116,6 +117,19 @@ func (f *fileSync) send(ctx context.Context, o Options, rows land.Report) error 
 		w.listener(&w.saved, o.Saved)(rows)
 	}
 	return nil
+}
+
+// requireNoneDue returns a closed host's refusal, if the laptop has files that this lacks.
+func (f *fileSync) requireNoneDue(refusal error) error {
+	notes, err := f.host.Repo.Metadata()
+	if err != nil {
+		return err
+	}
+	due, err := ship.Unsent(f.host.Repo, notes, f.host.Name, f.before.Head.Hash)
+	if due.Files == 0 || err != nil {
+		return err
+	}
+	return refusal
 }
 
 // tellLosses says, once, how many files a recovered host still lacks.

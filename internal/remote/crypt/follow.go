@@ -48,7 +48,7 @@ func (b *Bucket) mark(id keyID) error {
 
 // isHomesKey returns a test for the key that the home's manifest had when it was last read.
 func isHomesKey(notes *repo.Metadata) func(hostKey) bool {
-	home := notes.Remotes[notes.HomeRemote()]
+	home := notes.Remotes[notes.LatestHome()]
 	return func(key hostKey) bool { return home.Role == repo.Home && key.id().String() == home.HostKey }
 }
 

@@ -42,7 +42,7 @@ func carry(ctx context.Context, client *remote.Client, before *repo.Metadata, le
 		return taken, err
 	}
 	defer unlock()
-	lost, err := stillLost(entriesOf(r, n, n.HomeRemote()))
+	lost, err := stillLost(entriesOf(r, n, n.LatestHome()))
 	if err != nil {
 		return taken, err
 	}

@@ -66,7 +66,7 @@ func StatusOf(ctx context.Context, w *repo.Work) (*Status, error) {
 		return nil, err
 	}
 	s.Views = diff.Views
-	if _, s.Shared = w.Metadata.Remotes[w.Metadata.HomeRemote()]; !s.Shared {
+	if _, s.Shared = w.Metadata.Remotes[w.Metadata.LatestHome()]; !s.Shared {
 		return s, nil
 	}
 	return s, s.compareWithHost(w)
@@ -74,7 +74,7 @@ func StatusOf(ctx context.Context, w *repo.Work) (*Status, error) {
 
 func (s *Status) compareWithHost(w *repo.Work) error {
 	g := w.Repo.Graph
-	name := w.Metadata.HomeRemote()
+	name := w.Metadata.LatestHome()
 	s.Queued = w.Metadata.Remotes[name].Queued
 	s.Rewound = w.Metadata.Remotes[name].Rewound
 	s.Emptied = w.Metadata.Remotes[name].Emptied
@@ -131,7 +131,7 @@ func Unsaved(w *repo.Work, remoteName string) (unsaved []*history.Commit, queued
 
 // notesOf returns what the laptop has noted of a remote, or of the home for repo.Survey.
 func notesOf(w *repo.Work, remoteName string) repo.Remote {
-	if home := w.Metadata.Remotes[w.Metadata.HomeRemote()]; remoteName == repo.Survey && home.Role != repo.Carrier {
+	if home := w.Metadata.Remotes[w.Metadata.LatestHome()]; remoteName == repo.Survey && home.Role != repo.Carrier {
 		return home
 	}
 	return w.Metadata.Remotes[remoteName]
