@@ -155,7 +155,7 @@ func lastLine(report tabletrail.SyncReport, remote string) string {
 	case report.RowsOutcome == tabletrail.Queued:
 		return "not merged yet, which the next sync of any laptop will do: " + explain(report.Behind)
 	case errors.Is(report.Behind, tabletrail.ErrClosed):
-		return "only fetched, with nothing to send: " + explain(report.Behind)
+		return "only read, with nothing to send: " + explain(report.Behind)
 	case report.Behind != nil:
 		return "not up to date yet: " + explain(report.Behind)
 	case report.WentOn:

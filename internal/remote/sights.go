@@ -1,9 +1,11 @@
 package remote
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
@@ -11,6 +13,11 @@ import (
 
 // A laptop may have several remotes for the home, each with its own sight of it. The one that was last read to its end
 // speaks for all. So it first takes over, as lost, whatever the others have seen and it lacks.
+
+// HasOtherSights reports whether this is the home, and the laptop has another remote for that.
+func (client *Client) HasOtherSights(n *repo.Metadata) bool {
+	return client.AtHome() && slices.ContainsFunc(n.RemotesThatAre(repo.Home), func(name string) bool { return name != client.Name })
+}
 
 // otherSights returns the mirrors of this home that the laptop has through other remotes, or through one that it removed.
 func (client *Client) otherSights(notes *repo.Metadata) (sights []*mirror, err error) {
@@ -34,30 +41,32 @@ func (client *Client) loseRefsOfOtherSights(notes *repo.Metadata) error {
 		return err
 	}
 	m := client.Mirror
-	onHost, err := client.OnHost(m.Refs)
-	if err != nil {
-		return err
-	}
+	known := history.Refs{}
 	for _, seen := range others {
 		for ref, head := range seen.Refs {
 			seen.LoseSeen(ref, head)
 		}
-		for name, head := range seen.Lost {
-			ref, _ := ParseLost(name)
-			if ref == repo.MainBranch || m.Refs[ref] == head {
-				continue
-			}
-			commit, err := client.Repo.Graph.Load(head)
-			if err != nil {
-				return err
-			}
-			isThere, err := onHost.Contains(commit)
-			if err != nil {
-				return err
-			}
-			if !isThere || strings.HasPrefix(ref, format.TagPrefix) && m.Refs[ref].IsZero() {
-				m.Lost[name] = head
-			}
+		maps.Copy(known, seen.Lost)
+	}
+	onHost, err := client.OnHost(m.Refs)
+	if err != nil {
+		return err
+	}
+	for name, head := range known {
+		ref, _ := ParseLost(name)
+		if ref == repo.MainBranch || m.Refs[ref] == head {
+			continue
+		}
+		commit, err := client.Repo.Graph.Load(head)
+		if err != nil {
+			return err
+		}
+		isThere, err := onHost.Contains(commit)
+		if err != nil {
+			return err
+		}
+		if !isThere || strings.HasPrefix(ref, format.TagPrefix) && m.Refs[ref].IsZero() {
+			m.Lost[name] = head
 		}
 	}
 	return nil
@@ -66,7 +75,7 @@ func (client *Client) loseRefsOfOtherSights(notes *repo.Metadata) error {
 // becomeLatest has this remote speak for the home, once it has been read to its end. The next sync looks for the files
 // that only the others know of.
 func (client *Client) becomeLatest(n *repo.Metadata, stored *repo.Remote) error {
-	if m := client.Mirror; !m.wasReadToEnd || m.isLatest || !n.HasHomeBeside(client.Name) {
+	if m := client.Mirror; !m.wasReadToEnd || m.isLatest || !client.HasOtherSights(n) {
 		return nil
 	}
 	n.ReadLast = client.Name

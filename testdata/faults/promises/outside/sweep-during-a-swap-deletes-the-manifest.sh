@@ -24,8 +24,8 @@ class Skewed(Share):
         if "/part-" in path and path.endswith(".new"): self.wait()
 fusepy.FUSE(Skewed()''' + end)
 END
-MOCKS=$W/mocks; share plain nas y; share plain nas z; mkdir nas/rivers
-must "$T" init office; must on office remote add origin "$W/nas/rivers"; save office "$COUNTS"
+MOCKS=$W/mocks; share plain nas x; share plain nas y; share plain nas z; mkdir nas/rivers
+must "$T" init office; must on office remote add origin "$W/x/rivers"; save office "$COUNTS"
 must "$T" clone "$W/y/rivers" ana; must also ana; must "$T" clone "$W/z/rivers" ben; must also ben
 save office "INSERT INTO counts VALUES (0, 5)"; must on office tag report; must on office push origin report; rm -rf office
 edit ana "INSERT INTO counts VALUES (1, 10)"; edit ben "INSERT INTO counts VALUES (2, 20)"
