@@ -36,5 +36,13 @@ The excuse for an original that comes back as it was shown covered tables that c
 Later seeds found three faults of the rule: [A71](bugs/A71-kept-site-took-a-swapped-code.md), [A72](bugs/A72-child-of-a-copy-stayed-gone.md) and [A73](bugs/A73-copies-came-back-beside-their-original.md).
 In two more the model asked too much. In 704575 it wanted a value that was written only in a query's copy, whose own deletion nobody had overruled. In 706616 it wanted a sighting that an earlier answer had shown and typed over.
 In 708461 it called a row a bystander in which each side had drawn its own UUID. [A74](bugs/A74-child-of-a-keyless-time-stayed-gone.md) and [A75](bugs/A75-copy-under-a-passing-key-doubled-a-row.md) were real.
+In 721249 it wanted a child back whose parent had been restored without it, and deleted again. In 730459 it took a column of the sites for that of the samples.
 
-Seed 708873 still fails. The answer `base` brings a site back with its sample, and a renumbering that had waited then merges cleanly. The model takes that answer to have overruled the waiting key too. Nothing is lost there, and the model has been given no excuse.
+Four seeds still fail. In each the tables look right, and the model has been given no excuse.
+
+| seed | what the model wants |
+| --- | --- |
+| 708873 | `base` brings a site back, and a renumbering that had waited then merges cleanly. The model takes that answer to have overruled the waiting key too. |
+| 733229 | A site is typed, and copied by a rebuild in the same commit. The model doesn't know it for a copy, and calls it a bystander of the tangle that shows it. |
+| 733802 | Each side deletes a sample with another parent, and only one deletion is overruled. The model wants the sample back. |
+| 740355 | Ann types the number that a colleague's addition gave, and restores the old one. The model takes that to have removed his addition, which comes back with its row. |

@@ -54,6 +54,8 @@ type Model struct {
 	// LacksIDs says that some of the work is by a release that gave rows no IDs. Nothing then tells what a deletion removed,
 	// and a row comes back as the side that was taken has it.
 	LacksIDs bool
+	// TableOf, if it is set, returns the table of a row. Two tables may have columns of one name.
+	TableOf func(row string) string
 
 	events []event
 	// joined leads from a row to one that has been taken for the same.

@@ -14,7 +14,8 @@ func (m *Model) endedWithItsPlace(f Fact, by Events) bool {
 // placesEnded returns the facts that an event made false, and without which another can't be true.
 func (m *Model) placesEnded(e event, f Fact) (places []Fact) {
 	for place, truth := range m.plainAll(e.says) {
-		isColumn := place.Column == Definition+f.Column && !m.namesColumn(e, place)
+		isOfTable := m.TableOf == nil || m.TableOf(f.Row) == place.Row
+		isColumn := isOfTable && place.Column == Definition+f.Column && !m.namesColumn(e, place)
 		if !truth && (place == m.plain(exists(f.Row)) || f.Column == Parent && place == m.plain(exists(f.Value)) || isColumn) {
 			places = append(places, place)
 		}

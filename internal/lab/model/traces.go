@@ -89,7 +89,8 @@ func (m *Model) bereaved(at Viewpoint, got Version, answers []Answer, says map[F
 			_, isDecided := says[m.plain(child)]
 			isKept := m.hasRow(got, cascaded.Table) && says[m.plain(exists(child.Value))]
 			isLost := isKept && !isDecided && latest == (words{no: e.bit}) && !m.hasCell(got, child.Row, Parent)
-			if isLost && !m.isAskedAbout(answers, child) && m.mustComeBack(answers, child) {
+			stands := m.wasDeletedAgain(at.Seen, e, m.plain(exists(child.Value)), m.plain(child))
+			if isLost && !stands && !m.isAskedAbout(answers, child) && m.mustComeBack(answers, child) {
 				faults = append(faults, Fault{Harm: Halved, Fact: child, by: e.bit})
 			}
 		}

@@ -283,6 +283,7 @@ func (w *world) start() {
 
 // found makes the office's copy, with the first tables and rules in its working set.
 func (w *world) found() *laptop {
+	w.model.TableOf = tableOf
 	if w.story.Release != "" {
 		w.model.LacksIDs = true
 		return w.foundOld()
