@@ -51,11 +51,11 @@ func (s *strays) keep(c RowChange) error {
 	if s.sorter == nil {
 		s.sorter = extsort.New("", sortMemory)
 	}
-	length, key, cells := len(c.NewKey), c.NewKey, c.New
-	if c.New == nil {
-		length, key, cells = -len(c.OldKey), c.OldKey, c.Old
+	length := len(c.NewKey) - len(c.OldKey)
+	s.scratch = binary.AppendVarint(s.scratch[:0], int64(length))
+	for _, part := range [...][]byte{c.OldKey, c.Old, c.NewKey, c.New} {
+		s.scratch = append(s.scratch, part...)
 	}
-	s.scratch = append(append(binary.AppendVarint(s.scratch[:0], int64(length)), key...), cells...)
 	return s.sorter.Add([]byte(c.ID().First), s.scratch)
 }
 
