@@ -12,6 +12,4 @@ A curator's approval, lock or revocation binds the work that follows it, whether
 
 ## A curator's own merge
 
-A curator who merges a side branch accepts all that it has, and is not asked about a member's change to a locked table there. That is Cav14.
-Making such a merge a review took 20 lines, and passed `curators-merge-accepts-a-locked-change-unseen`. It was taken out again.
-The manual says that her merge accepts everything, and five scripts rely on `merge` then exiting with 0. A user's script would stop in the same way.
+Her merge into `main` is a review if a rule holds any of the work, and any other merge accepts nothing. See [Cav14](bugs/Cav14-merge-accepted-a-breach-unseen.md).

@@ -9,7 +9,7 @@ rules curators office@example.org,ines@example.org,tom@example.org,dan@example.o
 waits ben "UPDATE t SET a = 'ben' WHERE id = 'r'; DELETE FROM t WHERE id = 'gone'"
 held=$(branches ines); gives 0 dan fetch; gives 0 tom fetch
 gives 0 ines review --accept "$held" -m accepted
-gives 0 dan merge "origin/$held"
+gives 3 dan merge "origin/$held"; gives 0 dan resolve --theirs; gives 0 dan commit -m merged
 if trigger; then gives 0 tom review --reject "$held" -m "Not our site"; fi
 edit cy "UPDATE t SET a = 'cy' WHERE id = 's'"; step cy push stick
 gives 0 ines pull stick; step ines sync; step dan sync; step office sync
