@@ -10,6 +10,7 @@ import (
 	"tabletrail/internal/data/filestore"
 	"tabletrail/internal/laptop/hosts"
 	"tabletrail/internal/laptop/invite"
+	"tabletrail/internal/laptop/roster"
 	"tabletrail/internal/members"
 	"tabletrail/internal/remote/dial"
 	"tabletrail/internal/repo"
@@ -139,7 +140,7 @@ type JoinOptions struct {
 
 // Join clones the survey of an invitation into dir, and opens it. The copy signs commits with the person's name. Their key is
 // kept in this user's own settings folder. If it is cut short, the same call goes on from where it was. If dir holds a copy
-// already, Join is Accept. It writes nothing to the host: the invitation is used up when the person's first work lands.
+// already, Join is Accept. It lists the laptop on the survey's home, which uses the invitation up. If it can't, a sync does.
 // The error may wrap ErrUsedInvitation or ErrRevokedInvitation. A used spare still gives a copy that reads, but admits no laptop.
 // If the survey has moved away from the invitation's address, the copy is made all the same, and the error wraps ErrClosed.
 func Join(ctx context.Context, inv Invitation, dir string, o JoinOptions) (*DB, error) {
@@ -166,6 +167,9 @@ func joinOrAccept(ctx context.Context, inv Invitation, dir string, o JoinOptions
 	}
 	if err := db.recoverIfSpare(ctx, inv); err != nil {
 		return nil, errors.Join(err, db.Close())
+	}
+	if o.From == "" {
+		_ = roster.UseUpInvitation(ctx, db.laptop) // each sync tries again
 	}
 	if o.From != "" && inv.HostKeys != "" { // nothing else may be able to read an encrypted backup, so the copy stays
 		if err := invite.CheckBackup(ctx, db.repo, invite.Invitation(inv)); err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"sync"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/ship"
 	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
 )
 
 // Fetch downloads what a remote has gained, checks the names on it, and returns its branches.
@@ -69,6 +71,24 @@ func (l *Laptop) CheckArrivals(ctx context.Context, before *repo.Work) error {
 		return fmt.Errorf("can't check the names on what has arrived: %w", err)
 	}
 	return nil
+}
+
+// CheckSideBranches checks the names on the home's side branches, apart from those for work that waits.
+func (l *Laptop) CheckSideBranches(ctx context.Context) ([]audit.Finding, error) {
+	w, err := l.Repo.View()
+	if err != nil {
+		return nil, err
+	}
+	main, err := w.RemoteHead(repo.Survey, repo.MainBranch)
+	if main == nil {
+		return nil, err
+	}
+	branches, err := w.Metadata.RemoteBranches(repo.Survey)
+	if err != nil {
+		return nil, err
+	}
+	maps.DeleteFunc(branches, func(name string, _ chunk.Hash) bool { return remote.IsReview(name) || remote.IsRescued(name) })
+	return audit.SideBranches(ctx, l.Repo.Graph, branches, main)
 }
 
 // checkEvery is how often a long sync checks what it has downloaded so far.

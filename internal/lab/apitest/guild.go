@@ -90,6 +90,13 @@ func (g *Guild) TryJoin(inv tabletrail.Invitation) (Laptop, error) {
 	})
 }
 
+// JoinUnlisted takes an invitation as from a stick, so that the survey doesn't hear of the laptop until it syncs.
+func (g *Guild) JoinUnlisted(inv tabletrail.Invitation) Laptop {
+	return must.Get(NewLaptop(g.T, func(dir string) (*tabletrail.DB, error) {
+		return tabletrail.Join(g.Context(), inv, dir, tabletrail.JoinOptions{From: g.Host})
+	}))
+}
+
 // Member returns the laptop of somebody who has been invited, and whose first work has landed.
 func (g *Guild) Member(name string) Laptop {
 	l := must.Get(g.TryJoin(g.Invite(name)))

@@ -105,7 +105,7 @@ func TestARemovedReaderAndAnOfflineWriter(t *testing.T) {
 
 func TestANewLaptopReadsOnlyByACuratorsWord(t *testing.T) {
 	o := newOffice(t)
-	first := must.Get(o.TryJoin(o.Invite(benName)))
+	first := o.JoinUnlisted(o.Invite(benName))
 	o.add(benName) // before his laptop is listed
 	wantNote(first, "can't read all")
 	o.Carla.Lands("")

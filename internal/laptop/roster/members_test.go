@@ -32,17 +32,19 @@ func isRefused(l apitest.Laptop, script, why string) {
 
 const roll = "SELECT group_concat(email || ' ' || role || ' ' || state || ' ' || (last_sync IS NOT NULL) || ' ' || coalesce(version, '-') || ' ' || held_rows, ', ') FROM trail_members"
 
-func TestAnInvitationAdmitsItsPersonWithTheirFirstWork(t *testing.T) {
+func TestAnInvitationAdmitsItsPersonOnJoining(t *testing.T) {
 	g := apitest.NewGuild(t, nil)
 	inv := g.Invite(apitest.AnaName)
-	manifest := must.Get(os.ReadFile(filepath.Join(g.Host, "manifest")))
 	ana := must.Get(g.TryJoin(inv))
+	manifest := must.Get(os.ReadFile(filepath.Join(g.Host, "manifest")))
 	ana.Lands("")
 	if !slices.Equal(manifest, must.Get(os.ReadFile(filepath.Join(g.Host, "manifest")))) {
-		t.Error("joining and reading wrote to the host")
+		t.Error("reading wrote to the host")
 	}
 	v := tabletrail.Version
 	g.Carla.WantAnswer(roll, "ana@example.org member invited 0 - 0, carla@example.org curator active 1 "+v+" 0")
+	g.Carla.Lands("")
+	g.Carla.WantAnswer("SELECT state FROM trail_members WHERE email = 'ana@example.org'", "active")
 
 	if report := ana.Send(apitest.Note("a")); report.Outcome != tabletrail.Landed || report.RowsSent != 1 {
 		t.Errorf("outcome %s, %d rows sent", report.Outcome, report.RowsSent)
@@ -207,7 +209,7 @@ func TestOneLaptopIsRevokedAndAnotherGoesOn(t *testing.T) {
 func TestAnInvitationWorksOnce(t *testing.T) {
 	g := apitest.NewGuild(t, nil)
 	inv := g.Invite(apitest.AnaName)
-	ana, thief := must.Get(g.TryJoin(inv)), must.Get(g.TryJoin(inv))
+	ana, thief := g.JoinUnlisted(inv), g.JoinUnlisted(inv)
 	thief.Commit(apitest.Note("thief"))
 	ana.Lands(apitest.Note("ana"))
 	thief.Waits("", "another laptop has used the invitation")
@@ -227,12 +229,21 @@ func TestAnInvitationWorksOnce(t *testing.T) {
 	must.Get(g.TryJoin(inv)).Waits(apitest.Note("address"), "no such invitation")
 }
 
+func TestASyncWithNoWorkUsesAnInvitationUp(t *testing.T) {
+	g := apitest.NewGuild(t, nil)
+	inv := g.Invite(apitest.AnaName)
+	g.JoinUnlisted(inv).Lands("")
+	if _, err := g.TryJoin(inv); !errors.Is(err, tabletrail.ErrUsedInvitation) {
+		t.Error(err)
+	}
+}
+
 func TestOfManyWhoRaceWithOneInvitationOneLands(t *testing.T) {
 	g := apitest.NewGuild(t, nil)
 	inv := g.Invite(apitest.AnaName)
 	var racers []apitest.Laptop
 	for i := range 6 {
-		racers = append(racers, must.Get(g.TryJoin(inv)))
+		racers = append(racers, g.JoinUnlisted(inv))
 		racers[i].Commit(apitest.Note(fmt.Sprint(i)))
 	}
 	var wg sync.WaitGroup

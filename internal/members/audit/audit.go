@@ -144,17 +144,14 @@ func CatchUp(ctx context.Context, r *repo.Repo, was *history.Commit) error {
 	return save(w, a.record)
 }
 
-// mostHeightForClone bounds the history that a new clone checks, so that age costs it nothing.
-const mostHeightForClone = 5000
-
-// Begin is CatchUp for a new clone. It checks all of a short history, and takes a long one as it is.
+// Begin is CatchUp for a new clone. It checks all of the history.
 func Begin(ctx context.Context, r *repo.Repo) error {
 	w, err := r.View()
 	if err != nil {
 		return err
 	}
 	main, err := w.RemoteHead(repo.Survey, repo.MainBranch)
-	if main != nil && main.Height <= mostHeightForClone && w.Data.Catalog.Table(table.KeysTable) != nil {
+	if main != nil && w.Data.Catalog.Table(table.KeysTable) != nil {
 		_, err = All(ctx, r, false)
 	}
 	if err != nil {

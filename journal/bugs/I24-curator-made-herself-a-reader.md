@@ -1,0 +1,9 @@
+# I24: a curator who was no reader made herself one
+
+- **Found by** the tester of the guards, a model.
+- **How it showed.** She revoked the last reader and the spare, added herself, and read all later values.
+- **Cause.** A group with no holder left took a reader from any curator. With holders left, any earlier key would do.
+- **Fix.** Adding a reader takes the group's newest key, or a laptop or spare that is still a holder.
+- **Test.** `curator-who-is-no-reader-reads-later-values`.
+- **Cost.** A group that has lost every laptop and spare can't be used again.
+- **Left.** Any curator's revocation makes a key, which a changed program could keep. If only readers made keys, nobody could write a private cell between a revocation and a reader's next sync. That would not stop her either, since a curator may replace the column.
