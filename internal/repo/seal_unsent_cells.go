@@ -90,7 +90,6 @@ func (s *lateSealing) sealTables(ctx context.Context, data table.Snapshot, colum
 // keysWritten returns those of the rows whose cell in one column differs from that of every parent.
 func (s *lateSealing) keysWritten(ctx context.Context, data table.Snapshot, l *table.Layout, at int, parents []*history.Commit) (keys [][]byte, err error) {
 	lackedBy := map[string]int{}
-	was, now := l.NewRow(), l.NewRow()
 	for _, parent := range parents {
 		before, err := s.work.Repo.Graph.Snapshot(ctx, parent)
 		if err != nil {
@@ -101,19 +100,31 @@ func (s *lateSealing) keysWritten(ctx context.Context, data table.Snapshot, l *t
 		if n < 0 || err != nil {
 			return nil, err
 		}
-		for row, err := range table.DiffByID(delta.Tables[n].Rows) {
-			if err == nil && row.New == nil {
-				continue
+		changed, err := keysChanged(delta.Tables[n], at)
+		if err != nil {
+			return nil, err
+		}
+		for _, key := range changed {
+			if lackedBy[key]++; lackedBy[key] == len(parents) {
+				keys = append(keys, []byte(key))
 			}
-			if err := cmp.Or(err, was.Reset(row.NewKey, row.Old), now.Reset(row.NewKey, row.New)); err != nil {
-				return nil, err
-			}
-			if row.Old != nil && now.Column(at).Equal(was.Column(at)) {
-				continue
-			}
-			if lackedBy[string(row.NewKey)]++; lackedBy[string(row.NewKey)] == len(parents) {
-				keys = append(keys, bytes.Clone(row.NewKey))
-			}
+		}
+	}
+	return keys, nil
+}
+
+// keysChanged returns those of the rows that are new, or whose cell in one column is.
+func keysChanged(t table.TableDelta, at int) (keys []string, err error) {
+	was, now := t.To.NewRow(), t.To.NewRow()
+	for row, err := range table.DiffByID(t.Rows) {
+		if err == nil && row.New == nil {
+			continue
+		}
+		if err := cmp.Or(err, was.Reset(row.NewKey, row.Old), now.Reset(row.NewKey, row.New)); err != nil {
+			return nil, err
+		}
+		if row.Old == nil || !now.Column(at).Equal(was.Column(at)) {
+			keys = append(keys, string(row.NewKey))
 		}
 	}
 	return keys, nil

@@ -30,16 +30,20 @@ func (r Rules) withoutCuratorsRows(ctx context.Context, g *history.Graph, change
 		}
 	}
 	ofRest, err := r.Breaches(ctx, byCurators.rowsOf(nil, change))
-	var kept []Breach
+	breaches = slices.DeleteFunc(breaches, func(b Breach) bool { return b.Rule == MostRows && !slices.ContainsFunc(ofRest, b.Is) })
+	return byCurators.takenFrom(breaches), err
+}
+
+// takenFrom returns some breaches without the keys that have a writer, and without those that are left with none.
+func (w lastWriters) takenFrom(breaches []Breach) (kept []Breach) {
 	for _, b := range breaches {
 		hadKeys := len(b.Keys) > 0 && b.To != nil && !b.Untraced
 		if hadKeys {
-			b.Keys = slices.DeleteFunc(slices.Clone(b.Keys), func(key string) bool { return byCurators[b.To.ID][history.CellsDigest([]byte(key))] != nil })
+			b.Keys = slices.DeleteFunc(slices.Clone(b.Keys), func(key string) bool { return w[b.To.ID][history.CellsDigest([]byte(key))] != nil })
 		}
-		isGone := hadKeys && len(b.Keys) == 0 || b.Rule == MostRows && !slices.ContainsFunc(ofRest, b.Is)
-		if !isGone {
+		if !hadKeys || len(b.Keys) > 0 {
 			kept = append(kept, b)
 		}
 	}
-	return kept, err
+	return kept
 }

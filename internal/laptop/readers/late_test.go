@@ -22,7 +22,8 @@ func TestLateValuesAreSealedOnEveryRoad(t *testing.T) {
 	for seed, road := range []string{"sync", "fetch, sync", "stick", "branch, sync", "branch, push", "branch, merge"} {
 		t.Run(road, func(t *testing.T) {
 			o, twin := newOffice(t), apitest.NewDB(t, densTable)
-			db, ctx, stick := o.ana.DB, t.Context(), t.TempDir()
+			db, ctx := o.ana.DB, t.Context()
+			stick := t.TempDir()
 			o.Carla.Lands(densTable)
 			o.ana.Lands("")
 			o.Carla.Lands(sealDens)

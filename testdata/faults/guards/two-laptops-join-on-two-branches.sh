@@ -2,7 +2,8 @@
 # O23, P78. Two laptops join with Ana's invitation before either has synced. Hers lands work on the branch north, and the other then
 # syncs with main. Right: that waits, a plain review leaves it, and Ana can still work on main. Control: hers lands on main.
 . "$(dirname "$0")/lib.sh"
-survey; invite carla ana; exits 0 as ana-2 join ana.invitation ana-2
+survey; must carla invite "$W/ana.invitation" --name "ana <ana@example.org>"
+for n in ana ana-2; do exits 0 as $n join ana.invitation $n --from "$W/host"; done # which lists neither laptop
 must carla branch north; must carla push origin north
 if trigger; then must ana fetch; must ana switch north; fi
 work ana "INSERT INTO visits VALUES ('ana')"

@@ -3,7 +3,7 @@
 # Right: Tuesday's rows are on main again once she takes the fork, though her own laptop has it already. Control: she syncs before she revokes.
 . "$(dirname "$0")/lib.sh"
 start "CREATE TABLE t (id TEXT PRIMARY KEY)"; curated
-joins ana; joins ben; save ana "INSERT INTO t VALUES ('ana monday')"; must on office sync
+joins ana; joins ben --from "$W/host"; save ana "INSERT INTO t VALUES ('ana monday')"; must on office sync
 backup; save ana "INSERT INTO t VALUES ('ana tuesday')"; must on ben sync; save ben "INSERT INTO t VALUES ('ben tuesday')"; must on ana sync; must on office sync; restore
 must on office remote recover
 triggered || must on office sync
