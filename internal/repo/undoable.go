@@ -183,7 +183,9 @@ func (p *undoPlanner) findUnsent(step undoStep) (unsentCommit, error) {
 		if !more {
 			return found, step.refuseShared("may have left this laptop: a sync or push has begun to send it, or it was not made by this program in this folder")
 		}
-		p.unsent[c.Commit] = c
+		if !c.Copied {
+			p.unsent[c.Commit] = c
+		}
 	}
 }
 

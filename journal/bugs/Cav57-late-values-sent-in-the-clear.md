@@ -22,4 +22,4 @@ A backup of the folder still has the first commits, and may send them too. So th
 
 ## What is left
 
-Only commits on the list that `undo` uses are written again. Any other may be on a host or a colleague's laptop already.
+Only commits on the list that `undo` uses are written again. Any other may be on a host or a colleague's laptop already. That leaves a commit whose upload had begun before its column was private. `retry-of-a-begun-upload-sends-a-late-value` shows that as G141.

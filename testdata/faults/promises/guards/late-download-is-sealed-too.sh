@@ -5,5 +5,5 @@ save office "ALTER TABLE nests ALTER COLUMN phone TYPE PRIVATE(office)"
 triggered || syncs ana
 night() { printf 'id,phone,eggs\n1,%s,%s\n' "$SECRET" "$1" >nests.csv; must on ana import nests "$W/nests.csv" --source form; must on ana commit -m night; }
 night 1; night 2; syncs ana; night 3; syncs ana office
-given "the nest" "$(ask office "SELECT reveal(phone) || eggs FROM nests")" "${SECRET}3"
+want "the nest" "$(ask office "SELECT reveal(phone) || eggs FROM nests")" "${SECRET}3"
 kept_secret

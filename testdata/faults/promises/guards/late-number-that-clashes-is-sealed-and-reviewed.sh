@@ -7,6 +7,6 @@ save office "UPDATE nests SET eggs = 1 WHERE id = 1"
 edit ana "INSERT INTO nests VALUES (2, 2.5, '$SECRET', 0); UPDATE nests SET lat = 7.5, phone = '$SECRET', eggs = 2 WHERE id <> 2"
 run on ana sync; syncs office
 run on office review; must on office resolve --theirs; must on office sync -m Review; syncs ana
-given "the positions" "$(ask office "SELECT sum(reveal(lat)) FROM nests")" 17.5
+want "the positions" "$(ask office "SELECT sum(reveal(lat)) FROM nests")" 17.5
 must on office verify --merges; must on office blame nests 1; must on ana verify
 kept_secret

@@ -6,6 +6,6 @@ save office "ALTER TABLE nests ALTER COLUMN phone TYPE PRIVATE(office); DELETE F
 run on ana pull
 if triggered; then must on ana resolve --ours; run on ana resolve --ours; else must on ana sql "UPDATE nests SET phone = '$SECRET' || id"; fi
 must on ana commit -m Settle; syncs ana office
-given "the phone" "$(ask office "SELECT reveal(phone) FROM nests WHERE id = 1")" "${SECRET}1"
+want "the phone" "$(ask office "SELECT reveal(phone) FROM nests WHERE id = 1")" "${SECRET}1"
 must on office verify --merges
 kept_secret

@@ -7,5 +7,5 @@ triggered || syncs ana
 edit ana "INSERT INTO nests VALUES (2, '$SECRET', 3); UPDATE nests SET eggs = eggs + 1 WHERE id = 1"
 cp -a ana backup; syncs ana; save ana "UPDATE nests SET eggs = eggs + 10 WHERE id = 1"
 rm -rf ana; mv backup ana; run on ana sync
-given "the eggs" "$(shared "SELECT sum(eggs) FROM nests")" 19
+want "the eggs" "$(shared "SELECT sum(eggs) FROM nests")" 19
 kept_secret
