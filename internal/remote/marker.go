@@ -22,6 +22,12 @@ func (client *Client) hasMarker(ctx context.Context, home format.Home) (bool, er
 	return len(stamps) > 0, err
 }
 
+// LacksMarkerOf reports whether this host is surely not the home that another client has reached, nor a later copy of it.
+func (client *Client) LacksMarkerOf(ctx context.Context, home *Client) (bool, error) {
+	has, err := client.hasMarker(ctx, home.Current().Home)
+	return !has && err == nil, err
+}
+
 // askOfMarker returns the stamps of a home's marker. A command asks only once for each record of the home.
 func (client *Client) askOfMarker(ctx context.Context, home format.Home) (_ []string, err error) {
 	stored, _ := client.markers.LoadOrStore(string(home.Encode()), &markerQuestion{turn: semaphore.NewWeighted(1)})

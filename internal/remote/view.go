@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"tabletrail/internal/base/async"
@@ -176,7 +177,7 @@ func (client *Client) accept(v *View, least uint64) (*View, error) {
 	case client.Identity == format.ID{}:
 		client.Identity = v.Identity
 	case v.Follows(client.Identity, client.lastEpoch()) && client.latest == nil:
-		moved := v.Succeeds(client.Identity)
+		moved := v.Succeeds(client.Identity) || v.NamesItself() && slices.Contains(v.Home.Earlier, client.Identity)
 		client.Identity = v.Identity
 		client.witnessed = map[uint64]format.ID{}
 		client.newest = 0
