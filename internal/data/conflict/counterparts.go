@@ -8,6 +8,7 @@ import (
 
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
 )
 
@@ -142,6 +143,15 @@ func (o *Open) rowThen(ctx context.Context, from *versionReader, l *table.Layout
 		return then, err
 	}
 	return o.seek(ctx, from, l, now, get)
+}
+
+// rowInCommit is rowThen for a commit's tables.
+func (o *Open) rowInCommit(ctx context.Context, commit chunk.Hash, l *table.Layout, now rowops.Row) (rowops.Row, error) {
+	from, err := o.reader(ctx, storedVersion{Commit: commit})
+	if err != nil {
+		return rowops.Row{}, err
+	}
+	return o.rowThen(ctx, from, l, now)
 }
 
 // counterpart returns a version's row for the working set's with a key. If that has none, it goes by the key alone.

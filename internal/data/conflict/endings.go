@@ -6,8 +6,6 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/history"
-	"tabletrail/internal/data/merge"
-	"tabletrail/internal/data/merge/counts"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 )
@@ -112,7 +110,7 @@ func (r *rescue) endingsIn(ctx context.Context, l *table.Layout) (*tableEndings,
 // stepsOf returns the endings that may be among those of the deleter's commits which pass a filter.
 func (r *rescue) stepsOf(filter history.Filter) ([]history.Ending, error) {
 	other := r.graph.Ancestry(r.past.heads[r.deleter.Other()]...)
-	commits, err := other.MissingOf(filter.Or(history.Deciding(), history.Tagged(history.TagHolding)), r.past.heads[r.deleter]...)
+	commits, err := other.MissingOf(filter.Or(history.Deciding(), history.Tagged(history.TagHolding, history.TagWentBack)), r.past.heads[r.deleter]...)
 	if err != nil {
 		return nil, err
 	}
@@ -202,62 +200,4 @@ func retargets(catalog *table.Catalog, l *table.Layout, c table.RowChange) bool 
 		was, now, _ := rowops.TargetsOf(link, change) // a row that can't be read is refused when it is shown
 		return !rowops.EqualValues(was, now)
 	})
-}
-
-// A meeting is the base that the tables before a deletion share with some other work, and what merges their cells. It
-// is older than the merge's own base if the deleter had not heard of that.
-type meeting struct {
-	base  *versionReader
-	cells *counts.Comparison
-}
-
-type meetingKey struct {
-	deleter Side
-	commits string
-	catalog *table.Catalog
-}
-
-// meet returns the meeting of the last of some endings with the other side, and with the earlier ones.
-func (r *rescue) meet(ctx context.Context, endings ...ending) (meeting, error) {
-	var commits []*history.Commit
-	var steps []history.Ending
-	for _, e := range endings {
-		steps = append(steps, e.Ending)
-		commits = append(commits, e.Before)
-	}
-	key := meetingKey{r.deleter, history.KeyOf(commits), r.editor.Catalog()}
-	if known, ok := r.past.met[key]; ok {
-		return known, nil
-	}
-	last := endings[len(endings)-1]
-	keeper := r.past.heads[r.deleter.Other()]
-	bases, err := r.graph.BasesOf(last.Ending, r.graph.Ancestry(keeper...), steps[:len(steps)-1]...)
-	var putBack []*history.Commit
-	if last.Hold != nil && err == nil { // the held work is no part of the other side's
-		putBack, err = r.graph.Ancestry(keeper...).Bases(last.Hold)
-	}
-	var lines [3][]merge.Line
-	lines[r.deleter] = []merge.Line{{Heads: commits[len(commits)-1:], Bases: bases}}
-	lines[r.deleter.Other()] = []merge.Line{{Heads: keeper, Bases: slices.Concat(bases, putBack)}, {Heads: commits[:len(commits)-1], Bases: bases}}
-	if err != nil {
-		return meeting{}, err
-	}
-	base, err := r.baseReader(ctx, bases)
-	if err == nil {
-		r.past.met[key] = meeting{base, r.past.meetings.Cells(lines, key.catalog)}
-	}
-	return r.past.met[key], err
-}
-
-// baseReader returns a reader of the base that some nearest ancestors make.
-func (r *rescue) baseReader(ctx context.Context, ancestors []*history.Commit) (*versionReader, error) {
-	base, err := r.past.meetings.Base(ctx, ancestors)
-	if err != nil {
-		return nil, err
-	}
-	stored, err := storeVersion(base)
-	if err != nil {
-		return nil, err
-	}
-	return r.reader(ctx, stored)
 }

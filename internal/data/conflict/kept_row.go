@@ -71,7 +71,7 @@ func (r *rescue) leaveTargets(kept *keptRow, keepers []value.Value) {
 // mergeEnding merges in the row that the last of some deletions removed.
 func (r *rescue) mergeEnding(ctx context.Context, kept *keptRow, endings []ending) error {
 	l, before := kept.table, endings[len(endings)-1].before
-	met, err := r.meet(ctx, endings...)
+	met, err := r.meet(ctx, l, kept.Row, endings...)
 	if err != nil {
 		return err
 	}
@@ -85,6 +85,10 @@ func (r *rescue) mergeEnding(ctx context.Context, kept *keptRow, endings []endin
 	}
 	cell := counts.Cell{Table: l, Moved: !bytes.Equal(rows[Ours].Key, rows[Theirs].Key)}
 	if rows[Base].Data == nil {
+		other, err := r.rowThen(ctx, r.sides[r.deleter.Other()], l, kept.Row)
+		if isOnlyVersion := other.Data == nil && table.SameCells(rows[Ours].Data, rows[Theirs].Data); isOnlyVersion || err != nil {
+			return err
+		}
 		rows[Base] = rowops.Row{Key: kept.Key, Data: table.WithID(kept.Key, rowops.UnknownRow(l), kept.ID())}
 	}
 	for side, row := range rows {

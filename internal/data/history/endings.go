@@ -1,10 +1,12 @@
 package history
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
 )
 
 // An Ending is a commit that removed a row, a column or a table, and the parent that still had it.
@@ -12,6 +14,13 @@ type Ending struct {
 	Before, After *Commit
 	// Hold is set if the other side has the commit too, and has put its rows back. It is the commit that writes them again.
 	Hold *Commit
+	// Again is such a commit, if the other side has neither. The ending took effect only there.
+	Again *Commit
+}
+
+// Is reports whether two endings are one step.
+func (e Ending) Is(other Ending) bool {
+	return e.After.Hash == other.After.Hash && e.Before.Hash == other.Before.Hash
 }
 
 // EndingsIn returns the endings that may be among some commits, which another side lacks, or in the held work behind
@@ -22,21 +31,27 @@ func (g *Graph) EndingsIn(commits []*Commit, other *Ancestry) (endings []Ending,
 		if err != nil {
 			return nil, err
 		}
+		isVoid := c.WaitsForReview() && slices.ContainsFunc(commits, c.isTakenOutBy)
 		for _, edit := range work {
 			own, err := g.endingsOf(edit, c, other)
 			if err != nil {
 				return nil, err
 			}
-			endings = append(endings, own...)
+			endings = append(endings, slices.DeleteFunc(own, func(e Ending) bool { return isVoid && e.Again != nil })...)
 		}
 	}
 	return endings, nil
 }
 
+// isTakenOutBy reports whether another commit turns down or withdraws any of what waits in this one.
+func (c *Commit) isTakenOutBy(other *Commit) bool {
+	return slices.Contains(other.Parents, c.Hash) && (other.TurnsDown() || other.Fields.WentBack())
+}
+
 // endingsOf is EndingsIn for one edit, and the commit that brings it. That is the edit itself, or one that waits for review.
 func (g *Graph) endingsOf(edit, bringer *Commit, other *Ancestry) (endings []Ending, err error) {
 	shared, err := other.Contains(edit)
-	if err != nil || edit.TurnsDown() || len(edit.Parents) > 1 && !edit.MayBeEditedMerge() || shared != bringer.WaitsForReview() {
+	if err != nil || edit.TurnsDown() || len(edit.Parents) > 1 && !edit.MayBeEditedMerge() || shared && !bringer.WaitsForReview() {
 		return nil, err
 	}
 	parents, err := g.LoadAll(edit.Parents)
@@ -44,6 +59,8 @@ func (g *Graph) endingsOf(edit, bringer *Commit, other *Ancestry) (endings []End
 		e := Ending{Before: parent, After: edit}
 		if shared {
 			e.Hold = bringer
+		} else if bringer.WaitsForReview() {
+			e.Again = bringer
 		}
 		endings = append(endings, e)
 	}
@@ -67,17 +84,45 @@ func (g *Graph) BasesOf(e Ending, other *Ancestry, earlier ...Ending) ([]*Commit
 	return known.Bases(e.Before)
 }
 
+// BasesWithout returns the newest of some bases and their ancestors that have none of the backlog of a split.
+func (g *Graph) BasesWithout(bases []*Commit, split *Holding) ([]*Commit, error) {
+	backlog, errBacklog := g.BacklogOf(split)
+	older, err := g.LoadAll(split.Bases)
+	if err := errors.Join(errBacklog, err); err != nil {
+		return nil, err
+	}
+	follows := map[chunk.Hash]bool{}
+	for _, c := range backlog {
+		follows[c.Hash] = true
+	}
+	since, err := g.Ancestry(older...).Missing(bases...)
+	if err != nil {
+		return nil, err
+	}
+	for _, c := range since {
+		follows[c.Hash] = follows[c.Hash] || slices.ContainsFunc(c.Parents, func(h chunk.Hash) bool { return follows[h] })
+		if h := c.Holding(); h != nil && h.Tip == split.Tip { // they have done without it already
+			return bases, nil
+		}
+		if !follows[c.Hash] {
+			older = append(older, c)
+		}
+	}
+	return g.Ancestry(older...).Bases(bases...)
+}
+
 // LastEndings returns those of one thing's endings that stand: it came back after the others. There are several if
 // people removed it without hearing of each other. Both lists are oldest first.
 func (g *Graph) LastEndings(all []Ending) (last []Ending, err error) {
 	for _, e := range all {
+		last = slices.DeleteFunc(last, e.Is)
 		var beside []Ending
 		for _, earlier := range last {
-			behind, err := g.IsAncestor(earlier.After, e.After)
+			behind, err := g.IsAncestor(cmp.Or(earlier.Again, earlier.After), cmp.Or(e.Again, e.After))
 			if err != nil {
 				return nil, err
 			}
-			if !behind || earlier.After.Hash == e.After.Hash && earlier.Before.Hash != e.Before.Hash {
+			if !behind || earlier.After.Hash == e.After.Hash {
 				beside = append(beside, earlier)
 			}
 		}
