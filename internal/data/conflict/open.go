@@ -67,6 +67,8 @@ type Open struct {
 	rescued bool
 	// answering is the conflict whose answer is being carried out.
 	answering *record.Conflict
+	// refusal is nil, except while the deletions that a rule's answer has overruled are undone.
+	refusal *refusal
 	// merger is nil, or one that has played turns. It spares the next play reading history again. Clones share it.
 	merger *merge.Merger
 	// compared is the last that is known of the rows that came and went, which takes a pass over the tables to learn.

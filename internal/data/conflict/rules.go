@@ -44,11 +44,12 @@ func ruleConflict(h split.Hold) *record.Conflict {
 
 // applyRules finds the turn's conflicts of kind rule, and returns the commit to merge, given their answers so far.
 func (t *turn) applyRules(ctx context.Context) (*history.Commit, error) {
-	branch, holds, err := t.series.holdsOn(ctx, t.head)
+	branch, holds, err := t.holds(ctx)
 	if err != nil {
 		return nil, err
 	}
 	t.ruled = nil
+	t.turnedDown = nil
 	var out []split.Hold
 	allAnswered := true
 	t.respelled = nil
@@ -74,6 +75,9 @@ func (t *turn) applyRules(ctx context.Context) (*history.Commit, error) {
 	rest, whole, err := branch.Without(ctx, t.series.ours, out)
 	if err == nil && whole && allAnswered && accepted {
 		err = fmt.Errorf("nothing on it can be taken without the work that %s: give its rule conflicts one answer", out[0].Reason)
+	}
+	if allAnswered && !whole {
+		t.turnedDown = out
 	}
 	if err == nil && allAnswered {
 		err = t.findEmptied(ctx, branch, holds, out, rest)
@@ -115,8 +119,9 @@ func (t *turn) answerToRule(c *record.Conflict) (_ storedAnswer, ok bool) {
 	return storedAnswer{}, false
 }
 
-// holdsOn returns what the rules, as the earlier turns have left them, hold of a branch.
-func (s *series) holdsOn(ctx context.Context, head *history.Commit) (branch split.Branch, holds []split.Hold, err error) {
+// holds returns what the rules, as the earlier turns have left them, hold of the turn's branch.
+func (t *turn) holds(ctx context.Context) (branch split.Branch, holds []split.Hold, err error) {
+	s, head := t.series, t.head
 	if s.mode != Review {
 		return branch, nil, nil
 	}
@@ -130,6 +135,7 @@ func (s *series) holdsOn(ctx context.Context, head *history.Commit) (branch spli
 	if branch, err = split.OpenBranch(ctx, s.graph, s.ours, s.batch.merger, head); err != nil {
 		return branch, nil, err
 	}
+	t.inForce = inForce
 	holds, err = branch.Holds(ctx, inForce)
 	return branch, holds, err
 }

@@ -77,6 +77,9 @@ func (o *Open) side(ctx context.Context, side Side) (*versionReader, error) {
 		return o.mergedReader(ctx)
 	}
 	src := o.Sources[o.lastSource()]
+	if o.refusal != nil {
+		src.Theirs = storedVersion{Commit: src.Head}
+	}
 	return o.reader(ctx, [...]storedVersion{Base: src.Base, Ours: cmp.Or(src.Before, o.Ours), Theirs: src.Theirs}[side])
 }
 

@@ -6,6 +6,8 @@ import (
 
 	"tabletrail/internal/data/merge/bases"
 	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/rules"
+	"tabletrail/internal/data/split"
 	"tabletrail/internal/data/table"
 )
 
@@ -21,6 +23,9 @@ type turn struct {
 	// respelled are the rows whose new keys those turn down, and sparesNone says that this has failed: see rules_respelled.go.
 	respelled  []bases.Doubt
 	sparesNone bool
+	// inForce are the rules that judge it. turnedDown are the holds that were taken out of it, once all have their answers.
+	inForce    rules.Rules
+	turnedDown []split.Hold
 	// doubts are the places in which it is made to clash.
 	doubts []bases.Doubt
 	// unasked is set with them.
@@ -148,6 +153,9 @@ func (t *turn) replay(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+	}
+	if err := t.restoreTurnedDown(ctx); err != nil {
+		return err
 	}
 	answers := slices.DeleteFunc(slices.Clone(t.answers), func(a storedAnswer) bool { return a.kind == record.Rule })
 	for len(answers) > 0 {
