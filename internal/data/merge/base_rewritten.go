@@ -11,7 +11,8 @@ import (
 	"tabletrail/internal/storage/chunk"
 )
 
-// A side may have written what the base has. That counts in a review, and where both sides have undone one commit.
+// A side may have written what the base has. That counts in a review, against a row that has come back, and where both
+// sides have undone one commit.
 
 // Review says that theirs has waited. Its merge then clashes wherever the work behind a head has written, even if that has
 // left what the base has. The head is ours as it was before the review.
@@ -28,6 +29,49 @@ func (m *Merger) markRewritten(ctx context.Context, src *source, marker *bases.M
 	}
 	doubts, err := dispute.Rewritten(ctx, m.graph, src.bases[0], m.reviewer, m.reviewed)
 	return errors.Join(err, marker.MarkAll(ctx, doubts))
+}
+
+// markRevived marks the rows that one side has brought back, unaware that the other has deleted them too.
+func (m *Merger) markRevived(ctx context.Context, src *source, marker *bases.Marker) error {
+	sides, err := m.mayHaveRevived(src)
+	if len(sides) == 0 || err != nil {
+		return err
+	}
+	change, err := src.base.ChangesTo(ctx, m.graph, src.theirs)
+	for i := 0; i < len(sides) && err == nil; i++ {
+		revival := dispute.Revival{Tables: m.editor.Clone(), Others: []*history.Commit{src.theirs.Commit}, Common: m.graph.Ancestry(src.bases...), Change: change}
+		if sides[i] == Theirs {
+			theirs, err := src.theirs.Snapshot(ctx, m.graph)
+			if err != nil {
+				return err
+			}
+			revival.Tables = theirs.Edit()
+			revival.Others = m.heads()
+		}
+		doubts, errDoubts := revival.Doubts(ctx, m.graph)
+		err = errors.Join(errDoubts, marker.MarkAll(ctx, doubts))
+	}
+	return err
+}
+
+// mayHaveRevived returns the sides for which that is worth a search. A deletion of theirs is hidden only by a merge.
+func (m *Merger) mayHaveRevived(src *source) (sides []Side, err error) {
+	work, err := m.graph.WorkIn(src.brought)
+	if len(src.bases) == 0 || err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(work, (*history.Commit).MayRevive) {
+		sides = append(sides, Theirs)
+	}
+	isMerge := func(c *history.Commit) bool { return len(c.Parents) > 1 }
+	if !slices.ContainsFunc(src.brought, isMerge) || !slices.ContainsFunc(src.brought, (*history.Commit).MayDelete) {
+		return sides, nil
+	}
+	own, err := m.since.Between(history.Reviving(), m.graph.Ancestry(src.bases...), m.known)
+	if slices.ContainsFunc(own, (*history.Commit).MayRevive) {
+		sides = append(sides, Ours)
+	}
+	return sides, err
 }
 
 // markRedone is for a commit that one side has reverted, and the other has reverted or turned down. If the first has

@@ -27,6 +27,9 @@ func (s *rewriteSearch) landedChanges(ctx context.Context, filter history.Filter
 	return func(yield func(table.RowChange, error) bool) {
 		work, holds, err := s.findWork(filter)
 		for i := 0; i < len(work) && err == nil; i++ {
+			if s.onlyDeletions && (!work[i].MayDelete() || !work[i].KeepsIDs()) {
+				continue
+			}
 			var delta table.Delta
 			delta, err = s.graph.OwnDelta(ctx, work[i])
 			for _, t := range delta.Tables {
