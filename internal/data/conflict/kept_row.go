@@ -111,6 +111,9 @@ func (r *rescue) mergeEnding(ctx context.Context, kept *keptRow, endings []endin
 			return err
 		}
 	}
+	if endings[len(endings)-1].shown {
+		clear(kept.clashes)
+	}
 	return nil
 }
 
@@ -297,7 +300,7 @@ func (o *Open) asKept(ctx context.Context, c *record.Conflict) (*record.Conflict
 // keptSide is asKept for one side of one row.
 func (o *Open) keptSide(ctx context.Context, c *record.Conflict, m record.Member, side Side) (keptRow, error) {
 	row := keptRow{Row: m.Sides[side]}
-	if row.Data == nil || m.Sides[Base].Data == nil || m.Sides[side.Other()].Data != nil || !o.hasLayout(m.Table) {
+	if row.Data == nil || m.Sides[Base].Data == nil || m.Sides[side.Other()].Data != nil && !isOverKey(c, m) || !o.hasLayout(m.Table) {
 		return row, nil
 	}
 	r, err := o.newRescue(ctx, c.Source)
@@ -306,9 +309,20 @@ func (o *Open) keptSide(ctx context.Context, c *record.Conflict, m record.Member
 	}
 	r.deleter = side.Other()
 	l := o.currentTable(m.Table)
-	endings, err := r.deletionsOf(ctx, l, row.Row)
+	var endings []ending
+	if isOverKey(c, m) {
+		endings, err = r.movesOf(ctx, l, m.Sides[Base])
+	} else {
+		endings, err = r.deletionsOf(ctx, l, row.Row)
+	}
 	if len(endings) == 0 || err != nil {
 		return row, err
 	}
-	return r.withDeletedWork(ctx, l, row.Row, endings, c.Kind == record.Delete)
+	return r.withDeletedWork(ctx, l, row.Row, endings, c.Kind == record.Delete && !isOverKey(c, m))
+}
+
+// isOverKey reports whether a conflict is over one row, which both sides have under different keys.
+func isOverKey(c *record.Conflict, m record.Member) bool {
+	base, ours, theirs := m.Sides[Base], m.Sides[Ours], m.Sides[Theirs]
+	return c.Kind == record.Delete && base.Data != nil && ours.Is(base.ID()) && theirs.Is(base.ID()) && !bytes.Equal(ours.Key, theirs.Key)
 }

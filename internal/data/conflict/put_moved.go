@@ -39,6 +39,8 @@ const (
 	nothing restoring = iota
 	onlyCells
 	cellsAndKey
+	// cellsBeforeMove is for a row that the losing side has given another key.
+	cellsBeforeMove
 )
 
 // ifGone is for a placement that changes only some cells of a row that is there.

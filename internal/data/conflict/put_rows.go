@@ -133,6 +133,8 @@ func restoredBy(c *record.Conflict, m record.Member, chosen choice) restoring {
 	switch {
 	case chosen.side == Base || chosen.how == record.ByValue:
 		return nothing
+	case isOverKey(c, m):
+		return cellsBeforeMove
 	case m.Sides[Ours].Data != nil && m.Sides[Theirs].Data != nil: // the row that was typed in its place was shown, and lost
 		return nothing
 	case c.Kind == record.Tangle:
