@@ -122,3 +122,58 @@ func (m *Model) tookWhatEnded(a Answer, e event, f Fact) bool {
 	}
 	return slices.ContainsFunc(m.placesEnded(e, f), took)
 }
+
+// wasDeletedForItself reports whether a row that is back went with its parent, and was also deleted by somebody who left
+// the parent. Only an answer about that row, or about one below it, overrules both.
+func (m *Model) wasDeletedForItself(a Answer, f Fault) bool {
+	if m.LacksIDs || f.Fact.Column != Name || m.isAtOrAbove(f.Fact.Row, a.Rows) {
+		return false
+	}
+	for _, cascade := range m.events {
+		for _, child := range cascade.Cascaded {
+			leftParent := func(e event) bool {
+				_, touched := m.plainAll(e.says)[m.plain(exists(child.Value))]
+				return e.bit&f.by != 0 && e.kind == Edit && !touched && len(e.Cascaded) == 0
+			}
+			if cascade.bit&f.by != 0 && m.Same(child.Row, f.Fact.Row) && slices.ContainsFunc(m.events, leftParent) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// isAtOrAbove reports whether a row is one of some, or has ever been the parent of one.
+func (m *Model) isAtOrAbove(row string, rows []string) bool {
+	for f := range m.records(^Events(0)) {
+		if f.Column == Parent && m.Same(f.Value, row) && m.isOneOf(rows, f.Row) {
+			return true
+		}
+	}
+	return m.isOneOf(rows, row)
+}
+
+// cameBeforeNewKey reports whether a lost value was written before its row's only change of key, and nobody else has written
+// that cell or deleted that row. An answer that turns the key down has no reason to drop it.
+func (m *Model) cameBeforeNewKey(seen Events, a Answer, f Fault) bool {
+	if m.LacksIDs || a.Tangled || a.TurnsDown || len(a.Took) == 0 || len(a.Rows) != 1 || len(a.Copies) > 0 || m.isJoined(f.Fact.Row) {
+		return false
+	}
+	var movers, others Events
+	var move event
+	for _, e := range m.events {
+		for fact, truth := range m.plainAll(e.says) {
+			switch {
+			case e.bit&seen == 0 || fact.Row != f.Fact.Row:
+			case fact.Column == Name && !truth:
+				return false
+			case fact.Column == Key && !truth:
+				movers |= e.bit
+				move = e
+			case fact.Column == f.Fact.Column:
+				others |= e.bit
+			}
+		}
+	}
+	return f.Fact.isValue() && movers != 0 && movers == move.bit && others&^move.past == 0
+}
