@@ -130,7 +130,7 @@ func (m *Model) wasDeletedForItself(a Answer, f Fault) bool {
 		return false
 	}
 	for _, cascade := range m.events {
-		for _, child := range cascade.Cascaded {
+		for _, child := range slices.Concat(cascade.Cascaded, cascade.Forced) {
 			leftParent := func(e event) bool {
 				_, touched := m.plainAll(e.says)[m.plain(exists(child.Value))]
 				return e.bit&f.by != 0 && e.kind == Edit && !touched && len(e.Cascaded) == 0
@@ -156,7 +156,8 @@ func (m *Model) isAtOrAbove(row string, rows []string) bool {
 // cameBeforeNewKey reports whether a lost value was written before its row's only change of key, and nobody else has written
 // that cell or deleted that row. An answer that turns the key down has no reason to drop it.
 func (m *Model) cameBeforeNewKey(seen Events, a Answer, f Fault) bool {
-	if m.LacksIDs || a.Tangled || a.TurnsDown || len(a.Took) == 0 || len(a.Rows) != 1 || len(a.Copies) > 0 || m.isJoined(f.Fact.Row) {
+	isOverOneRow := len(slices.Compact(slices.Clone(a.Rows))) == 1 && !a.Tangled && len(a.Copies) == 0 && !m.isJoined(f.Fact.Row)
+	if m.LacksIDs || !isOverOneRow || a.TurnsDown || len(a.Took) == 0 {
 		return false
 	}
 	var movers, others Events

@@ -2,6 +2,7 @@ package dispute
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"slices"
 
@@ -44,16 +45,19 @@ func (s *rewriteSearch) landedChanges(ctx context.Context, filter history.Filter
 	}
 }
 
-// yieldUnheld yields a commit's changes if they are to the table, but for the rows that the reasons of some splits name.
-func (s *rewriteSearch) yieldUnheld(t table.TableDelta, reasons []tree.Tree, yield func(table.RowChange, error) bool) (more bool) {
+// yieldUnheld yields a commit's changes if they are to the table, but for the rows that some splits have kept out.
+func (s *rewriteSearch) yieldUnheld(t table.TableDelta, holds []hold, yield func(table.RowChange, error) bool) (more bool) {
 	to := s.toOurs.From(t.To)
 	if to == nil || to.To != s.ours.Layout || !to.SameKeyColumns() {
 		return true
 	}
 	for c, err := range rowsByID(to, t) {
 		held := false
-		for i := 0; i < len(reasons) && !held && err == nil; i++ {
-			held, err = record.IsHeld(reasons[i], t.To.Name, keyInBase(c))
+		for i := 0; i < len(holds) && !held && err == nil; i++ {
+			held, err = record.IsHeld(holds[i].reasons, t.To.Name, keyInBase(c))
+			if held && holds[i].isSettled && err == nil {
+				held, err = s.hasLeftNothing(c)
+			}
 		}
 		if !held && !yield(c, err) {
 			return false
@@ -62,8 +66,26 @@ func (s *rewriteSearch) yieldUnheld(t table.TableDelta, reasons []tree.Tree, yie
 	return true
 }
 
-// findWork returns our edits that pass a filter and stand, and for each the reasons of the splits that still hold rows of it.
-func (s *rewriteSearch) findWork(filter history.Filter) (work []*history.Commit, holds map[chunk.Hash][]tree.Tree, err error) {
+// A hold is the rows that a split has held, and whether those have been reviewed or withdrawn since.
+type hold struct {
+	reasons   tree.Tree
+	isSettled bool
+}
+
+// hasLeftNothing reports whether ours has an edited row with none of the edit's values.
+func (s *rewriteSearch) hasLeftNothing(edit table.RowChange) (bool, error) {
+	ours, err := s.ourVersion(edit)
+	if edit.Old == nil || edit.New == nil || ours.New == nil || err != nil {
+		return false, err
+	}
+	written, errWritten := s.writtenColumns(edit)
+	ours.OldKey, ours.Old = edit.NewKey, edit.New
+	gone, err := s.writtenColumns(ours)
+	return !slices.ContainsFunc(written, func(i int) bool { return !slices.Contains(gone, i) }), errors.Join(errWritten, err)
+}
+
+// findWork returns our edits that pass a filter and stand, and for each the splits that have held rows of it.
+func (s *rewriteSearch) findWork(filter history.Filter) (work []*history.Commit, holds map[chunk.Hash][]hold, err error) {
 	work, err = s.common.MissingOf(filter, s.heads...)
 	if len(work) == 0 || err != nil {
 		return nil, nil, err
@@ -75,14 +97,18 @@ func (s *rewriteSearch) findWork(filter history.Filter) (work []*history.Commit,
 	if err != nil {
 		return nil, nil, err
 	}
-	holds = map[chunk.Hash][]tree.Tree{}
-	for _, first := range history.OpenSplits(work) {
+	holds = map[chunk.Hash][]hold{}
+	open := history.OpenSplits(work)
+	for _, first := range work {
+		if first.Holding() == nil || first.WaitsForReview() {
+			continue
+		}
 		behind, err := s.graph.WorkBehind(first)
 		if err != nil {
 			return nil, nil, err
 		}
 		for _, c := range behind {
-			holds[c.Hash] = append(holds[c.Hash], s.graph.Env.Trees.Open(first.Holding().Reasons))
+			holds[c.Hash] = append(holds[c.Hash], hold{s.graph.Env.Trees.Open(first.Holding().Reasons), !slices.Contains(open, first)})
 		}
 	}
 	return withoutReverted(work), holds, nil
