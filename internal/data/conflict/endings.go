@@ -38,6 +38,8 @@ type ending struct {
 	cleared bool
 	// shown says that the row only got another key. Its conflict row shows both sides' cells, and its answer decides those that clash.
 	shown bool
+	// orphaned says that the row only lost a parent. Then before has it without that, and after is nil.
+	orphaned bool
 	// beside is for an ending that no commit records, and has those that are recorded. Then before is the keeper, and after is nil.
 	beside []ending
 }

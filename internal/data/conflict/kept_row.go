@@ -70,7 +70,8 @@ func (r *rescue) leaveTargets(kept *keptRow, keepers []value.Value) {
 
 // mergeEnding merges in the row that the last of some deletions removed.
 func (r *rescue) mergeEnding(ctx context.Context, kept *keptRow, endings []ending) error {
-	l, before := kept.table, endings[len(endings)-1].before
+	last := endings[len(endings)-1]
+	l, before := kept.table, last.before
 	met, err := r.meet(ctx, l, kept.Row, endings...)
 	if err != nil {
 		return err
@@ -98,7 +99,7 @@ func (r *rescue) mergeEnding(ctx context.Context, kept *keptRow, endings []endin
 		}
 	}
 	undone, errUndone := r.undoneValues(ctx, l, kept.Row)
-	guarded, err := r.guardedColumns(ctx, endings[len(endings)-1], l, kept.Key)
+	guarded, err := r.guardedColumns(ctx, last, l, kept.Key)
 	if err := errors.Join(errUndone, err); err != nil {
 		return err
 	}
@@ -106,12 +107,15 @@ func (r *rescue) mergeEnding(ctx context.Context, kept *keptRow, endings []endin
 		if before.column(l, i) == nil || undone != nil && undone[i].Equal(cell.Rows[r.deleter].Column(i)) {
 			continue
 		}
+		if last.orphaned && r.refers(l, i) {
+			continue
+		}
 		cell.Column = i
 		if err := r.mergeCell(ctx, kept, met, cell, guarded); err != nil {
 			return err
 		}
 	}
-	if endings[len(endings)-1].shown {
+	if last.shown {
 		clear(kept.clashes)
 	}
 	return nil

@@ -15,7 +15,7 @@ import (
 
 // The commit that takes a rule's rows out puts them back as the base has them. Where it so overrules a deletion, the rows
 // then get what the branch had written before that, as after any other answer. What a rule would hold of that is asked
-// about. So is a deletion that no rule holds, and that was taken out only because it is tied to one.
+// about. A deletion that no rule holds, and that was taken out only because it is tied to one, is made again.
 
 // restoreTurnedDown does that, once all of the turn's rules have their answers.
 func (t *turn) restoreTurnedDown(ctx context.Context) error {
@@ -88,66 +88,122 @@ func (f *refusal) guards(l *table.Layout) bool { return f != nil && f.guarded[l.
 
 // restoreRefused undoes the deletions that lead from the rest of a branch to its head.
 func (o *Open) restoreRefused(ctx context.Context, rest, head *history.Commit) error {
-	whole, err := o.readEndings(ctx, []history.Ending{{Before: rest, After: head}})
-	if err != nil {
-		return err
-	}
-	held, tied, err := o.refusedDeletions(ctx, whole[0])
-	if len(held) == 0 || err != nil {
-		return err
-	}
+	whole, errWhole := o.readEndings(ctx, []history.Ending{{Before: rest, After: head}})
 	r, err := o.newRescue(ctx, o.lastSource())
-	if err != nil {
+	if err := errors.Join(errWhole, err); err != nil {
 		return err
 	}
-	r.keeper, r.deleter = Ours, Theirs
-	for _, p := range tied {
-		went, err := r.wentWithAnyParent(ctx, whole[0], p)
-		if went {
-			held = append(held, p)
-		} else if err == nil {
-			o.rescued = true
-			err = r.askAboutChild(ctx, r.opened, p.table, p.Now)
-		}
-		if err != nil {
+	r.keeper = Ours
+	r.deleter = Theirs
+	rows, err := r.refusedRows(ctx, whole[0])
+	if len(rows.held) == 0 || err != nil {
+		return err
+	}
+	if err := r.deleteAgain(ctx, rows); err != nil {
+		return err
+	}
+	for _, p := range slices.Concat(rows.held, rows.children) {
+		if _, err := o.giveBack(ctx, p); err != nil {
 			return err
 		}
 	}
-	for i := 0; i < len(held) && err == nil; i++ {
-		_, err = o.giveBack(ctx, held[i])
+	last := []ending{{before: whole[0].after, Ending: history.Ending{Before: head}, orphaned: true}}
+	for i := 0; i < len(rows.orphans) && err == nil; i++ {
+		_, _, err = r.restoreWork(ctx, rows.orphans[i], rows.orphans[i].Now, last)
 	}
 	return err
 }
 
-// refusedDeletions returns the working set's rows that an ending deletes: those that a rule holds, and the others.
-func (o *Open) refusedDeletions(ctx context.Context, e ending) (held, tied []*placement, err error) {
-	delta, err := o.graph.Delta(ctx, e.Before, e.After)
+// refusedRows are the rows of the working set that were put back.
+type refusedRows struct {
+	// held are those whose deletion a rule holds. children went with a parent, and orphans lost their reference to one.
+	held, children, orphans []*placement
+	// unwanted were deleted for their own sake.
+	unwanted []*placement
+	// losesWrites says that a new row or an edit is taken out too. One of the unwanted may have been moved there.
+	losesWrites bool
+}
+
+func (r *rescue) refusedRows(ctx context.Context, whole ending) (rows refusedRows, err error) {
+	delta, err := r.graph.Delta(ctx, whole.Before, whole.After)
 	for _, t := range delta.Tables {
-		to := o.toCurrent.From(t.From)
-		if to == nil || !table.SameSchema(t.From, t.To) || t.To.IsReserved() {
+		if to := r.toCurrent.From(t.From); to == nil || !to.SameKeys() || !table.SameSchema(t.From, t.To) || t.To.IsReserved() {
+			rows.losesWrites = true
 			continue
 		}
 		for change, err := range table.DiffByID(t.Rows) {
-			var row rowops.Row
-			if err == nil && change.New == nil {
-				row, err = rowops.ConvertRow(to, rowops.Row{Key: slices.Clone(change.OldKey), Data: slices.Clone(change.Old)})
-			}
 			if err == nil {
-				row, err = o.rowNow(ctx, e.before, to.To, row)
+				err = r.enterRefused(ctx, &rows, whole, t.From, change)
 			}
-			p := &placement{table: to.To, Change: rowops.Change{Now: row}, restores: onlyCells}
-			switch {
-			case err != nil && !errors.Is(err, table.ErrRekey):
-				return nil, nil, err
-			case err != nil || row.Data == nil:
-			case o.refusal.isAbout(t.From, change.OldKey):
-				held = append(held, p)
-			default:
-				tied = append(tied, p)
+			if err != nil {
+				return rows, err
 			}
 		}
 	}
-	return held, tied, err
+	return rows, err
+}
+
+// enterRefused enters the row of one change, which is in the branch's terms.
+func (r *rescue) enterRefused(ctx context.Context, rows *refusedRows, whole ending, l *table.Layout, change table.RowChange) (err error) {
+	p := &placement{table: r.currentTable(l), restores: onlyCells}
+	if change.Old != nil {
+		p.Was, err = rowops.ConvertRow(r.toCurrent.From(l), rowops.Row{Key: slices.Clone(change.OldKey), Data: slices.Clone(change.Old)})
+	}
+	if err == nil {
+		p.Now, err = r.rowNow(ctx, whole.before, p.table, p.Was)
+	}
+	isHeld := r.refusal.isAbout(l, change.OldKey)
+	switch {
+	case err != nil:
+	case change.New != nil && p.Now.Data != nil && !isHeld && r.mayHaveTaken(p.table, p.Now):
+		rows.orphans = append(rows.orphans, p)
+	case change.New != nil:
+		rows.losesWrites = true
+	case p.Now.Data == nil:
+	case isHeld:
+		rows.held = append(rows.held, p)
+	default:
+		var went bool
+		if went, err = r.wentWithAnyParent(ctx, whole, p); went {
+			rows.children = append(rows.children, p)
+		} else {
+			rows.unwanted = append(rows.unwanted, p)
+		}
+	}
+	return err
+}
+
+// deleteAgain removes the unwanted rows with their children, and asks where that may lose anything.
+func (r *rescue) deleteAgain(ctx context.Context, rows refusedRows) (err error) {
+	went := false
+	remove := func(p *placement) error {
+		r.rescued = true
+		gone := &placement{table: p.table, Change: rowops.Change{Was: p.Now}}
+		isInDoubt := rows.losesWrites || r.refusal.guards(p.table) || !p.Now.Equal(p.Was)
+		p.Now = rowops.Row{} // so it gets nothing back
+		if isInDoubt {
+			return r.askAboutChild(ctx, r.opened, p.table, gone.Was)
+		}
+		went = true
+		_, err := r.placeAlone(ctx, []*placement{gone}, typesFrom(nil))
+		return err
+	}
+	for i := 0; i < len(rows.unwanted) && err == nil; i++ {
+		err = remove(rows.unwanted[i])
+	}
+	for went && err == nil {
+		went = false
+		for i := 0; i < len(rows.children) && err == nil; i++ {
+			lacks := false
+			if p := rows.children[i]; p.Now.Data != nil {
+				lacks, err = r.lacksAnotherParent(ctx, r.opened, p.table, p.Now)
+			}
+			if lacks && err == nil {
+				err = remove(rows.children[i])
+			}
+		}
+	}
+	return err
 }
 
 // wentWithAnyParent is wentWithParent for all of a branch, or for any of the commits there that deleted a row.
