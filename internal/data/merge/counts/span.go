@@ -102,7 +102,7 @@ func (s span) added(cell cellHistory) (total tally, err error) {
 		if overruled[o.by] || !s.contains(o.by) {
 			continue
 		}
-		again, err := s.leaveOut(o, cell)
+		again, err := s.leaveOut(o, cell, total.omissions)
 		if err != nil {
 			return tally{}, err
 		}
@@ -128,8 +128,8 @@ func (s span) addUp(total *tally, list []addition) {
 }
 
 // leaveOut takes from the span the commits that an omission leaves out. If its commit writes held rows again, it returns what
-// that adds to the cell: just what the held work had added.
-func (s span) leaveOut(o omission, cell cellHistory) (again tally, err error) {
+// that adds to the cell: just what the held work had added, but for the commits that later omissions revert.
+func (s span) leaveOut(o omission, cell cellHistory, later []omission) (again tally, err error) {
 	left, err := o.left()
 	if err != nil {
 		return tally{}, err
@@ -144,7 +144,9 @@ func (s span) leaveOut(o omission, cell cellHistory) (again tally, err error) {
 	if !writesAgain {
 		return tally{}, nil
 	}
-	held, err := s.book.span(s.book.backlogs[o.by.Hash])
+	held, err := s.book.span(slices.DeleteFunc(slices.Clone(s.book.backlogs[o.by.Hash]), func(c *history.Commit) bool {
+		return slices.ContainsFunc(later, func(revert omission) bool { return revert.by.Reverted() == c.Hash })
+	}))
 	if err != nil {
 		return tally{}, err
 	}

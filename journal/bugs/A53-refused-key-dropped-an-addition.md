@@ -1,0 +1,13 @@
+# A53: turning down a new key dropped a third person's addition
+
+The tester of field stories, a model, found it.
+
+**How it showed.** Cy added 5 herons, Ann corrected the site's code, and Bob's stale edit waited. Taking it gave the old code and the old 10 herons.
+
+**The cause.** Only a side that lacked the row had its earlier work merged in.
+
+**The fix.** The commit that took the row from its key counts as its ending, and the row before it is merged into the one that is taken. A cell that both wrote gets no second question, since the conflict row showed both.
+
+**Tests.** `refused-new-key-drops-a-landed-addition`, and the model.
+
+**The cost.** None that was measured.
