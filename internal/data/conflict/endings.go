@@ -196,7 +196,7 @@ func (r *rescue) addEndings(ctx context.Context, endings *tableEndings, step his
 			return err
 		}
 		id := change.ID()
-		if change.Old != nil && change.New != nil && !bytes.Equal(change.OldKey, change.NewKey) {
+		if changesKey(change) {
 			endings.moved[string(change.OldKey)] = append(endings.moved[string(change.OldKey)], endedRow{step, id})
 		}
 		switch {
@@ -211,6 +211,10 @@ func (r *rescue) addEndings(ctx context.Context, endings *tableEndings, step his
 		endings.all = append(endings.all, step)
 	}
 	return nil
+}
+
+func changesKey(c table.RowChange) bool {
+	return c.Old != nil && c.New != nil && !bytes.Equal(c.OldKey, c.NewKey)
 }
 
 // retargets reports whether a change to a row empties the references to it.

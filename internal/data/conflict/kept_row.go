@@ -98,6 +98,12 @@ func (r *rescue) mergeEnding(ctx context.Context, kept *keptRow, endings []endin
 			return err
 		}
 	}
+	return r.mergeCells(ctx, kept, last, met, cell)
+}
+
+// mergeCells is mergeCell for each column that an ending bears on.
+func (r *rescue) mergeCells(ctx context.Context, kept *keptRow, last ending, met meeting, cell counts.Cell) error {
+	l, before := kept.table, last.before
 	undone, errUndone := r.undoneValues(ctx, l, kept.Row)
 	guarded, err := r.guardedColumns(ctx, last, l, kept.Key)
 	if err := errors.Join(errUndone, err); err != nil {
@@ -327,6 +333,7 @@ func (o *Open) keptSide(ctx context.Context, c *record.Conflict, m record.Member
 
 // isOverKey reports whether a conflict is over one row, which both sides have under different keys.
 func isOverKey(c *record.Conflict, m record.Member) bool {
-	base, ours, theirs := m.Sides[Base], m.Sides[Ours], m.Sides[Theirs]
+	base := m.Sides[Base]
+	ours, theirs := m.Sides[Ours], m.Sides[Theirs]
 	return c.Kind == record.Delete && base.Data != nil && ours.Is(base.ID()) && theirs.Is(base.ID()) && !bytes.Equal(ours.Key, theirs.Key)
 }
