@@ -73,16 +73,16 @@ func (t *turn) applyRules(ctx context.Context) (*history.Commit, error) {
 		return t.head, nil
 	}
 	rest, whole, err := branch.Without(ctx, t.series.ours, out)
-	if err == nil && whole && allAnswered && accepted {
-		err = fmt.Errorf("nothing on it can be taken without the work that %s: give its rule conflicts one answer", out[0].Reason)
+	if !allAnswered || err != nil {
+		return rest, err
 	}
-	if allAnswered && !whole {
+	if whole && accepted {
+		return nil, fmt.Errorf("nothing on it can be taken without the work that %s: give its rule conflicts one answer", out[0].Reason)
+	}
+	if !whole {
 		t.turnedDown = out
 	}
-	if err == nil && allAnswered {
-		err = t.findEmptied(ctx, branch, holds, out, rest)
-	}
-	return rest, err
+	return rest, t.findEmptied(ctx, branch, holds, out, rest)
 }
 
 // findEmptied notes the accepted holds of which nothing is left in rest, since it all goes with those that are out.

@@ -126,7 +126,7 @@ func (m *Model) tookWhatEnded(a Answer, e event, f Fact) bool {
 // wasDeletedForItself reports whether a row that is back went with its parent, and was also deleted by somebody who left
 // the parent. Only an answer about that row, or about one below it, overrules both.
 func (m *Model) wasDeletedForItself(a Answer, f Fault) bool {
-	if m.LacksIDs || f.Fact.Column != Name || m.isAtOrAbove(f.Fact.Row, a.Rows) {
+	if f.Harm != Back || m.LacksIDs || f.Fact.Column != Name || m.isAtOrAbove(f.Fact.Row, a.Rows) {
 		return false
 	}
 	for _, cascade := range m.events {
@@ -153,13 +153,15 @@ func (m *Model) isAtOrAbove(row string, rows []string) bool {
 	return m.isOneOf(rows, row)
 }
 
+// takesOneRow reports whether an answer takes a side's version of a single row, which can be told by its ID.
+func (m *Model) takesOneRow(a Answer) bool {
+	isSingle := len(slices.Compact(slices.Clone(a.Rows))) == 1 && !a.Tangled && len(a.Copies) == 0 && !m.isJoined(a.Rows[0])
+	return isSingle && !m.LacksIDs && !a.TurnsDown && len(a.Took) > 0
+}
+
 // cameBeforeNewKey reports whether a lost value was written before its row's only change of key, and nobody else has written
 // that cell or deleted that row. An answer that turns the key down has no reason to drop it.
-func (m *Model) cameBeforeNewKey(seen Events, a Answer, f Fault) bool {
-	isOverOneRow := len(slices.Compact(slices.Clone(a.Rows))) == 1 && !a.Tangled && len(a.Copies) == 0 && !m.isJoined(f.Fact.Row)
-	if m.LacksIDs || !isOverOneRow || a.TurnsDown || len(a.Took) == 0 {
-		return false
-	}
+func (m *Model) cameBeforeNewKey(seen Events, f Fault) bool {
 	var movers, others Events
 	var move event
 	for _, e := range m.events {
@@ -176,5 +178,5 @@ func (m *Model) cameBeforeNewKey(seen Events, a Answer, f Fault) bool {
 			}
 		}
 	}
-	return f.Fact.isValue() && movers != 0 && movers == move.bit && others&^move.past == 0
+	return f.Harm == Lost && f.Fact.isValue() && movers != 0 && movers == move.bit && others&^move.past == 0
 }
