@@ -8,6 +8,8 @@ The tester of field stories, a model, found it.
 
 **The fix.** The commit that took the row from its key counts as its ending, and the row before it is merged into the one that is taken. A cell that both wrote gets no second question, since the conflict row showed both.
 
+The first try told the losing side by its key. A child that follows its parent has another key on both sides, so seeded splits found answers that differed from their conflict rows, and were refused.
+
 **Tests.** `refused-new-key-drops-a-landed-addition`, and the model.
 
 **The cost.** None that was measured.
