@@ -47,7 +47,7 @@ func (r *race) next(ctx context.Context) (*View, error) {
 	case r.losses < leastLosses || lasted < askAfter:
 	case lasted > longestRace:
 		return nil, BusyError("other laptops have won every swap for five minutes, and nothing was saved: try again when they are done")
-	default:
+	case 2*r.client.RoundTrip() < format.LanderLife: // or it would only keep the others waiting
 		return r.awaitInvitation(ctx, pause)
 	}
 	if err := async.Sleep(ctx, pause); err != nil {

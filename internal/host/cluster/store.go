@@ -73,10 +73,12 @@ func (n *Node) Open(ctx context.Context, o host.Object, offset, length int64) (i
 	if err == nil {
 		return io.NopCloser(part), nil
 	}
-	if catalog, stale := n.current(ctx); stale == nil {
-		if now, _ := catalog.Get(o.Name); now != o {
-			return nil, host.ErrReplaced
-		}
+	catalog, stale := n.current(ctx)
+	if stale != nil { // so a body that no node has may only have been replaced
+		return nil, stale
+	}
+	if now, _ := catalog.Get(o.Name); now != o {
+		return nil, host.ErrReplaced
 	}
 	return nil, err
 }
