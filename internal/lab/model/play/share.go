@@ -178,7 +178,8 @@ func (l *laptop) merge(who string) bool {
 }
 
 // repeat makes the merge that another laptop has just made, and demands the same tables and conflict rows. It does so in a
-// copy, on a branch of the same name, since a merge into main also guards what main has.
+// copy, on a branch of the same name, since a merge into main also guards what main has. And it does so as the same
+// person, since only a curator is asked about rules.
 func (l *laptop) repeat(ours, theirs string, first *laptop) {
 	l = l.copy()
 	branch, aside := first.state().Branch(), l.fresh("aside-")
@@ -190,7 +191,7 @@ func (l *laptop) repeat(ours, theirs string, first *laptop) {
 	}
 	l.db.Author = author(people[0]) // only a curator may start a main at a curator's work
 	must.Get(l.act().AddBranch(l.ctx, branch, ours))
-	l.db.Author = author(l.who)
+	l.db.Author = author(first.who)
 	must.Do(l.act().Switch(l.ctx, branch, false))
 	if _, err := l.act().Merge(l.ctx, aside, theirs); l.forbidden(err) {
 		return
