@@ -6,7 +6,7 @@
 
 **Cause.** A carrier's cargo was only its branches.
 
-**Fix.** A sync with the home pushes the carriers' tags whose names the home lacks, through the usual gate. Nothing says who put a tag on a stick, and a revoked laptop may not share one. So where names are proved, a stick's tag is listed as unshared until a member pushes it. `remote remove` refuses while a carrier has the only copy.
+**Fix.** A sync with the home pushes the carriers' tags whose names the home lacks, through the usual gate. Nothing says who put a tag on a stick, and a revoked laptop may not share one. So where names are proved, a carrier's tag is listed as unshared until a member pushes it. `remote remove` refuses while a carrier has the only copy.
 
 Refusing tags on carriers was simpler, but would have left the returned home's, and those that sticks have already.
 

@@ -62,6 +62,10 @@ func carry(ctx context.Context, client *remote.Client, before *repo.Metadata, le
 	defer task.End()
 	var receipts []format.Shipment
 	var damage error
+	took := func(f value.File) {
+		taken.Add(f)
+		task.Add(f.Size)
+	}
 	err = eachWithLacking(waiting, atHome(r, n), func(s format.Shipment, lacking map[format.FileKey]bool) error {
 		if len(lacking) == 0 {
 			if isDue[s.List.FileName] {
@@ -69,15 +73,17 @@ func carry(ctx context.Context, client *remote.Client, before *repo.Metadata, le
 			}
 			return nil
 		}
-		err := takeOn(ctx, client, s, lacking, func(f value.File) {
-			taken.Add(f)
-			task.Add(f.Size)
-		})
+		err := takeOn(ctx, client, s, lacking, took)
 		if chunk.IsDamage(err) {
 			damage, err = cmp.Or(damage, err), nil
 		}
 		return err
 	})
+	if err == nil {
+		err = eachWithLacking(maybePutBack(entriesOf(r, n, client.Name)), atHome(r, n), func(s format.Shipment, lacking map[format.FileKey]bool) error {
+			return unlessDamage(takeOn(ctx, client, s, lacking, took))
+		})
+	}
 	if err == nil {
 		err = leave(receipts)
 	}
@@ -247,17 +253,11 @@ func eachTakenOn(ctx context.Context, from, to *remote.Client, send func(lacking
 	if err != nil {
 		return nil, err
 	}
-	all := distinct(ledgerOf(r, n, from.Name), anyShipment)
-	err = eachWithLacking(all, ledgerOf(r, n, to.Name), func(s format.Shipment, lacking map[format.FileKey]bool) error {
+	takeOnAndSend := func(s format.Shipment, lacking map[format.FileKey]bool) error {
 		if len(lacking) == 0 {
 			return nil
 		}
-		unlock, err := r.LockFiles(ctx)
-		if err != nil {
-			return err
-		}
-		err = takeOn(ctx, from, s, lacking, func(value.File) {})
-		unlock()
+		err := lockAndTakeOn(ctx, from, s, lacking)
 		if chunk.IsDamage(err) {
 			damage, err = cmp.Or(damage, err), nil
 		}
@@ -265,6 +265,27 @@ func eachTakenOn(ctx context.Context, from, to *remote.Client, send func(lacking
 			return err
 		}
 		return send(lacking)
-	})
+	}
+	if err := eachWithLacking(maybePutBack(entriesOf(r, n, from.Name)), ledgerOf(r, n, to.Name), takeOnAndSend); err != nil {
+		return nil, err
+	}
+	damage = nil // those were known to be lost
+	err = eachWithLacking(distinct(ledgerOf(r, n, from.Name), anyShipment), ledgerOf(r, n, to.Name), takeOnAndSend)
 	return damage, err
+}
+
+func lockAndTakeOn(ctx context.Context, client *remote.Client, s format.Shipment, wanted map[format.FileKey]bool) error {
+	unlock, err := client.Repo.LockFiles(ctx)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	return takeOn(ctx, client, s, wanted, func(value.File) {})
+}
+
+func unlessDamage(err error) error {
+	if chunk.IsDamage(err) {
+		return nil
+	}
+	return err
 }

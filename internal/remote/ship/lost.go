@@ -154,6 +154,26 @@ func stillLost(entries remote.Ledger) (map[format.FileKey]bool, error) {
 	return keys, err
 }
 
+// maybePutBack yields a log's shipments, each with only its files that are still called lost. Somebody may have copied
+// those back from a backup, which tells the log nothing.
+func maybePutBack(entries remote.Ledger) remote.Ledger {
+	return func(yield func(format.Shipment, error) bool) {
+		lost, err := stillLost(entries)
+		if err != nil {
+			yield(format.Shipment{}, err)
+		}
+		if err != nil || len(lost) == 0 {
+			return
+		}
+		for s, err := range distinct(asShipped(entries), anyShipment) {
+			s.Keys = slices.DeleteFunc(slices.Clone(s.Keys), func(key format.FileKey) bool { return !lost[key] })
+			if (err != nil || len(s.Keys) > 0) && !yield(s, err) {
+				return
+			}
+		}
+	}
+}
+
 // lostBy is stillLost for a remote. A carrier has lost nothing, though a move that failed may have left such entries there.
 func lostBy(r *repo.Repo, n *repo.Metadata, name string) (map[format.FileKey]bool, error) {
 	if n.Remotes[name].Role == repo.Carrier {
