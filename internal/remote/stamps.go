@@ -48,6 +48,14 @@ func (client *Client) requireOriginal(ctx context.Context) error {
 	return remedy.RecoverRewound.About(client.Name, restored, ". If it was restored from a backup, recover it from one laptop")
 }
 
+// AdmitFiles is for a push that moved nothing, and so asked no gate. It finds the host's role, and refuses a copy.
+func (client *Client) AdmitFiles(ctx context.Context) error {
+	if err := client.learnRole(ctx, false); err != nil {
+		return err
+	}
+	return client.requireOriginal(ctx)
+}
+
 const (
 	// coarsestStamp is how far a drive may round a file's time.
 	coarsestStamp = 2 * time.Second

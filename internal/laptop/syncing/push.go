@@ -43,7 +43,10 @@ func Push(ctx context.Context, l *laptop.Laptop, remoteName, name string) (PushR
 		}
 		gate.Guard(l, client)
 		result.Commit = tip.Hash.String()
-		if result.Moved, err = push(ctx, result.Branch, tip); err == nil {
+		if result.Moved, err = push(ctx, result.Branch, tip); err == nil && !result.Moved {
+			err = client.AdmitFiles(ctx)
+		}
+		if err == nil {
 			result.FilesSent, err = pushFiles(ctx, l, client, tip.Hash)
 		}
 		if err == nil && result.Moved && len(client.Mirror.Lost) == 0 {
