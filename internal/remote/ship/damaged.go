@@ -46,7 +46,7 @@ func (a *audit) recordFaults(ctx context.Context, entries []format.Shipment) err
 	return nil
 }
 
-// damagedRecord names the list of the files that the laptop's last check of a host found damaged.
+// damagedRecord names the list of the files that the laptop found damaged on a host, in its last check or since.
 func damagedRecord(remoteName string) string { return "damaged/" + remoteName }
 
 func rememberDamaged(r *repo.Repo, host string, keys []format.FileKey) error {
@@ -54,7 +54,7 @@ func rememberDamaged(r *repo.Repo, host string, keys []format.FileKey) error {
 	if err != nil || len(keys) == 0 && len(n.Recorded(damagedRecord(host))) == 0 {
 		return err
 	}
-	slices.SortFunc(keys, func(a, b format.FileKey) int { return slices.Compare(a[:], b[:]) })
+	slices.SortFunc(keys, compareKeys)
 	return r.ChangeMetadata(func(n *repo.Metadata) error {
 		if len(keys) == 0 {
 			n.Forget(damagedRecord(host))
@@ -63,6 +63,24 @@ func rememberDamaged(r *repo.Repo, host string, keys []format.FileKey) error {
 		return n.Remember(damagedRecord(host), keys)
 	})
 }
+
+// addDamaged is rememberDamaged for a download, which says nothing of the host's other files.
+func addDamaged(r *repo.Repo, host string, keys []format.FileKey) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	return r.ChangeMetadata(func(n *repo.Metadata) error {
+		var known []format.FileKey
+		if _, err := n.Recall(damagedRecord(host), &known); err != nil {
+			return err
+		}
+		known = append(known, keys...)
+		slices.SortFunc(known, compareKeys)
+		return n.Remember(damagedRecord(host), slices.Compact(known))
+	})
+}
+
+func compareKeys(a, b format.FileKey) int { return slices.Compare(a[:], b[:]) }
 
 // claimOriginals has the next sync send those of them that have been attached since.
 func claimOriginals(ctx context.Context, r *repo.Repo) error {
