@@ -49,11 +49,8 @@ func Push(ctx context.Context, l *laptop.Laptop, remoteName, name string) (PushR
 		if err == nil {
 			result.FilesSent, err = pushFiles(ctx, l, client, tip.Hash)
 		}
-		if err == nil && result.Moved && len(client.Mirror.Lost) == 0 {
-			_ = client.RestateLandings(ctx) // in case the swap was late; the next sync tries again
-		}
-		if err == nil && result.Moved && result.Branch == repo.MainBranch && !client.AtHome() {
-			_ = client.TellOfHome(ctx) // the push is done, and the next sync there tells it too
+		if err == nil && result.Moved {
+			followPush(ctx, client, result.Branch)
 		}
 		return err
 	})
@@ -61,6 +58,16 @@ func Push(ctx context.Context, l *laptop.Laptop, remoteName, name string) (PushR
 		_ = l.RenewHostKey(ctx) // the push is done, and the next sync does this first
 	}
 	return result, err
+}
+
+// followPush tells a host what it should know once a branch has moved.
+func followPush(ctx context.Context, client *remote.Client, branch string) {
+	if len(client.Mirror.Lost) == 0 {
+		_ = client.RestateLandings(ctx) // in case the swap was late; the next sync tries again
+	}
+	if branch == repo.MainBranch && !client.AtHome() {
+		_ = client.TellOfHome(ctx) // the push is done, and the next sync there tells it too
+	}
 }
 
 // tipToPush is tipOf with late values sealed. It refuses a commit whose private cells would go without their key.

@@ -80,14 +80,17 @@ func carry(ctx context.Context, client *remote.Client, before *repo.Metadata, le
 		return err
 	})
 	if err == nil {
-		err = eachWithLacking(maybePutBack(entriesOf(r, n, client.Name)), atHome(r, n), func(s format.Shipment, lacking map[format.FileKey]bool) error {
-			return unlessDamage(takeOn(ctx, client, s, lacking, took))
-		})
-	}
-	if err == nil {
-		err = leave(receipts)
+		err = cmp.Or(carryPutBack(ctx, client, n, took), leave(receipts))
 	}
 	return taken, cmp.Or(err, settle(ctx, r), damage)
+}
+
+// carryPutBack tries the files that the home lacks, and that a carrier's log calls lost. The files' lock must be held.
+func carryPutBack(ctx context.Context, client *remote.Client, n *repo.Metadata, took func(value.File)) error {
+	r := client.Repo
+	return eachWithLacking(maybePutBack(entriesOf(r, n, client.Name)), atHome(r, n), func(s format.Shipment, lacking map[format.FileKey]bool) error {
+		return unlessDamage(takeOn(ctx, client, s, lacking, took))
+	})
 }
 
 // AnyLeftOn reports whether a carrier was sent a file that the home is not known to have, and that this laptop doesn't owe it.
