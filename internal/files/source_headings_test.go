@@ -73,3 +73,19 @@ func TestAFileIsKnownAfterAllItsRowsWereCorrected(t *testing.T) {
 	d.colleague("DELETE FROM seen")
 	d.load("seen", "seen.csv", ImportOptions{})
 }
+
+func TestASparedAnswerIsStillTheServers(t *testing.T) {
+	d := newDB(t, "SELECT 1")
+	replacing := ImportOptions{Source: "people", Mode: Replace}
+	d.download("KEY,Age a,30 b,41 c,52 d,63", replacing)
+	d.colleague("UPDATE people SET age = NULL WHERE key > 'b'")
+	d.download("KEY,age a, b, c, d, e,1", replacing)
+	d.download("KEY,age a, b, c, d, e,1 f,2", replacing)
+	if done := d.download("KEY,age a,31 c,52 d, e,1 f,2 g,3", replacing); done.Conflicts > 0 {
+		t.Fatal("rows that only one side changed clash")
+	}
+	d.expect("SELECT age FROM people", "31 NULL NULL 1 2 3")
+	if done := d.download("KEY,age a,31 c,52 d,64 e,1 f,2 g,3", replacing); done.Conflicts != 1 {
+		t.Fatalf("a cell that both sides changed gives %d conflict rows", done.Conflicts)
+	}
+}

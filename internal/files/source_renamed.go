@@ -10,6 +10,7 @@ import (
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/origin"
 	"tabletrail/internal/files/setting"
+	"tabletrail/internal/storage/tree"
 )
 
 // A column may pass from one heading to another, as when the form renames a question. A server has the old submissions empty
@@ -65,6 +66,7 @@ func (im *importer) spareOldAnswers(ctx context.Context, d *draft) (hadAny bool,
 			}}
 		}
 		im.sheet.Notes = append(im.sheet.Notes, setting.Messagef("%s, which stay", why))
+		im.feed.next.Spared = joinLists(im.feed.next.Spared, []table.ID{d.layout.Columns[d.places[at]].ID})
 		hadAny = true
 	}
 	return hadAny, nil
@@ -95,4 +97,84 @@ func (im *importer) forgetLacked(ctx context.Context, d *draft, column int) (lac
 	}
 	im.base.rows, err = base.Flush(ctx)
 	return lacked, repeated, err
+}
+
+// spares reports whether this download spares old answers in a column.
+func (d *draft) spares(column int) bool {
+	return slices.Contains(d.feed.next.Spared, d.layout.Columns[column].ID)
+}
+
+// sparedColumns returns those in which this download or an earlier one has spared answers.
+func (d *draft) sparedColumns() (columns []int) {
+	for i, c := range d.layout.Columns {
+		hasSpared := func(past *download) bool { return slices.Contains(past.Spared, c.ID) }
+		if d.spares(i) || d.feed.past != nil && slices.ContainsFunc(d.feed.past.downloads, hasSpared) {
+			columns = append(columns, i)
+		}
+	}
+	return columns
+}
+
+// recallSpared puts a spared answer back in the base once the server fills that cell, or deletes its row. The merge then sees
+// whether the office has corrected it. A repeat's row that may only have moved up is not deleted, so its answers clash.
+func (d *draft) recallSpared(ctx context.Context) (err error) {
+	columns := d.sparedColumns()
+	if len(columns) == 0 {
+		return nil
+	}
+	renumbered := map[string]bool{}
+	for _, key := range d.replaced {
+		if place, ok := d.layout.RepeatKey(key); ok {
+			renumbered[place.Siblings] = true
+		}
+	}
+	base := d.base.Edit()
+	for change, err := range tree.Diff(d.base, d.rows) {
+		was, is, _, decodeErr := decodeChange(d.layout, change, d.rows)
+		if err := cmp.Or(err, decodeErr, ctx.Err()); err != nil {
+			return err
+		}
+		if was == nil {
+			continue
+		}
+		place, _ := d.layout.RepeatKey(change.Key)
+		mayHaveMoved := is == nil && renumbered[place.Siblings]
+		for _, i := range columns {
+			switch {
+			case mayHaveMoved && d.spares(i):
+				was[i] = value.Value{}
+			case !mayHaveMoved && was[i].IsNull() && (is == nil || !is[i].IsNull()):
+				if was[i], err = d.sparedAnswer(change, i); err != nil {
+					return err
+				}
+			}
+		}
+		if err := base.Put(change.Key, d.layout.Recode(change.Old, was)); err != nil {
+			return err
+		}
+	}
+	d.base, err = base.Flush(ctx)
+	return err
+}
+
+// sparedAnswer returns what an empty cell of a changed row last had, if the download that lacked it spared it.
+func (d *draft) sparedAnswer(change tree.Change, column int) (value.Value, error) {
+	for n, root := range slices.Backward(d.feed.earlier) {
+		cells, _, err := d.env.Trees.Open(root).Get(change.Key)
+		if cells == nil || !table.SameID(cells, change.Old) {
+			return value.Value{}, err
+		}
+		row, err := origin.Decode(d.layout, change.Key, cells)
+		if err != nil {
+			return value.Value{}, err
+		}
+		if row[column].IsNull() {
+			continue
+		}
+		if slices.Contains(d.feed.past.downloads[n].Spared, d.layout.Columns[column].ID) {
+			return row[column], nil
+		}
+		break
+	}
+	return value.Value{}, nil
 }

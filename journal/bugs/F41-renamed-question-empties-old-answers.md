@@ -8,4 +8,4 @@
 
 **Test.** `renamed-question-empties-the-old-answers.sh` and `TestOldAnswersOutliveEveryRenamingOfTheirQuestion`.
 
-**Cost.** A new question, if the heading repeats some old answers and lacks others. A later answer on the server clashes with the one that stayed.
+**Cost.** A new question, if the heading repeats some old answers and lacks others.

@@ -4,8 +4,8 @@
 
 **Cause.** The column was `TEXT`, for its sealed cells, and SQLite cuts a number there to 15 digits.
 
-**Fix.** In a `.sqlite` file the column has no type. A GeoPackage allows no such column, and as a `REAL` its sealed cells would be read as zeros. So there, and in older files, a text of 13 to 15 digits is a conflict row.
+**Fix.** A text of 13 to 15 digits is a conflict row. As a `REAL`, the column's sealed cells would be read as zeros. Giving it no type in a `.sqlite` file was tried, and undone for the same reason (J50).
 
 **Test.** `linked-file-rounds-a-private-real`, and `TestAPrivateRealThatAGeoPackageHasCutIsAskedAbout`.
 
-**Cost.** That question. In a GeoPackage, a number whose 13th to 15th digits round to zeros, as 0.1 + 0.2 does, still loses its last bits unasked: nothing in the file shows them.
+**Cost.** That question. A number whose 13th to 15th digits round to zeros, as 0.1 + 0.2 does, still loses its last bits unasked: nothing in the file shows them.

@@ -40,22 +40,21 @@ func (r *refresher) park(j job) error {
 	if h.key == nil || len(names) == 0 {
 		return nil
 	}
-	outside := r.survey.At(r.survey.Catalog.PositionOf(j.to.ID)).Rows
+	left, err := r.leavers(j)
+	if err != nil {
+		return err
+	}
 	p := s.newPatcher()
 	defer p.close()
 	for c, err := range table.DiffByID(j.changes) {
 		if err != nil {
 			return err
 		}
-		if c.New != nil {
+		if c.New != nil || left[c.ID()] {
 			continue
 		}
-		cells, isThere, err := outside.Get(c.OldKey)
-		if isThere && table.IDOf(c.OldKey, cells).Is(c.ID()) {
-			continue
-		}
-		key, keyErr := h.keyInFile(c)
-		if err := cmp.Or(err, keyErr); err != nil {
+		key, err := h.keyInFile(c)
+		if err != nil {
 			return err
 		}
 		if err := p.parkRow(names, append([]value.Value{value.Text(string(j.to.ID)), r.parkedAs(c.ID())[0]}, key...)); err != nil {
@@ -63,6 +62,41 @@ func (r *refresher) park(j job) error {
 		}
 	}
 	return nil
+}
+
+// leavers returns the rows that a job removes from a part, and that the survey still has under any key.
+func (r *refresher) leavers(j job) (map[table.RowID]bool, error) {
+	left := map[table.RowID]bool{}
+	if r.next.Part.IsWhole() {
+		return left, nil
+	}
+	all := r.survey.At(r.survey.Catalog.PositionOf(j.to.ID)).Rows
+	sought := map[string][]table.RowID{} // by their first keys
+	for c, err := range table.DiffByID(j.changes) {
+		if err != nil {
+			return nil, err
+		}
+		if c.New != nil {
+			continue
+		}
+		id := c.ID()
+		switch cells, isThere, err := all.Get(c.OldKey); {
+		case err != nil:
+			return nil, err
+		case isThere && table.IDOf(c.OldKey, cells).Is(id):
+			left[id] = true
+		default:
+			sought[id.First] = append(sought[id.First], id)
+		}
+	}
+	cursor := all.Cursor()
+	for more := len(sought) > 0 && cursor.Seek(nil); more; more = cursor.Next() {
+		other := table.IDOf(cursor.Key(), cursor.Value())
+		for _, id := range sought[other.First] {
+			left[id] = left[id] || id.Is(other)
+		}
+	}
+	return left, cursor.Err()
 }
 
 // keyInFile returns the key under which the old table has a row that ends.

@@ -141,8 +141,6 @@ func (l *layer) typeName(t value.Type) string {
 		return t.String()
 	case t.Kind == value.KindTimestamp:
 		return "DATETIME"
-	case t.Kind == value.KindPrivate && t.Plain().Kind == value.KindReal && !l.isGeo:
-		return "" // TEXT would cut a number to 15 digits, and programs would read a sealed cell in a REAL as zero
 	case t.Class() == value.ClassInt && !l.isGeo:
 		return "BIGINT"
 	}

@@ -57,3 +57,14 @@ func TestANewSiteCanBeKeptUnderAnotherKeyWithItsVisits(t *testing.T) {
 		})
 	}
 }
+
+func TestARivalThatWasOverwrittenAndPutBackIsStillOne(t *testing.T) {
+	inBothParts(t, func(o *office) {
+		away := o.withRival()
+		o.settle(o.ben, `cell sites [3] basin, cell sites [3] name, delete visits [3,"2026-04-01"]`, "theirs")
+		o.ben.Commit("UPDATE sites SET name = 'ford', basin = 'Salt' WHERE id = 3")
+		save(away, "INSERT INTO visits (site, day) VALUES (3, '2026-04-02')")
+		o.importAll(o.ben, away)
+		o.settle(o.ben, `delete visits [3,"2026-04-02"]`, "ours")
+	})
+}
