@@ -13,7 +13,6 @@ import (
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/setting"
-	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -45,6 +44,9 @@ func (j *sourceImport) recallSecrets() error {
 		return !slices.ContainsFunc(private, func(name string) bool { return name == to || strings.HasSuffix(name, "."+to) })
 	})
 	known := j.secrets()
+	maps.DeleteFunc(j.Types, func(name, declared string) bool { // a remembered type may be older than the sealing
+		return secrets.Types[name] != "" && j.given.Types[name] == "" && !isPrivateType(declared)
+	})
 	secrets.addTo(&j.ImportOptions)
 	if recalled := joinLists(known, j.secrets())[len(known):]; len(recalled) > 0 {
 		j.notes = append(j.notes, setting.Messagef("kept %s private or left out, as in an earlier download; %v or %v changes that",
@@ -53,16 +55,13 @@ func (j *sourceImport) recallSecrets() error {
 	return nil
 }
 
-// sealedColumns returns the types of the columns that are private now, though no download may have shown that. For a source
-// that begins again, it adds those that had been made so when they were dropped.
-func (j *sourceImport) sealedColumns() (_ map[table.ID]value.Type, err error) {
+// sealedColumns returns the types of the columns that are private now, though no download may have shown that. It adds those
+// that had been made so when they were dropped.
+func (j *sourceImport) sealedColumns() (map[table.ID]value.Type, error) {
 	var columns []table.Column
-	if j.pasts == nil {
-		var retypings []repo.Retyping
-		retypings, err = j.work.Retypings()
-		for _, r := range retypings {
-			columns = append(columns, r.Column)
-		}
+	retypings, err := j.work.Retypings()
+	for _, r := range retypings {
+		columns = append(columns, r.Column)
 	}
 	for _, l := range j.work.Data.Catalog.Tables {
 		columns = append(columns, l.Columns...)

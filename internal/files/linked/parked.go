@@ -138,6 +138,22 @@ func (p *patcher) parkRow(names []string, args []value.Value) error {
 	return nil
 }
 
+// renameParked follows the added columns that get other names in a new table. The last goes first, since an earlier one may take its name.
+func (r *refresher) renameParked(h *heir) error {
+	const update = "UPDATE OR REPLACE " + parkedTable + " SET name = ? WHERE tbl = ? AND name = ?"
+	from, to := h.inherited()
+	for i, name := range slices.Backward(from) {
+		if name == to[i] {
+			continue
+		}
+		err := cmp.Or(r.conn.Exec(createParked), sqlitefile.Run(r.conn, update, value.Text(to[i]), value.Text(string(h.to.ID)), value.Text(name)))
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // unparkAll gives their cells back to the rows that some jobs have added.
 func (r *refresher) unparkAll(ctx context.Context, jobs []job) error {
 	if r.objects.table(parkedTable) == nil {

@@ -81,6 +81,9 @@ func (r *refresher) add(ctx context.Context, whole sqlitefile.Whole, h *heir) (e
 	if err := r.fill(ctx, h); err != nil {
 		return err
 	}
+	if err := r.renameParked(h); err != nil {
+		return err
+	}
 	if h.from != nil {
 		r.restoreObjects(h.from)
 	}
