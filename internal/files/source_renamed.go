@@ -138,23 +138,28 @@ func (d *draft) recallSpared(ctx context.Context) (err error) {
 			continue
 		}
 		place, _ := d.layout.RepeatKey(change.Key)
-		mayHaveMoved := is == nil && renumbered[place.Siblings]
-		for _, i := range columns {
-			switch {
-			case mayHaveMoved && d.spares(i):
-				was[i] = value.Value{}
-			case !mayHaveMoved && was[i].IsNull() && (is == nil || !is[i].IsNull()):
-				if was[i], err = d.sparedAnswer(change, i); err != nil {
-					return err
-				}
-			}
-		}
-		if err := base.Put(change.Key, d.layout.Recode(change.Old, was)); err != nil {
+		err = d.recallRow(change, was, is, columns, is == nil && renumbered[place.Siblings])
+		if err := cmp.Or(err, base.Put(change.Key, d.layout.Recode(change.Old, was))); err != nil {
 			return err
 		}
 	}
 	d.base, err = base.Flush(ctx)
 	return err
+}
+
+// recallRow does so for some columns of one row, in was.
+func (d *draft) recallRow(change tree.Change, was, is []value.Value, columns []int, mayHaveMoved bool) (err error) {
+	for _, i := range columns {
+		switch {
+		case mayHaveMoved && d.spares(i):
+			was[i] = value.Value{}
+		case !mayHaveMoved && was[i].IsNull() && (is == nil || !is[i].IsNull()):
+			if was[i], err = d.sparedAnswer(change, i); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // sparedAnswer returns what an empty cell of a changed row last had, if the download that lacked it spared it.
