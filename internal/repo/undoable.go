@@ -106,27 +106,19 @@ type undoPlanner struct {
 	others            history.Refs
 }
 
-// onHosts returns what the remotes' branches and tags hold.
-func (w *Work) onHosts() (*history.Ancestry, error) {
-	held := w.Repo.Graph.Ancestry()
+func (p *undoPlanner) findOtherNames() error {
+	w := p.work
+	p.onHost = w.Repo.Graph.Ancestry()
 	for _, remote := range w.Metadata.Remotes {
 		for _, list := range []chunk.Hash{remote.Branches, remote.Tags} {
 			refs, err := history.LoadRefs(w.Repo.Store, list)
 			if err == nil {
-				err = w.Repo.AddHeads(held, refs)
+				err = w.Repo.AddHeads(p.onHost, refs)
 			}
 			if err != nil {
-				return nil, err
+				return err
 			}
 		}
-	}
-	return held, nil
-}
-
-func (p *undoPlanner) findOtherNames() (err error) {
-	w := p.work
-	if p.onHost, err = w.onHosts(); err != nil {
-		return err
 	}
 	p.others = history.Refs{}
 	for name, h := range w.Branches {
@@ -183,9 +175,7 @@ func (p *undoPlanner) findUnsent(step undoStep) (unsentCommit, error) {
 		if !more {
 			return found, step.refuseShared("may have left this laptop: a sync or push has begun to send it, or it was not made by this program in this folder")
 		}
-		if !c.Copied {
-			p.unsent[c.Commit] = c
-		}
+		p.unsent[c.Commit] = c
 	}
 }
 

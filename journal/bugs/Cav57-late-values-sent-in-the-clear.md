@@ -1,5 +1,7 @@
 # Cav57 and G129: values were sent in the clear after their column had become private
 
+**Both are open.** The fix below, 165064d0 with a219e719, was taken out again, for the reasons in the last part.
+
 - **Found by** the testers of the guards and of their fixes, both models.
 - **How it showed.** A laptop committed a value, and a curator had made its column private meanwhile. The sync uploaded it, even from a side branch of a laptop that knew.
 - **Cause.** Only a commit was checked, and a sync uploads before it fetches.
@@ -20,6 +22,11 @@ A sealed cell in a `REAL` column first read as damage, and a sum passed it over.
 
 A backup of the folder still has the first commits, and may send them too. So the new ones disown their additions, as a copied folder does, and such a count clashes where it could have doubled.
 
-## What is left
+## Why it was taken out
 
-Only commits on the list that `undo` uses are written again. Any other may be on a host or a colleague's laptop already. That leaves a commit whose upload had begun before its column was private. `retry-of-a-begun-upload-sends-a-late-value` shows that as G141.
+A tester of the fixes, a model, found eight bugs that it had bred, and six gave wrong values. That is worse than the leak. They have two causes, and a new try must end both.
+
+- Sealed cells stood in columns that were still declared plain. So a sealing that was rejected or reverted left sealed text on `main` (G156, G157). Sums and comparisons on older branches were wrong (G151, G152, G159), and a sealing that waited stopped a member's sync (G158).
+- A rewritten commit didn't name the one that it replaced. So a backup of the laptop landed that again over later work (G150), and an export lost its base (G160).
+
+Their scripts pass now, and stay as guards. The fix also missed a commit whose upload had begun before its column was private, which is G141.

@@ -1,5 +1,7 @@
 # G140: a copied folder still sent a late value in the clear
 
+**It is open.** This fix was taken out with Cav57's.
+
 - **Found by** the developer of [Cav57's fix](Cav57-late-values-sent-in-the-clear.md), a model.
 - **How it showed.** A folder with an unsent plain value was moved to a new disk, got another commit, and synced.
 - **Cause.** The first commit in a copy emptied the list of unsent commits, so that `undo` would refuse them.

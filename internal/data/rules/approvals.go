@@ -37,10 +37,14 @@ func (r Rules) unseenApprovals(ctx context.Context, g *history.Graph, commits []
 		if err != nil {
 			return nil, err
 		}
-		if len(changed) > 0 {
-			tables = append(tables, changed...)
-			markUnsound(waits, breaches, sound, look == looks[0])
+		if len(changed) == 0 {
+			continue
 		}
+		if err := r.addGivenAgain(ctx, g, commits[slices.Index(commits, look)+1:], sound); err != nil {
+			return nil, err
+		}
+		tables = append(tables, changed...)
+		markUnsound(waits, breaches, sound, look == looks[0])
 	}
 	slices.Sort(tables)
 	reason := fmt.Sprintf("freezes rows of %s that others had changed meanwhile", strings.Join(slices.Compact(tables), " and "))
@@ -49,6 +53,33 @@ func (r Rules) unseenApprovals(ctx context.Context, g *history.Graph, commits []
 		breaches[i].Reason = reason
 	}
 	return slices.DeleteFunc(breaches, func(b Breach) bool { return len(b.Keys) == 0 }), nil
+}
+
+// addGivenAgain calls sound the approvals that a curator gave in some later commits, since a later look judges those.
+func (r Rules) addGivenAgain(ctx context.Context, g *history.Graph, later []*history.Commit, sound map[fence.Place]bool) error {
+	for _, c := range later {
+		if len(c.Parents) != 1 || c.Holding() != nil || r.isSuspect(c) {
+			continue
+		}
+		parent, err := g.Load(c.Parents[0])
+		if err != nil {
+			return err
+		}
+		change, err := g.Delta(ctx, parent, c)
+		if err != nil {
+			return err
+		}
+		approvals, err := r.approvalsIn(g.Env, change)
+		if err != nil {
+			return err
+		}
+		for _, b := range approvals {
+			for _, key := range b.Keys {
+				sound[fence.Place{Table: b.To.ID, Key: key}] = true
+			}
+		}
+	}
+	return nil
 }
 
 // markUnsound marks the approvals that a look doesn't vouch for. An earlier look doesn't speak of those that came after it.

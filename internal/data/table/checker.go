@@ -133,7 +133,6 @@ func (c *Checker) pick(row *Row, columns []int) []value.Value {
 }
 
 // Row checks the new row by itself: NOT NULL and CHECK. A value of the wrong class is an error that wraps chunk.ErrCorrupt.
-// But any column may have a cell that was sealed because another version has made it private.
 func (c *Checker) Row(change tree.Change, report Report) error {
 	if change.New == nil {
 		return nil
@@ -144,7 +143,7 @@ func (c *Checker) Row(change tree.Change, report Report) error {
 	l := c.rows.Layout
 	for _, i := range l.cells {
 		class := c.new.Column(i).Class()
-		if class != value.ClassNull && class != l.Columns[i].Type.Class() && !value.LooksSealed(c.new.Column(i)) {
+		if class != value.ClassNull && class != l.Columns[i].Type.Class() {
 			return fmt.Errorf("%w: in %s, %s holds no %s in %s", chunk.ErrCorrupt, l.Name, l.DescribeKey(change.Key), l.Columns[i].Type, l.Columns[i].Name)
 		}
 		if class == value.ClassNull && l.Columns[i].NotNull {

@@ -38,6 +38,9 @@ func pushJoining(ctx context.Context, l *laptop.Laptop) error {
 	if _, err := l.Fetch(ctx, home); err != nil {
 		return err
 	}
+	if isOld, err := isOutdated(ctx, l, home); isOld || err != nil {
+		return err
+	}
 	joined, err := joinOnHome(ctx, l, who, home)
 	if joined == nil {
 		return err
@@ -81,4 +84,14 @@ func joinOnHome(ctx context.Context, l *laptop.Laptop, who repo.Authorship, home
 		return nil, err
 	}
 	return side.Head, nil
+}
+
+// isOutdated reports whether a host has an earlier release's format. Only a sync may convert it, since that shuts older laptops out.
+func isOutdated(ctx context.Context, l *laptop.Laptop, name string) (isOld bool, err error) {
+	err = l.OnRemote(ctx, name, func(client *remote.Client) error {
+		v, err := client.ReadManifest(ctx)
+		isOld = err == nil && v.Outdated
+		return err
+	})
+	return isOld, err
 }

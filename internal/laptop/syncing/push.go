@@ -33,7 +33,7 @@ func Push(ctx context.Context, l *laptop.Laptop, remoteName, name string) (PushR
 	}
 	result := PushResult{Remote: cmp.Or(remoteName, l.UsualRemote()), Branch: cmp.Or(name, w.Branch)}
 	err = l.OnRemote(ctx, result.Remote, func(client *remote.Client) error {
-		tip, isTag, err := tipToPush(ctx, w, client, result.Branch)
+		tip, isTag, err := tipToPush(ctx, w, result.Remote, result.Branch)
 		if err != nil {
 			return err
 		}
@@ -70,13 +70,10 @@ func followPush(ctx context.Context, client *remote.Client, branch string) {
 	}
 }
 
-// tipToPush is tipOf with late values sealed. It refuses a commit whose private cells would go without their key.
-func tipToPush(ctx context.Context, w *repo.Work, client *remote.Client, name string) (tip *history.Commit, isTag bool, err error) {
+// tipToPush is tipOf, but refuses a commit whose private cells would go without their key.
+func tipToPush(ctx context.Context, w *repo.Work, remoteName, name string) (tip *history.Commit, isTag bool, err error) {
 	if tip, isTag, err = tipOf(w, name); err == nil && name != repo.MainBranch {
-		err = readers.RequireKeysSent(ctx, w, tip, client.Name)
-	}
-	if err == nil {
-		tip, err = client.SealBeforePush(ctx, tip)
+		err = readers.RequireKeysSent(ctx, w, tip, remoteName)
 	}
 	return tip, isTag, err
 }

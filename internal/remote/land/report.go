@@ -23,9 +23,7 @@ const (
 
 // A Report is the result of a sync.
 type Report struct {
-	// SealedLate is the commit that took the place of the laptop's head, if plain values had to be sealed first.
-	SealedLate *history.Commit
-	Outcome    Outcome
+	Outcome Outcome
 	// AtHome says that the host is the survey's home. On a carrier, work is not yet in the survey whatever the outcome.
 	AtHome bool
 	// Carried are the syncs from carriers that went first, in order. Once the laptop is up to date, the outcome counts
