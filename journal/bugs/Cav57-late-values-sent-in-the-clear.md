@@ -30,3 +30,5 @@ A tester of the fixes, a model, found eight bugs that it had bred, and six gave 
 - A rewritten commit didn't name the one that it replaced. So a backup of the laptop landed that again over later work (G150), and an export lost its base (G160).
 
 Their scripts pass now, and stay as guards. The fix also missed a commit whose upload had begun before its column was private, which is G141.
+
+G140, G141 and a deleted submission in an unsent download (G130's remainder) were gaps of that fix, and without it are only cases of Cav57. Their controls need the fix, so their scripts are kept in d7fbef89 for the next try: `restored-folder-sends-a-late-value`, `retry-of-a-begun-upload-sends-a-late-value` and `deleted-submission-leaks-in-an-unsent-download`.

@@ -169,7 +169,7 @@ var rules = []rule{
 	without("decisions-meet", disputePackage, "Merge.markAnswers", "return nil"),
 	without("rejections-meet", disputePackage, "Merge.markIfStoodBy", "return false, nil"),
 	without("rules-hold", rulesPackage, "Rules.Guarded", "return false"),
-	without("rules-ask", conflictPackage, "series.holdsOn", "return branch, nil, nil"),
+	without("rules-ask", conflictPackage, "turn.holds", "return branch, nil, nil"),
 
 	// Merging, and the laptop.
 	without("nonce", historyPackage, "Graph.makeUnique", "return nil"),
