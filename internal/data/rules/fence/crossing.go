@@ -209,6 +209,18 @@ func (f *Frost) forbids(ctx context.Context, l *table.Layout, was, now []value.V
 	return f.coversParent(ctx, l, now)
 }
 
+// HoldsNew reports whether a new row sets a locked column, or is under a frozen row.
+func (f *Frost) HoldsNew(ctx context.Context, l *table.Layout, row rowops.Row) (bool, error) {
+	values, err := rowops.Decode(l, row.Key, row.Data)
+	if err != nil {
+		return false, err
+	}
+	if len(f.fence.lockedWritten(l, nil, values)) > 0 {
+		return true, nil
+	}
+	return f.forbids(ctx, l, nil, values)
+}
+
 // IsAmong reports whether other crossings of frozen rows have each row of this one, under the same key.
 func (c Crossing) IsAmong(others []Crossing) bool {
 	at := slices.IndexFunc(others, func(other Crossing) bool { return other.Table.ID == c.Table.ID && other.Columns == nil })
