@@ -1,23 +1,26 @@
 # A copy is another table, and stale work may be meant for it
 
-**The rules.** A table keeps its ID for as long as it exists. Where one side has moved rows or values to another table, the other side's work on them clashes, even if it only removes something. They end Y15, Y16, Y23 and Y24.
+**The rules.** A table that is kept gives its ID only to a whole copy that takes its name. Where one side has moved rows or values to another table, the other side's work on them clashes, even if it only removes something. They end Y15, Y16, Y23 and Y24.
 
 ## A copy that takes the name of a kept table
 
 | option | result |
 | --- | --- |
-| Pass the ID on only if the `INSERT` copies every column | Not built. A season that is copied whole and then cleared would still take it. |
+| Pass the ID on only if the `INSERT` leaves no column's values behind, and else let the name clash | Taken. A season that is copied whole and then cleared still takes it (Y65). |
 | Never pass it on, and never ask | Not built. After a rebuild with a backup, stale counts would go to the backup unseen. |
 | Let both tables clash whole | Not built. Neither answer keeps both the late work and the new season. |
-| Never pass it on, and let the name clash unless the copy started blank | Taken. One answer keeps everything, and the other is refused while the copy has rows. |
+| Never pass it on, and let the name clash unless the copy started blank | Built and undone. It took exact copies for blank ones (Y50), and cut a rebuild with a backup off from its past (Y53, Y57, Y59). |
 
-A copy started blank if the commit that filled it left a column with nothing but NULL, zero or its default, where those rows, or most rows, had values. That only decides whether to ask. Which table is which never depends on it.
+A rebuild that resets a column in its `INSERT` and keeps a backup is written just like a new season. So it is another table, even if the backup is dropped a commit later, and stale work then clashes whole. That is worse than in 0.5.0, and stays because Y15 and Y16 were silent.
 
 ## A row that both sides delete, and one has archived
 
 Letting both tables clash whole would have cost the archive, for one false row. So the row and its copy are one tangle.
-The copy has a new ID, and is looked for among the new rows of the tables that were filled from this one. It is found by its key, or by its other values if the copies have other keys.
-A table that has less than half of the columns, by name or in their places, is not searched.
+The copy has a new ID, and is looked for among the new rows of the tables that were filled from this one. Taking the first with its key deleted other rows (Y51, Y52).
+So the merge reads the commits of whoever filled the archive, and compares the row as they found it. A key alone is reason to ask, but an answer changes only a sole, exact and untouched copy.
+A table that has only the key, or less than half of the columns, is not searched.
+
+A backup and an archive are made by the same statement. So a deletion by somebody else is no move (Y66), and an edit's answer leaves a copy that an earlier commit made (Y67).
 
 Trying that by hand showed two more ways for a removed value to live on. The office may keep its rows and only reset their cells, which agrees with a stale laptop that emptied one. That is now the same tangle.
 And a column may move to a table with no foreign key to this one, which then keeps the value of a deleted row. That is now a clash over the column.

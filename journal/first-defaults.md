@@ -6,9 +6,10 @@
 | --- | --- |
 | Change every conversion | Not built. Old commits would no longer rebuild to their hashes. |
 | The first default for old rows, and the present one for a stale laptop's new rows | Not built. A count of 2025 would become one of 2026 by being synced late. |
-| The first default for all, in the merge's own converters | Taken. |
+| The first default for all, in the merge's own converters | Built, and narrowed. New rows got placeholders and slips (Y54, Y58). |
+| The same, but not for new rows if that default was withdrawn | Taken. |
 
-One exception remains. A column with `REFERENCES` must be added without a default, and gets one afterwards. Its first default is NULL, which nobody means for new rows. So the rows that a side inserted get the present default there.
-That is done after the rows are merged, so a new row that only an answer brings in has NULL.
+A first default counts as withdrawn if it is NULL, if the column has no default now, if no commit since the base had it, or if no row has it any more. The rows that a side inserted then get the present default, as in 0.5.0.
+The converters do that too, so conflict rows and answers agree with the merged rows.
 
 A rebuild that changes a default now keeps the first one too. If both sides add one column with different first defaults, they clash wherever their rows differ.

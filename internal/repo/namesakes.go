@@ -24,6 +24,19 @@ func (w *Work) NoteCopy(copied, original table.ID, isEdited bool) {
 	}
 }
 
+// NoteWholeCopy records that such a copy has left no column's values behind. If it takes the original's name, it takes its
+// ID, even if the original is kept under another name.
+func (w *Work) NoteWholeCopy(copied, original table.ID) {
+	w.Facts = w.Facts.WithOnce(history.Field{Tag: history.TagFilledFrom, Table: copied, Bytes: []byte(original + whole)})
+}
+
+// whole follows the original's ID in the record of a whole copy.
+const whole = "\x00whole"
+
+func (w *Work) isWholeCopy(copied, original table.ID) bool {
+	return slices.ContainsFunc(w.copiesOf(original+whole), func(f history.Field) bool { return f.Table == copied })
+}
+
 // wasCopiedUnedited reports whether a table has been copied, and only ever as it was committed.
 func (w *Work) wasCopiedUnedited(original table.ID) bool {
 	return len(w.copiesOf(original)) > 0 && !w.Facts.Marks(history.TagFilledFrom, original)
@@ -87,6 +100,13 @@ func (w *Work) AdoptNamesakes(ctx context.Context, before *table.Catalog, data t
 		if former == nil {
 			continue
 		}
+		if at := data.Catalog.PositionOf(former.ID); at >= 0 {
+			kept := data.At(at)
+			renewed = append(renewed, kept.Name)
+			if data, err = withNewID(data, kept); err != nil {
+				return data, nil, err
+			}
+		}
 		renewed = append(renewed, t.Name)
 		if data, err = w.succeed(ctx, data, t, former); err != nil {
 			return data, nil, err
@@ -108,11 +128,22 @@ func (w *Work) formerOwner(committed, before, now *table.Catalog, l *table.Layou
 	switch {
 	case former == nil || former.ID == l.ID || l.IsReserved():
 		return nil, err
-	case now.Has(former.ID):
+	case now.Has(former.ID) && !w.isWholeCopy(l.ID, former.ID):
 		return nil, nil // it was renamed
 	case committed.Has(l.ID) && !committed.Has(former.ID):
 		return nil, fmt.Errorf("another table was once called %s, and colleagues may still have work for that one: "+
 			"choose another name, or make %s again and copy the rows into it", l.Name, l.Name)
+	case committed.Has(l.ID):
+		return w.unlessNameIsOwn(l, former)
+	}
+	return former, nil
+}
+
+// unlessNameIsOwn returns a name's former owner, or nil if the table has only got its own name back.
+func (w *Work) unlessNameIsOwn(l, former *table.Layout) (*table.Layout, error) {
+	own, err := w.lastTable(func(old *table.Layout) bool { return old.ID == l.ID && sameName(old, l) })
+	if own != nil || err != nil {
+		return nil, err
 	}
 	return former, nil
 }
@@ -139,6 +170,15 @@ func (w *Work) lastTable(wanted func(*table.Layout) bool) (*table.Layout, error)
 		}
 	}
 	return nil, nil
+}
+
+func withNewID(data table.Snapshot, t table.Table) (_ table.Snapshot, err error) {
+	schema := t.Clone()
+	schema.ID = table.NewID()
+	if t.Layout, err = table.Compile(schema); err != nil {
+		return data, err
+	}
+	return data.With(t)
 }
 
 // succeed returns the tables with one of them as the next version of a former one.

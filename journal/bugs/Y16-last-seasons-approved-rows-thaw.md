@@ -5,4 +5,4 @@
 - **Cause.** That of [Y15](Y15-last-seasons-rows-land-in-the-new-table.md). A rule follows a table's ID.
 - **Fix.** That of Y15.
 - **Tests.** `last-seasons-approved-rows-thaw`.
-- **Cost.** If a rebuild keeps its original, the rule stays with that, and must be set for the copy.
+- **Cost.** The rule must be set again for the new season's table. A whole copy still takes the rule along (Y65).

@@ -6,3 +6,4 @@
 - **Fix.** The row and its copy are a tangle. See [copies-of-a-table.md](../copies-of-a-table.md).
 - **Tests.** `deleted-row-lives-on-in-the-archive`, and `copies.story`.
 - **Cost.** Where both sides delete one row, the merge also reads which tables they have copied.
+- **Undone in part.** If one person copies and another deletes, nothing is asked, since that bred Y55. That case is Y66.

@@ -6,3 +6,4 @@
 - **Fix.** The row and its copy are one tangle here too.
 - **Tests.** `kept-edit-of-an-archived-row-counts-twice`, and `copies.story`.
 - **Cost.** No answer writes her edit in the archive. The curator moves the row again.
+- **Undone in part.** A copy from an earlier commit than the deletion stays, since it may be a backup. That case is Y67.

@@ -7,8 +7,9 @@ import (
 	"testing"
 )
 
-// The office adds a year, and then changes the table in ways that touch none of the old rows. Stale work must merge unasked,
-// and give what it would have given if it had been done before all that.
+// The office adds a year, and then changes the table in ways that touch none of the old rows. Stale work must give what it
+// would have given if it had been done before all that, except that a new row gets no default which was dropped. The only
+// other question is over the name of a table that a new season has followed.
 func TestStaleWorkEndsAsIfItHadComeFirst(t *testing.T) {
 	const start = "CREATE TABLE t (plot TEXT PRIMARY KEY, n COUNTER); INSERT INTO t VALUES ('p1', 10), ('p2', 20), ('p3', 30)"
 	for seed := range uint64(40) {
@@ -21,18 +22,40 @@ func TestStaleWorkEndsAsIfItHadComeFirst(t *testing.T) {
 			l.on("stale").exec(strings.Join(stale, "; ")).commit()
 			l.fork("first", "stale")
 			l.fork("office", "main")
-			for _, sql := range changesOfSeason(random) {
+			changes := changesOfSeason(random)
+			for _, sql := range changes {
 				l.Log(sql)
 				l.on("first").exec(sql).commit()
 				l.on("office").exec(sql).commit()
 			}
-			want := l.on("first").dump()
-			for _, pair := range [][2]string{{"office", "stale"}, {"stale", "office"}} {
-				if conflicts := l.fork("curator", pair[0]).merge(pair[1]); conflicts > 0 || l.dump() != want {
-					t.Fatalf("after %q, %s has %d conflict rows and\n%s\nbut should have\n%s", stale, pair[0], conflicts, l.dump(), want)
-				}
-			}
+			checkStaleWork(t, l, strings.Join(stale, "; "), strings.Join(changes, "; "))
 		})
+	}
+}
+
+func checkStaleWork(t *testing.T, l *lab, stale, changes string) {
+	t.Helper()
+	name, questions := "t", map[string]int{}
+	if strings.Contains(changes, "t_old") {
+		name, questions = "t_old", map[string]int{"ours": 1, "theirs": 2} // while the old table is called t, the new one can't be
+	}
+	lacksYear := strings.Contains(stale, "INSERT") && strings.LastIndex(changes, "DROP DEFAULT") > strings.LastIndex(changes, "SET DEFAULT")
+	lacksKey := lacksYear && strings.Contains(changes, "ADD PRIMARY KEY")
+	if lacksYear && !lacksKey {
+		l.on("first").exec("UPDATE " + name + " SET year = NULL WHERE plot = 'p4'").commit()
+	}
+	want := l.on("first").dump()
+	for office, pair := range map[string][2]string{"ours": {"office", "stale"}, "theirs": {"stale", "office"}} {
+		conflicts := l.fork("curator", pair[0]).merge(pair[1])
+		if lacksKey && conflicts == 0 {
+			t.Fatalf("after %q, a row has landed under a year that nobody gave it:\n%s", stale, l.dump())
+		}
+		if conflicts > 0 {
+			l.exec("UPDATE trail_conflicts SET take = '" + office + "'").commit()
+		}
+		if !lacksKey && (int(conflicts) != questions[office] || l.dump() != want) {
+			t.Fatalf("after %q, %s had %d conflict rows and has\n%s\nbut should have\n%s", stale, pair[0], conflicts, l.dump(), want)
+		}
 	}
 }
 

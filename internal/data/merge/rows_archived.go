@@ -9,12 +9,13 @@ import (
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
 	"tabletrail/internal/storage/tree"
 )
 
 // A side that copies a row to another table and deletes it has moved it. If the other side has deleted or edited the row,
 // it would live on as it was in the copy. So the row and its copy are a tangle. The same goes for a cell that the copying
-// side has reset, and to which the other side has given that very value.
+// side has emptied, and to which the other side has given that very value.
 
 // clashArchived finds the rows of this table that one side has moved so, and the other has changed.
 func (r *rowMerger) clashArchived(ctx context.Context, mover Side) error {
@@ -43,28 +44,39 @@ func (r *rowMerger) clashCopiesIn(ctx context.Context, archive *tablePlan, mover
 	if len(rows) == 0 || err != nil {
 		return err
 	}
-	columns, err := r.tellingColumns(ctx, archive, mover)
-	if len(columns) == 0 || err != nil {
-		return err
-	}
-	others, errOthers := r.copiesAmong(ctx, archive, mover.Other(), rows, columns)
-	copies, err := r.copiesAmong(ctx, archive, mover, rows, columns)
-	err = errors.Join(errOthers, err)
-	for n := 0; n < len(rows) && err == nil; n++ {
-		if copies[n].Data == nil || others[n].Data != nil { // a row that both have moved is no clash
-			continue
-		}
-		members := []record.Member{{Table: r.plan.Layout}, {Table: archive.Layout}}
-		members[0].Sides[Base] = rows[n]
-		members[1].Sides[mover] = copies[n]
-		if len(cells[n]) > 0 {
-			err = r.editCopy(&members[0], &members[1], cells[n], mover)
-		}
-		if err == nil && !tree.SameValue(members[1].Sides[Ours].Data, members[1].Sides[Theirs].Data) {
-			err = r.clashCopy(members, archive, mover)
+	copies, err := r.findCopies(ctx, archive, mover, rows)
+	for n := 0; n < len(copies) && err == nil; n++ {
+		if len(copies[n].rows) > 0 {
+			err = r.clashMove(rows[n], cells[n], copies[n], archive, mover)
 		}
 	}
 	return err
+}
+
+// clashMove makes the tangle of one row. An answer changes the archive only if the copy is certain.
+func (r *rowMerger) clashMove(row rowops.Row, emptied []int, copies rowCopies, archive *tablePlan, mover Side) error {
+	members := []record.Member{{Table: r.plan.Layout}}
+	members[0].Sides[Base] = row
+	for _, copied := range copies.rows {
+		m := record.Member{Table: archive.Layout}
+		m.Sides[mover] = copied
+		if len(emptied) > 0 {
+			if err := r.editCopy(&members[0], &m, emptied, mover); err != nil {
+				return err
+			}
+		}
+		if tree.SameValue(m.Sides[Ours].Data, m.Sides[Theirs].Data) {
+			continue
+		}
+		if !copies.isCertain {
+			m.Sides[mover.Other()] = copied
+		}
+		members = append(members, m)
+	}
+	if len(members) == 1 {
+		return nil
+	}
+	return r.clashCopy(members, copies.isCertain && copies.atOnce, archive, mover)
 }
 
 // changedByBoth returns the base's rows that the other side has changed, and the mover has deleted or edited alike. For the
@@ -124,7 +136,7 @@ func (r *rowMerger) editCopy(original, copied *record.Member, columns []int, mov
 		return err
 	}
 	for i, at := range positionsIn(copied.Table, original.Table) {
-		if at < 0 || copied.Table.InKey(at) || !slices.Contains(columns, i) {
+		if at < 0 || copied.Table.InKey(at) || !slices.Contains(columns, i) || !isEmptied(&original.Table.Columns[i], values[i]) {
 			continue
 		}
 		fitted, _ := copied.Table.Columns[at].Type.Coerce(values[i]) // what doesn't fit is shown as NULL
@@ -135,109 +147,23 @@ func (r *rowMerger) editCopy(original, copied *record.Member, columns []int, mov
 	return nil
 }
 
-// positionsIn returns where an archive has each column of a table, or -1. If it has as many, one with another name is in its old place.
-func positionsIn(archive, l *table.Layout) []int {
-	positions := table.MatchColumns(archive, l)
-	for i := range positions {
-		if positions[i] < 0 && len(archive.Columns) == len(l.Columns) && !slices.Contains(positions, i) {
-			positions[i] = i
-		}
-	}
-	return positions
+// isEmptied reports whether a value is NULL, zero or its column's default.
+func isEmptied(c *table.Column, v value.Value) bool {
+	zero, _ := c.Type.Coerce(value.Int(0)) // NULL, if the type has none
+	return v.IsNull() || v.Equal(zero) || v.Equal(rowops.DecodeCell(c.Fill))
 }
 
-// tellingColumns returns the columns by which to look for a row's copy: its key or, if the copies have other keys, the rest.
-// There are none if the archive lacks most of the columns.
-func (r *rowMerger) tellingColumns(ctx context.Context, archive *tablePlan, mover Side) ([]int, error) {
-	l := r.plan.Layout
-	positions := positionsIn(archive.Layout, l)
-	isMissing := func(i int) bool { return positions[i] < 0 }
-	key := slices.DeleteFunc(slices.Clone(l.KeyColumns), isMissing)
-	rest := slices.DeleteFunc(rowops.CellColumns(l), isMissing)
-	switch {
-	case 2*(len(key)+len(rest)) < len(l.Columns):
-		return nil, nil
-	case len(key) == 0 || len(key) < len(l.KeyColumns):
-		return append(key, rest...), nil
-	case !rowops.HasMadeUpKey(l):
-		return key, nil
-	}
-	if kept, err := r.keptKeys(ctx, archive, mover); kept || err != nil {
-		return key, err
-	}
-	return rest, nil
-}
-
-// keptKeys reports whether any of the mover's new rows in an archive has the key of a row that it has changed here.
-func (r *rowMerger) keptKeys(ctx context.Context, archive *tablePlan, mover Side) (bool, error) {
-	changes, err := r.mergedChanges(ctx, r.plan, mover)
-	if err != nil {
-		return false, err
-	}
-	var keys []rowops.Row
-	for c, err := range changes {
-		if err != nil {
-			return false, err
-		}
-		keys = append(keys, rowops.Row{Key: bytes.Clone(c.Key), Data: []byte{}})
-	}
-	copies, err := r.copiesAmong(ctx, archive, mover, keys, r.plan.Layout.KeyColumns)
-	return slices.ContainsFunc(copies, func(row rowops.Row) bool { return row.Data != nil }), err
-}
-
-// copiesAmong returns, for each of some rows, a side's new row in an archive that has its values in some columns, or none.
-func (r *rowMerger) copiesAmong(ctx context.Context, archive *tablePlan, side Side, rows []rowops.Row, columns []int) ([]rowops.Row, error) {
-	copies := make([]rowops.Row, len(rows))
-	sought := map[string][]int{}
-	for n, row := range rows {
-		text, err := textOf(r.plan.Layout, row, columns)
-		if err != nil {
-			return nil, err
-		}
-		sought[text] = append(sought[text], n)
-	}
-	changes, err := r.mergedChanges(ctx, archive, side)
-	if err != nil {
-		return nil, err
-	}
-	positions := rowops.Pick(positionsIn(archive.Layout, r.plan.Layout), columns)
-	for c, err := range table.DiffByID(changes) {
-		var text string
-		if err == nil && c.Old == nil {
-			text, err = textOf(archive.Layout, rowops.Row{Key: c.NewKey, Data: c.New}, positions)
-		}
-		if err != nil {
-			return nil, err
-		}
-		if waiting := sought[text]; len(waiting) > 0 {
-			copies[waiting[0]] = rowops.Row{Key: bytes.Clone(c.NewKey), Data: slices.Clone(c.New)}
-			sought[text] = waiting[1:]
-		}
-	}
-	return copies, nil
-}
-
-// textOf returns some of a row's values in a form that leaves their types out.
-func textOf(l *table.Layout, row rowops.Row, columns []int) (string, error) {
-	values, err := rowops.Decode(l, row.Key, row.Data)
-	if err != nil {
-		return "", err
-	}
-	var text []byte
-	for _, v := range rowops.Pick(values, columns) {
-		text = append(v.AppendText(text), 0)
-	}
-	return string(text), nil
-}
-
-// clashCopy makes a tangle of a row and its copy, in place of the row's delete conflict. Any other conflict of theirs stands instead.
-func (r *rowMerger) clashCopy(members []record.Member, archive *tablePlan, mover Side) error {
+// clashCopy makes a tangle of a row and its copies. Any conflict that they have stands instead, except the delete conflict
+// of a row that has surely moved.
+func (r *rowMerger) clashCopy(members []record.Member, hasMoved bool, archive *tablePlan, mover Side) error {
 	key, copyKey := members[0].Sides[Base].Key, members[1].Sides[mover].Key
-	for _, err := range r.found.All(record.RowPlace(archive.Layout.Name, copyKey)) {
-		return err
+	for _, m := range members[1:] {
+		for _, err := range r.found.All(record.RowPlace(archive.Layout.Name, m.Sides[mover].Key)) {
+			return err
+		}
 	}
 	for c, err := range r.found.All(record.RowPlace(r.rows.Name, key)) {
-		if err != nil || c.Kind != record.Delete || c.Source != len(r.sources) || c.Sides[mover].Data != nil {
+		if err != nil || !hasMoved || c.Kind != record.Delete || c.Source != len(r.sources) || c.Sides[mover].Data != nil {
 			return err
 		}
 		members[0].Sides = c.Sides

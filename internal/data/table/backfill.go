@@ -67,15 +67,6 @@ func (c *Column) Backfilled() value.Value {
 	return v
 }
 
-// FirstDefault returns the value for a new row whose writer had not heard of the column. If the column was added without
-// a default, that is its present one.
-func (c *Column) FirstDefault() value.Value {
-	if v := c.Backfilled(); !v.IsNull() {
-		return v
-	}
-	return value.DecodeCell(c.fillCell(), new([]byte))
-}
-
 // KeepBackfill is for a column that has been given another default. It keeps what ADD COLUMN gave the rows.
 func (c *Column) KeepBackfill(was Column) {
 	if c.Backfill = was.backfillCell(); bytes.Equal(c.Backfill, c.fillCell()) {

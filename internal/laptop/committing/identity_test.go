@@ -95,7 +95,7 @@ func TestWhichRowIsWhich(t *testing.T) {
 		"CREATE TABLE c AS SELECT * FROM t; DROP TABLE t; ALTER TABLE c RENAME TO t":                                                          both,
 		"CREATE TABLE c AS SELECT id, name FROM t; DROP TABLE t; ALTER TABLE c RENAME TO t":                                                   "marsh=new weir=new",
 		"CREATE TABLE c " + columns + "; INSERT INTO c SELECT * FROM t | commit | DROP TABLE t; ALTER TABLE c RENAME TO t":                    both,
-		"ALTER TABLE t RENAME TO kept; CREATE TABLE t " + columns + "; INSERT INTO t SELECT * FROM kept":                                      "marsh=new weir=new",
+		"ALTER TABLE t RENAME TO kept; CREATE TABLE t " + columns + "; INSERT INTO t SELECT * FROM kept":                                      both,
 		"ALTER TABLE t RENAME TO old; CREATE TABLE t " + columns + "; INSERT INTO t SELECT * FROM old; DROP TABLE old":                        both,
 		"ALTER TABLE t RENAME TO old; CREATE TABLE t " + columns + "; INSERT INTO t " + values + "; DROP TABLE old":                           both,
 		"CREATE TABLE c AS SELECT * FROM t; DROP TABLE t | commit | CREATE TABLE t " + columns + "; INSERT INTO t SELECT * FROM c":            "marsh=new weir=new",

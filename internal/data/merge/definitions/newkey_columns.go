@@ -118,10 +118,15 @@ func (k *rekeying) addedCells(oldKey []byte) (cells []value.Value, err error) {
 		key, err := derivedKey(oldKey, changed.Columns[k.added[0]].Type)
 		return []value.Value{key}, err
 	}
+	_, isOld, err := k.tables[Base].Rows.Get(oldKey)
 	for _, i := range k.added {
-		cells = append(cells, changed.Columns[i].FirstDefault())
+		cell := changed.Columns[i].Backfilled()
+		if !isOld && k.withdrawn[i] || cell.IsNull() {
+			cell = rowops.DecodeCell(changed.Columns[i].Fill)
+		}
+		cells = append(cells, cell)
 	}
-	return cells, nil
+	return cells, err
 }
 
 // makesUpKeys reports whether the new key is one new column whose values the database makes up.

@@ -21,6 +21,8 @@ type rekeying struct {
 	changer Side
 	// added are the positions, in the changer's table, of key columns that the base lacks.
 	added []int
+	// withdrawn are those whose first defaults are not for new rows.
+	withdrawn map[int]bool
 	// byOldKey has the changer's rows under the base's keys, to look up the added columns. It may have no layout.
 	byOldKey table.Table
 	// done holds the bases that were converted before.
@@ -50,8 +52,14 @@ type Conversions map[conversion]table.Table
 
 // Rekey returns the base's table and the other side's under the key that changer gave it, and the duplicates that this
 // leaves out. If any other row doesn't convert, the error wraps table.ErrRekey.
-func Rekey(ctx context.Context, env *table.Env, tables [3]table.Table, changer Side, done Conversions) ([3]table.Table, []Duplicate, error) {
-	k := &rekeying{env: env, tables: tables, changer: changer, done: done}
+func (in Input) Rekey(ctx context.Context, tables [3]table.Table, changer Side, done Conversions) ([3]table.Table, []Duplicate, error) {
+	k := &rekeying{env: in.Env, tables: tables, changer: changer, done: done, withdrawn: map[int]bool{}}
+	for _, i := range tables[changer].KeyColumns {
+		var err error
+		if k.withdrawn[i], err = in.withdrewDefault(changer, tables[changer], i); err != nil {
+			return tables, nil, err
+		}
+	}
 	converted, err := k.run(ctx)
 	return converted, k.duplicates, err
 }
@@ -295,7 +303,7 @@ func (k *rekeying) checkIdentity(there *table.Converter, c tree.Change) error {
 		return table.ErrRekey
 	}
 	row, err := rowops.Decode(changed.Layout, key, cells)
-	if err == nil && !k.makesUpKeys() && slices.ContainsFunc(k.added, func(i int) bool { return !row[i].Equal(changed.Columns[i].FirstDefault()) }) {
+	if err == nil && !k.makesUpKeys() && slices.ContainsFunc(k.added, func(i int) bool { return !row[i].Equal(changed.Columns[i].Backfilled()) }) {
 		return table.ErrRekey // the changer wrote in the row's new key
 	}
 	return err

@@ -31,18 +31,20 @@ func (m *merger) clashTableName(ctx context.Context, p *Table, renamer Side) err
 	return errors.Join(errFormer, err)
 }
 
-// mayMeanCopy reports whether one side changed the rows of a table that the renamer may only keep as the backup of a rebuild.
-// A copy that started blank is a new table, such as next season's.
+// mayMeanCopy reports whether one side changed the rows of a table whose name the renamer has given to one that it filled
+// from it. That may be next season's table, or this one rebuilt.
 func (m *merger) mayMeanCopy(ctx context.Context, p *Table, renamer Side) (bool, error) {
-	namesake := m.Catalogs[renamer].Table(p.Sides[Base].Name)
-	if namesake == nil {
-		return false, nil
-	}
-	copies, err := m.Copies(p.Sides[Base].ID, renamer)
-	if !slices.Contains(copies, namesake.ID) || err != nil {
+	copies, err := m.tablesFilledFrom(p, renamer)
+	if len(copies) == 0 || err != nil {
 		return false, err
 	}
-	if isNew, err := m.StartedBlank(ctx, p.Sides[renamer], namesake, renamer); isNew || err != nil {
+	former, err := m.Former(renamer)
+	namesACopy := func(catalog *table.Catalog) bool {
+		namesake := catalog.Table(p.Sides[Base].Name)
+		return namesake != nil && namesake.ID != p.Sides[Base].ID &&
+			slices.ContainsFunc(copies, func(l *table.Layout) bool { return l.ID == namesake.ID })
+	}
+	if !namesACopy(m.Catalogs[renamer]) && !slices.ContainsFunc(former, namesACopy) || err != nil {
 		return false, err
 	}
 	return m.changedRows(ctx, p, renamer.Other())

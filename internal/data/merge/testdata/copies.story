@@ -1,21 +1,3 @@
-== last season's work stays in last season's table
-main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20)
-ours: ALTER TABLE t RENAME TO t_2025; CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t (plot) SELECT plot FROM t_2025
-ours: UPDATE t SET n = 70
-theirs: UPDATE t SET n = 11 WHERE plot = 'p1'; DELETE FROM t WHERE plot = 'p2'; INSERT INTO t VALUES ('p3', 30)
-conflicts:
-want: SELECT * FROM t_2025 => p1,11 / p3,30
-want: SELECT * FROM t => p1,70 / p2,70
-
-== a new season that is copied first, and then set to zero
-main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20)
-ours: CREATE TABLE c (plot TEXT PRIMARY KEY, n INT); INSERT INTO c SELECT * FROM t; ALTER TABLE t RENAME TO t_2025;
-  ALTER TABLE c RENAME TO t; UPDATE t SET n = 0
-theirs: UPDATE t SET n = 11 WHERE plot = 'p1'
-conflicts:
-want: SELECT * FROM t_2025 => p1,11 / p2,20
-want: SELECT * FROM t => p1,0 / p2,0
-
 == a rebuild that renames the original first is still one table
 main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20)
 ours: ALTER TABLE t RENAME TO old; CREATE TABLE t (plot TEXT PRIMARY KEY, n INT NOT NULL); INSERT INTO t SELECT * FROM old; DROP TABLE old
@@ -190,3 +172,35 @@ done:
 want: SELECT * FROM t => p1,16
 want: SELECT * FROM c => j1,p1
 want: SELECT count(*) FROM a => 0
+
+== no answer deletes either of two rows that may be the copy
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20)
+ours: CREATE TABLE a (kind TEXT, plot TEXT, n INT, PRIMARY KEY (kind, plot)); INSERT INTO a VALUES ('birds', 'p1', 10);
+  INSERT INTO a SELECT 'fish', * FROM t; DELETE FROM t
+theirs: DELETE FROM t WHERE plot = 'p1'
+conflicts: tangle,t,["p1"],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM a => birds,p1,10 / fish,p1,10 / fish,p2,20
+
+== no answer deletes a copy that has been written in
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20)
+ours: CREATE TABLE a (plot TEXT PRIMARY KEY, n INT, note TEXT); INSERT INTO a (plot, n) SELECT * FROM t; DELETE FROM t
+ours: UPDATE a SET note = 'seen'
+theirs: DELETE FROM t WHERE plot = 'p1'; UPDATE t SET n = 21
+conflicts: tangle,t,["p1"],- / delete,t,["p2"],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM a => p1,10,seen / p2,20,seen
+want: SELECT * FROM t => p2,21
+
+== a row that is kept stays in an earlier backup
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20)
+ours: CREATE TABLE a AS SELECT * FROM t
+ours: DELETE FROM t WHERE plot = 'p1'; UPDATE t SET n = 21
+theirs: UPDATE t SET n = 11 WHERE plot = 'p1'; UPDATE t SET n = 21 WHERE plot = 'p2'
+conflicts: delete,t,["p1"],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM a ORDER BY plot => p1,10 / p2,20
+want: SELECT * FROM t => p1,11 / p2,21

@@ -1,6 +1,7 @@
 == what ADD COLUMN put in a row is no edit, though the default has changed
 main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20)
-ours: ALTER TABLE t ADD a INT DEFAULT 5; ALTER TABLE t ALTER a SET DEFAULT 6
+ours: ALTER TABLE t ADD a INT DEFAULT 5
+ours: ALTER TABLE t ALTER a SET DEFAULT 6
 theirs: DELETE FROM t WHERE plot = 'p1'; UPDATE t SET n = 21; INSERT INTO t VALUES ('p3', 30)
 conflicts:
 want: SELECT * FROM t => p2,21,5 / p3,30,5
@@ -87,3 +88,33 @@ ours: INSERT INTO t VALUES ('p3', 31)
 ours: ALTER TABLE t ADD year INT DEFAULT 2026; UPDATE t SET year = 2025; ALTER TABLE t DROP PRIMARY KEY; ALTER TABLE t ADD PRIMARY KEY (plot, year)
 theirs: INSERT INTO t VALUES ('p3', 30)
 conflicts: cell,t,["p3",2025],n
+
+== a new row doesn't get a default that no commit had
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20)
+ours: ALTER TABLE t ADD a INT DEFAULT 5; ALTER TABLE t ALTER a SET DEFAULT 6
+theirs: DELETE FROM t WHERE plot = 'p1'; UPDATE t SET n = 21; INSERT INTO t VALUES ('p3', 30)
+conflicts:
+want: SELECT * FROM t => p2,21,5 / p3,30,6
+
+== a new row doesn't get a default that was corrected in every row
+main: CREATE TABLE t (plot TEXT, n INT); INSERT INTO t VALUES ('p1', 10)
+ours: ALTER TABLE t ADD year INT DEFAULT 2052
+ours: ALTER TABLE t ALTER year SET DEFAULT 2025; UPDATE t SET year = 2025
+theirs: INSERT INTO t VALUES ('p3', 30)
+conflicts:
+want: SELECT year FROM t => 2025 / 2025
+
+== a new row whose key gets another type doesn't get a dropped default
+main: CREATE TABLE t (plot INT PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 10)
+ours: ALTER TABLE t ADD a INT DEFAULT 5
+ours: ALTER TABLE t ALTER a DROP DEFAULT; ALTER TABLE t ALTER plot TYPE TEXT
+theirs: INSERT INTO t VALUES (3, 30)
+conflicts:
+want: SELECT * FROM t => 1,10,5 / 3,30,-
+
+== a placeholder is no key for a new row
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20)
+ours: ALTER TABLE t ADD year INT NOT NULL DEFAULT 0; UPDATE t SET year = 2025; ALTER TABLE t ALTER year DROP DEFAULT
+ours: ALTER TABLE t DROP PRIMARY KEY; ALTER TABLE t ADD PRIMARY KEY (plot, year); INSERT INTO t VALUES ('p3', 31, 2025)
+theirs: INSERT INTO t VALUES ('p3', 30)
+conflicts: schema,t,-,-

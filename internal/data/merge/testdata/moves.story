@@ -222,6 +222,16 @@ do: UPDATE trail_conflicts SET take = '{theirs}'
 done:
 want: SELECT * FROM fish => 1,- / 3,30 / 4,40
 
+== edits clash with the rebuilt table, and not with the old one that was kept
+main: CREATE TABLE t (a TEXT, n INT); INSERT INTO t VALUES ('x', 1)
+ours: ALTER TABLE t RENAME TO kept; CREATE TABLE t (a TEXT NOT NULL, m INT); INSERT INTO t SELECT * FROM kept
+theirs: UPDATE t SET n = 2
+conflicts: schema,t,-,-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT a, n FROM t => x,2
+want: SELECT * FROM kept => x,1
+
 == a rebuild over several commits
 main: CREATE TABLE t (a TEXT, n INT); INSERT INTO t VALUES ('x', 1), ('y', 2)
 ours: CREATE TABLE u AS SELECT upper(a) AS a, n AS m FROM t

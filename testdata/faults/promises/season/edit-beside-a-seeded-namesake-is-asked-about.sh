@@ -1,9 +1,9 @@
-# Y15. A table is renamed, and a full copy takes its old name. Nothing says which one a stale edit is for, so it waits.
-# In the control the original is dropped, and the edit lands in the copy.
+# Y15. A table is renamed, and one that was seeded from it takes its old name. Nothing says which a stale edit is for, so it waits.
+# In the control the copy is whole, and the edit lands in it.
 . "$(dirname "$0")/lib.sh"
 COVERS="CREATE TABLE covers (plot TEXT PRIMARY KEY, cover INTEGER)"
 survey "$COVERS; INSERT INTO covers VALUES ('p1', 10), ('p2', 20)" ana
-save office "ALTER TABLE covers RENAME TO kept; $COVERS; INSERT INTO covers SELECT * FROM kept $(pick '' '; DROP TABLE kept')"
+save office "ALTER TABLE covers RENAME TO kept; $COVERS; INSERT INTO covers SELECT plot, $(pick 0 cover) FROM kept"
 if ! triggered; then
   save ana "UPDATE covers SET cover = 40 WHERE plot = 'p2'"
   want "the covers" "$(ask ana "SELECT cover FROM covers")" "10 40"
@@ -19,4 +19,4 @@ want "the exit code of an answer that would drop the copy" "$code" 1
 must on office resolve --ours
 must on office sync -m "Her count is for the table that was kept"
 want "the kept table" "$(ask office "SELECT cover FROM kept")" "10 40"
-want "the copy" "$(ask office "SELECT cover FROM covers")" "10 20"
+want "the copy" "$(ask office "SELECT cover FROM covers")" "0 0"

@@ -1,0 +1,272 @@
+package merge
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/storage/tree"
+)
+
+// Nothing records which row of an archive is the copy of which. This file finds the rows that may be, in a side's commits.
+
+// rowCopies are the rows of an archive that may be copies of one row.
+type rowCopies struct {
+	rows []rowops.Row
+	// isCertain says that there is one, which has all the row's values, and in which nobody has written since.
+	isCertain bool
+	// atOnce says that the commit which made it also changed the row.
+	atOnce bool
+}
+
+// A pastRow is a row as a commit found it or left it.
+type pastRow struct {
+	rowops.Row
+	commit *history.Commit
+}
+
+// An archiving is the work of those who have filled an archive.
+type archiving struct {
+	layout *table.Layout
+	// changed has the versions of the rows that they edited or deleted in the original, by their first keys, the oldest first.
+	changed map[string][]pastRow
+	// inserted has their new rows in the archive, by key.
+	inserted map[string]pastRow
+}
+
+// findCopies returns the possible copies of each of some rows of the base. A row has none unless whoever filled the archive
+// also changed the row, or if both sides have copied it.
+func (r *rowMerger) findCopies(ctx context.Context, archive *tablePlan, mover Side, rows []rowops.Row) ([]rowCopies, error) {
+	work, err := r.readArchiving(ctx, archive, mover)
+	if err != nil {
+		return nil, err
+	}
+	keptKeys, err := r.keptKeys(ctx, archive, mover, work)
+	if err != nil {
+		return nil, err
+	}
+	sought := make([][]pastRow, len(rows))
+	for n, row := range rows {
+		sought[n] = work.changed[table.IDOf(row.Key, row.Data).First]
+	}
+	copies := make([]rowCopies, len(rows))
+	for _, s := range searchesFor(r.plan.Layout, archive.Layout, keptKeys) {
+		others, errOthers := r.newRowsBy(ctx, archive, mover.Other(), s.columns)
+		own, err := r.newRowsBy(ctx, archive, mover, s.columns)
+		if err := errors.Join(errOthers, err); err != nil {
+			return nil, err
+		}
+		for n := range rows {
+			text, commit, err := r.lastAmong(own, sought[n], s.columns)
+			if err != nil {
+				return nil, err
+			}
+			if commit == nil {
+				continue
+			}
+			sought[n] = nil
+			if len(others[text]) == 0 {
+				copies[n], own[text] = work.choose(own[text], s.isExact, commit)
+			}
+		}
+	}
+	return copies, nil
+}
+
+// lastAmong returns the text of a row's last version that some rows resemble, and the commit that changed it, or nil.
+func (r *rowMerger) lastAmong(rows map[string][]rowops.Row, versions []pastRow, columns []int) (string, *history.Commit, error) {
+	for _, version := range slices.Backward(versions) {
+		if text, err := textOf(r.plan.Layout, version.Row, columns); len(rows[text]) > 0 || err != nil {
+			return text, version.commit, err
+		}
+	}
+	return "", nil, nil
+}
+
+// choose takes a row's copies from those that resemble it, and returns the rest too. Of rows that differ in nothing, any will do.
+func (a *archiving) choose(alike []rowops.Row, isExact bool, change *history.Commit) (rowCopies, []rowops.Row) {
+	first := alike[0]
+	made := a.inserted[string(first.Key)]
+	differs := func(row rowops.Row) bool { return !a.isRepeat(first, row) }
+	if !isExact || made.commit == nil || !a.isRepeat(first, made.Row) || slices.ContainsFunc(alike, differs) {
+		return rowCopies{rows: alike}, nil
+	}
+	return rowCopies{rows: alike[:1], isCertain: true, atOnce: made.commit == change}, alike[1:]
+}
+
+// isRepeat reports whether two rows of the archive have the same values.
+func (a *archiving) isRepeat(one, other rowops.Row) bool {
+	values, errOne := rowops.Decode(a.layout, one.Key, one.Data)
+	others, err := rowops.Decode(a.layout, other.Key, other.Data)
+	return errOne == nil && err == nil && slices.EqualFunc(values, others, value.Value.Equal)
+}
+
+// readArchiving reads the commits of those on a side who have filled an archive.
+func (r *rowMerger) readArchiving(ctx context.Context, archive *tablePlan, mover Side) (*archiving, error) {
+	commits, err := r.commitsOf(mover, history.Filter{})
+	if err == nil {
+		commits, err = r.graph.WorkIn(commits)
+	}
+	copiers := map[string]bool{}
+	for _, c := range commits {
+		copiers[c.Author] = copiers[c.Author] || c.Fields.Marks(history.TagReadFrom, archive.Sides[mover].ID)
+	}
+	work := &archiving{layout: archive.Layout, changed: map[string][]pastRow{}, inserted: map[string]pastRow{}}
+	for _, c := range commits {
+		if !copiers[c.Author] || len(c.Parents) != 1 || err != nil {
+			continue
+		}
+		errChanged := r.eachChange(ctx, c, r.plan.Layout, func(change table.RowChange) {
+			if change.Old != nil {
+				first := table.IDOf(change.OldKey, change.Old).First
+				work.changed[first] = append(work.changed[first], keepRow(change.OldKey, change.Old, c))
+			}
+		})
+		errInserted := r.eachChange(ctx, c, archive.Layout, func(change table.RowChange) {
+			if change.Old == nil {
+				work.inserted[string(change.NewKey)] = keepRow(change.NewKey, change.New, c)
+			}
+		})
+		err = errors.Join(errChanged, errInserted)
+	}
+	return work, err
+}
+
+func keepRow(key, cells []byte, c *history.Commit) pastRow {
+	return pastRow{rowops.Row{Key: bytes.Clone(key), Data: slices.Clone(cells)}, c}
+}
+
+// eachChange visits what a commit did to a table's rows, in a later layout. It visits none if the table then had another key.
+func (s *step) eachChange(ctx context.Context, c *history.Commit, l *table.Layout, visit func(table.RowChange)) error {
+	parent, err := s.graph.Load(c.Parents[0])
+	if err != nil {
+		return err
+	}
+	was, errWas := s.rowsIn(ctx, parent, l)
+	now, err := s.rowsIn(ctx, c, l)
+	if err := errors.Join(errWas, err); errors.Is(err, table.ErrRekey) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	for change, err := range table.DiffByID(tree.Diff(was, now)) {
+		if err != nil {
+			return err
+		}
+		visit(change)
+	}
+	return nil
+}
+
+// rowsIn returns a commit's rows of a table, in a later layout.
+func (s *step) rowsIn(ctx context.Context, c *history.Commit, l *table.Layout) (tree.Tree, error) {
+	data, err := s.graph.Snapshot(ctx, c)
+	if err != nil {
+		return tree.Tree{}, err
+	}
+	at := data.Catalog.PositionOf(l.ID)
+	if at < 0 {
+		return rowops.EmptyTree(data.Env), nil
+	}
+	return data.Env.Carry(ctx, data.At(at), l)
+}
+
+// A search looks for a row's copy by some of its columns. It is exact if those are all that say anything about the row.
+type search struct {
+	columns []int
+	isExact bool
+}
+
+// searchesFor returns the ways to look for copies in an archive, the best first. There are none if it lacks most of the
+// columns, or has only the key.
+func searchesFor(l, archive *table.Layout, keptKeys bool) []search {
+	positions := positionsIn(archive, l)
+	isMissing := func(i int) bool { return positions[i] < 0 }
+	key := slices.DeleteFunc(slices.Clone(l.KeyColumns), isMissing)
+	rest := slices.DeleteFunc(rowops.CellColumns(l), isMissing)
+	hasKey := len(key) == len(l.KeyColumns)
+	hasRest := len(rest) == len(rowops.CellColumns(l))
+	if 2*(len(key)+len(rest)) < len(l.Columns) || len(rest) == 0 && len(archive.Columns) > len(key) {
+		return nil
+	}
+	searches := []search{{slices.Concat(key, rest), hasRest && (hasKey || rowops.HasMadeUpKey(l))}}
+	if hasKey && len(key) > 0 {
+		searches = append(searches, search{key, false})
+	}
+	if rowops.HasMadeUpKey(l) && !keptKeys && len(key) > 0 && len(rest) > 0 {
+		searches = append(searches, search{rest, hasRest})
+	}
+	return searches
+}
+
+// positionsIn returns where an archive has each column of a table, or -1. If it has as many, one with another name is in its old place.
+func positionsIn(archive, l *table.Layout) []int {
+	positions := table.MatchColumns(archive, l)
+	for i := range positions {
+		if positions[i] < 0 && len(archive.Columns) == len(l.Columns) && !slices.Contains(positions, i) {
+			positions[i] = i
+		}
+	}
+	return positions
+}
+
+// newRowsBy returns a side's new rows in an archive, by their values in some of this table's columns.
+func (r *rowMerger) newRowsBy(ctx context.Context, archive *tablePlan, side Side, columns []int) (map[string][]rowops.Row, error) {
+	changes, err := r.mergedChanges(ctx, archive, side)
+	if err != nil {
+		return nil, err
+	}
+	rows := map[string][]rowops.Row{}
+	positions := rowops.Pick(positionsIn(archive.Layout, r.plan.Layout), columns)
+	for c, err := range table.DiffByID(changes) {
+		if err != nil {
+			return nil, err
+		}
+		if c.Old != nil {
+			continue
+		}
+		row := rowops.Row{Key: bytes.Clone(c.NewKey), Data: slices.Clone(c.New)}
+		text, err := textOf(archive.Layout, row, positions)
+		if err != nil {
+			return nil, err
+		}
+		rows[text] = append(rows[text], row)
+	}
+	return rows, nil
+}
+
+// keptKeys reports whether any of the mover's new rows in an archive has the key of a row that was changed here.
+func (r *rowMerger) keptKeys(ctx context.Context, archive *tablePlan, mover Side, work *archiving) (bool, error) {
+	key := r.plan.Layout.KeyColumns
+	if slices.Contains(rowops.Pick(positionsIn(archive.Layout, r.plan.Layout), key), -1) {
+		return false, nil
+	}
+	rows, err := r.newRowsBy(ctx, archive, mover, key)
+	if err != nil {
+		return false, err
+	}
+	for _, versions := range work.changed {
+		if _, commit, err := r.lastAmong(rows, versions, key); commit != nil || err != nil {
+			return true, err
+		}
+	}
+	return false, nil
+}
+
+// textOf returns some of a row's values in a form that leaves their types out.
+func textOf(l *table.Layout, row rowops.Row, columns []int) (string, error) {
+	values, err := rowops.Decode(l, row.Key, row.Data)
+	if err != nil {
+		return "", err
+	}
+	var text []byte
+	for _, v := range rowops.Pick(values, columns) {
+		text = append(v.AppendText(text), 0)
+	}
+	return string(text), nil
+}
