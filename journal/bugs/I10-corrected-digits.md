@@ -4,8 +4,4 @@
 
 **Cause.** The spelling was taken as a sign that a program had cut the digits, but a person's correction has the same bytes.
 
-**Fix.** The guess is gone, and every such time is a conflict row. Digits stay unasked only where nobody could have seen them: a time in a GeoPackage, and an integer that a data frame has read as a real.
-
-**Test.** `corrected-digits-are-left-out`.
-
-**Cost.** Editing a row of a `.sqlite` file in QGIS asks about its time, if that is finer than a millisecond.
+**Tried, and undone.** Making every such time a conflict row passed `corrected-digits-are-left-out`. But GDAL writes those very bytes for a time that nobody touched, so each ordinary edit of such a row was asked about, and `.ci/own-tools` failed. The bug is open. What is left to try is to ask only if that time is the row's one change, and other rows keep their digits.
