@@ -74,10 +74,12 @@ func (l *laptop) finishMerge(c *judge.Call, drop bool) {
 		return
 	}
 	theirs := ""
-	if len(sources) == 1 && c.Verb != "review" { // which leaves out what rules hold
+	// A curator's merge is a review if a rule holds any of its work.
+	asksOfRules := c.Verb == "merge" && slices.ContainsFunc(l.questions(), func(q question) bool { return q.Rule != "" })
+	if len(sources) == 1 && c.Verb != "review" && !asksOfRules { // a review leaves out what rules hold
 		theirs = l.headOf(sources[0])
 	}
-	reviews := c.Verb == "review" && strings.Contains(sources[0], judge.ReviewPrefix)
+	reviews := asksOfRules || c.Verb == "review" && strings.Contains(sources[0], judge.ReviewPrefix)
 	pulls := !reviews && c.Verb != "merge" // a review begins with a pull
 	l.noteMerge(l.head, theirs, pulls)
 	if drop {
