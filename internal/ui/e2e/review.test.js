@@ -87,7 +87,7 @@ test("on a slow link, work that comes between Accept and its sync goes on waitin
   await safety("Saved");
   await see("300 deleted");
   run(office, "sync");
-  assert.deepEqual(query(office, "SELECT count(*), max(a), (SELECT name FROM species) FROM t"), ["300,5555,Wood ant"]);
+  assert.deepEqual(query(office, "SELECT count(*), (SELECT name FROM species) FROM t"), ["300,Wood ant"]);
   assert.equal(waiting(), 1);
 });
 
@@ -190,7 +190,7 @@ test("one sync's mass deletion with its new rows, and its edit of a locked table
   await confirm("Commit and sync");
   await safety("Saved");
   run(ana, "sync");
-  for (const laptop of [dir, ana]) assert.deepEqual(query(laptop, "SELECT count(*), (SELECT name FROM species) FROM t"), ["300,Wood ant"]);
+  for (const laptop of [dir, ana]) assert.deepEqual(query(laptop, "SELECT count(*), max(a), (SELECT name FROM species) FROM t"), ["300,5555,Wood ant"]);
   assert.deepEqual(query(ana, "SELECT message FROM trail_resolutions WHERE take = 'ours'"), ["Those counts are real"]);
 });
 
