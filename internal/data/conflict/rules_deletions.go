@@ -11,11 +11,13 @@ import (
 	"tabletrail/internal/data/rules/fence"
 	"tabletrail/internal/data/split"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
 )
 
 // The commit that takes a rule's rows out puts them back as the base has them. Where it so overrules a deletion, the rows
 // then get what the branch had written before that, as after any other answer. What a rule would hold of that is asked
-// about. A deletion that no rule holds, and that was taken out only because it is tied to one, is made again.
+// about. A deletion that no rule holds, and that was taken out only because it is tied to one, is made again,
+// unless a row that stays needs that parent.
 
 // restoreTurnedDown does that, once all of the turn's rules have their answers.
 func (t *turn) restoreTurnedDown(ctx context.Context) error {
@@ -99,6 +101,9 @@ func (o *Open) restoreRefused(ctx context.Context, rest, head *history.Commit) e
 	if len(rows.held) == 0 || err != nil {
 		return err
 	}
+	if err := r.keepParents(ctx, &rows); err != nil {
+		return err
+	}
 	if err := r.deleteAgain(ctx, rows); err != nil {
 		return err
 	}
@@ -122,6 +127,8 @@ type refusedRows struct {
 	unwanted []*placement
 	// losesWrites says that a new row or an edit is taken out too. One of the unwanted may have been moved there.
 	losesWrites bool
+	// keepsParents has the tables in which a parent of held rows stays. The unwanted there may have gone by the same slip.
+	keepsParents map[table.ID]bool
 }
 
 func (r *rescue) refusedRows(ctx context.Context, whole ending) (rows refusedRows, err error) {
@@ -173,13 +180,41 @@ func (r *rescue) enterRefused(ctx context.Context, rows *refusedRows, whole endi
 	return err
 }
 
+// keepParents counts the ancestors of the held rows as held. It is their deletion that is turned down.
+func (r *rescue) keepParents(ctx context.Context, rows *refusedRows) (err error) {
+	type place struct {
+		table table.ID
+		key   string
+	}
+	others := map[place]*placement{}
+	for _, p := range slices.Concat(rows.unwanted, rows.children) {
+		others[place{p.table.ID, string(p.Now.Key)}] = p
+	}
+	rows.keepsParents = map[table.ID]bool{}
+	for i := 0; i < len(rows.held) && len(others) > 0 && err == nil; i++ {
+		_, err = r.redirected(rows.held[i].table, rows.held[i].Now, func(to reference) ([]value.Value, error) {
+			key, err := r.opened.parentOf(ctx, to)
+			if at := (place{to.link.Target.ID, string(key)}); others[at] != nil {
+				rows.held = append(rows.held, others[at])
+				rows.keepsParents[at.table] = true
+				delete(others, at)
+			}
+			return nil, err
+		})
+	}
+	isKept := func(p *placement) bool { return others[place{p.table.ID, string(p.Now.Key)}] == nil }
+	rows.unwanted = slices.DeleteFunc(rows.unwanted, isKept)
+	rows.children = slices.DeleteFunc(rows.children, isKept)
+	return err
+}
+
 // deleteAgain removes the unwanted rows with their children, and asks where that may lose anything.
 func (r *rescue) deleteAgain(ctx context.Context, rows refusedRows) (err error) {
 	went := false
 	remove := func(p *placement) error {
 		r.rescued = true
 		gone := &placement{table: p.table, Change: rowops.Change{Was: p.Now}}
-		isInDoubt := rows.losesWrites || r.refusal.guards(p.table) || !p.Now.Equal(p.Was)
+		isInDoubt := rows.losesWrites || rows.keepsParents[p.table.ID] || r.refusal.guards(p.table) || !p.Now.Equal(p.Was)
 		p.Now = rowops.Row{} // so it gets nothing back
 		if isInDoubt {
 			return r.askAboutChild(ctx, r.opened, p.table, gone.Was)
