@@ -74,8 +74,7 @@ func (l *laptop) finishMerge(c *judge.Call, drop bool) {
 		return
 	}
 	theirs := ""
-	// A curator's merge is a review if a rule holds any of its work.
-	asksOfRules := c.Verb == "merge" && slices.ContainsFunc(l.questions(), func(q question) bool { return q.Rule != "" })
+	asksOfRules := l.asksOfRules(c)
 	if len(sources) == 1 && c.Verb != "review" && !asksOfRules { // a review leaves out what rules hold
 		theirs = l.headOf(sources[0])
 	}
@@ -97,6 +96,11 @@ func (l *laptop) finishMerge(c *judge.Call, drop bool) {
 			w.Answers[i].Source = l.commitAt(l.head).Parents[1]
 		}
 	}
+}
+
+// asksOfRules reports whether a call was a curator's merge of work that a rule holds. That makes it a review.
+func (l *laptop) asksOfRules(c *judge.Call) bool {
+	return c.Verb == "merge" && slices.ContainsFunc(l.questions(), func(q question) bool { return q.Rule != "" })
 }
 
 func (l *laptop) commitAt(hash string) (c judge.Commit) {

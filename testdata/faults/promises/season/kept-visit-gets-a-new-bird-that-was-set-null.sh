@@ -1,0 +1,13 @@
+# Y78. Ben adds a bird to an approved visit, and deletes the visit, under SET NULL. The curator answers ours, and the bird lands in it.
+. "$(dirname "$0")/lib.sh"
+survey "CREATE TABLE visits (id INTEGER PRIMARY KEY, approved BOOLEAN DEFAULT false); CREATE TABLE birds (id INTEGER PRIMARY KEY, visit INTEGER REFERENCES visits ON DELETE SET NULL); INSERT INTO visits VALUES (1, false), (2, false); INSERT INTO birds VALUES (5, 2)" ben
+rules frozen "visits WHERE approved"
+save office "UPDATE visits SET approved = true WHERE id = 1"
+must on ben sync
+edit ben "INSERT INTO birds VALUES (1, 1)"
+! triggered || edit ben "DELETE FROM visits WHERE id = 1"
+exits 3 on ben sync
+exits 3 on office review $(waiting)
+run on office conflicts
+run on office resolve --ours; must on office sync -m "The visit stays as it was approved"
+want "the approved visit's birds" "$(ask office "SELECT count(*) FROM birds WHERE visit = 1")" 0
