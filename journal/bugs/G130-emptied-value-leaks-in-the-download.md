@@ -1,5 +1,7 @@
 # G130: a value that was taken out leaked in its download
 
+**A deleted submission in an unsent download still leaks, as a case of [Cav57](Cav57-late-values-sent-in-the-clear.md).**
+
 **Found by** the tester of the clients, a model. A commit was refused for a column that had been sealed elsewhere. The user emptied the cell as advised, and the download's record still sent it.
 
 **Cause.** The guard looked only at the tables.

@@ -100,7 +100,7 @@ func (l *laptop) finishMerge(c *judge.Call, drop bool) {
 
 // asksOfRules reports whether a call was a curator's merge of work that a rule holds. That makes it a review.
 func (l *laptop) asksOfRules(c *judge.Call) bool {
-	return c.Verb == "merge" && slices.ContainsFunc(l.questions(), func(q question) bool { return q.Rule != "" })
+	return l.role == curator && c.Verb == "merge" && slices.ContainsFunc(l.questions(), func(q question) bool { return q.Rule != "" })
 }
 
 func (l *laptop) commitAt(hash string) (c judge.Commit) {
