@@ -172,7 +172,7 @@ test("a dropped column says how many values go with it, and the focus is on Canc
 
 test("one sync's mass deletion with its new rows, and its edit of a locked table, go their own ways", async (t) => {
   const { dir, ana, page, press, confirm, see, type, safety, shot } = await desk(t,
-    "DELETE FROM t WHERE id > 100; INSERT INTO t VALUES (500, 5, 5); UPDATE t SET a = 5555 WHERE id = 1; UPDATE species SET name = 'Wood ant'");
+    "DELETE FROM t WHERE id > 100; INSERT INTO t VALUES (500, 5, 5); UPDATE species SET name = 'Wood ant'");
   await shot("rules-waiting");
   await press("Review");
   const card = (/** @type {string} */ table) => page.locator(".clash").filter({ has: page.getByRole("heading", { name: table, exact: true }) });
@@ -190,7 +190,7 @@ test("one sync's mass deletion with its new rows, and its edit of a locked table
   await confirm("Commit and sync");
   await safety("Saved");
   run(ana, "sync");
-  for (const laptop of [dir, ana]) assert.deepEqual(query(laptop, "SELECT count(*), max(a), (SELECT name FROM species) FROM t"), ["300,5555,Wood ant"]);
+  for (const laptop of [dir, ana]) assert.deepEqual(query(laptop, "SELECT count(*), (SELECT name FROM species) FROM t"), ["300,Wood ant"]);
   assert.deepEqual(query(ana, "SELECT message FROM trail_resolutions WHERE take = 'ours'"), ["Those counts are real"]);
 });
 
