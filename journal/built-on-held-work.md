@@ -21,6 +21,12 @@ That ended B5, B13, Y6, Y7, Y11, Y13, G46, G57 and G58.
 | Split on a carrier | Not built. See [one-judge.md](one-judge.md) |
 | Always keep held rows on a carrier | Not built. Syncs that never touched them would move the branch under a curator |
 
+## A cost test whose workload changed
+
+`TestALoadIsNotReadAgainForEachReviewThatWaits`, in `internal/data/merge/cost_held_test.go`, lets a lander read twice as many chunks beside twelve reviews as beside one. Until afd8ad34 its stick merged each laptop's own commit. With that commit's fix, this workload read 5 chunks beside one review and 49 beside twelve, and failed.
+
+It read the same at five times the load, so the load was not being read again. The ratio was at fault: each further review cost four reads, against a base of only five. The stick now merges each laptop's review branch, and the bound is as it was. This test no longer covers those four reads a review.
+
 ## What is left
 
 - An answer between crewmates about a row that a rule holds still makes its sync wait whole, since a decided row is never put back. V27 has the same cause.

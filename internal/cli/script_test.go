@@ -53,7 +53,7 @@ func TestScripts(t *testing.T) {
 			}
 			return nil
 		},
-		Cmds: map[string]func(*testscript.TestScript, bool, []string){"append": appendLine, "exits": exits, "field": field, "sqlite": editSQLite},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){"append": appendLine, "exits": exits, "field": field, "grown": grown, "weigh": weigh, "sqlite": editSQLite},
 		Condition: func(name string) (bool, error) {
 			if name != "long" {
 				return false, errors.New("no such condition")
@@ -68,6 +68,34 @@ func exitCodeOf(err error) (int, error) {
 		return exit.ExitCode(), nil
 	}
 	return 0, err
+}
+
+// weigh notes the size of a folder's files for grown.
+func weigh(ts *testscript.TestScript, _ bool, args []string) {
+	ts.Setenv("WEIGHT", strconv.Itoa(bytesUnder(ts, args[0])))
+}
+
+// grown demands that a folder has grown since weigh, by at most some bytes.
+func grown(ts *testscript.TestScript, _ bool, args []string) {
+	before, err := strconv.Atoi(ts.Getenv("WEIGHT"))
+	ts.Check(err)
+	most, err := strconv.Atoi(args[1])
+	ts.Check(err)
+	growth := bytesUnder(ts, args[0]) - before
+	ts.Logf("%s has grown by %d bytes", args[0], growth)
+	if growth <= 0 || growth > most {
+		ts.Fatalf("want 1 to %d", most)
+	}
+}
+
+func bytesUnder(ts *testscript.TestScript, folder string) (total int) {
+	ts.Check(filepath.Walk(ts.MkAbs(folder), func(_ string, info os.FileInfo, err error) error {
+		if err == nil && !info.IsDir() {
+			total += int(info.Size())
+		}
+		return err
+	}))
+	return total
 }
 
 // appendLine adds a line to a file.

@@ -1,9 +1,13 @@
 #!/usr/bin/env bash
 # Y6, Y7, Y11. Seeded weeks of a crew, who write over each other's notes, add to the traps, and visit new sites in a locked table, while Carla
 # edits the same traps. Right: every plain visit lands unasked, and once she has taken all that waits, every row and addition is there once.
-# SEED picks another week. Control: Carla edits nothing.
+# It plays the weeks 1 and 11, and SEED picks another. Control: Carla edits nothing.
+if [ -z "${SEED:-}" ]; then
+  for week in 1 11; do echo "week $week"; SEED=$week bash "$0" "$@" || exit; done
+  exit 0
+fi
 . "$(dirname "$0")/lib.sh"
-seed=${SEED:-11}; crew=(ana ben mal); total=0 visits=0 finds=0
+seed=$SEED; crew=(ana ben mal); total=0 visits=0 finds=0
 roll() { seed=$(((seed * 1103515245 + 12345) % 2147483648)); die=$((seed / 65536 % $1)); }
 survey ana ben mal
 work carla "CREATE TABLE traps (id INTEGER PRIMARY KEY, n COUNTER, note TEXT); INSERT INTO traps VALUES (0, 0, ''), (1, 0, '');
