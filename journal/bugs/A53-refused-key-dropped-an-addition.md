@@ -1,5 +1,7 @@
 # A53: turning down a new key dropped a third person's addition
 
+**It is open.** The fix below (1d5f79fe and 3efe9abd) was taken out. The model's exhaustive stories showed that it brought back an addition which an earlier answer had overruled, as in `survey; ann export; ann add site1; bob add site1; bob file move site1 3; bob import: all-theirs; ann merge bob: all-ours`. The model's demand for it (`cameBeforeNewKey`, in 8d9a2410) went with it. That demand also fired when the answer took the new key, so mend it before the next try.
+
 The tester of field stories, a model, found it.
 
 **How it showed.** Cy added 5 herons, Ann corrected the site's code, and Bob's stale edit waited. Taking it gave the old code and the old 10 herons.

@@ -1,7 +1,6 @@
 package conflict
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -19,8 +18,6 @@ type tableEndings struct {
 	deleted map[string][]endedRow
 	// retargeted are those whose children lost their references, under ON UPDATE SET NULL or SET DEFAULT.
 	retargeted map[string][]endedRow
-	// moved are those that got another key, by the key that they left.
-	moved map[string][]endedRow
 	// all has each commit that deleted any.
 	all []history.Ending
 }
@@ -36,8 +33,6 @@ type ending struct {
 	history.Ending
 	// cleared says that the parent went only after it, and that it may have cleared the way for that.
 	cleared bool
-	// shown says that the row only got another key. Its conflict row shows both sides' cells, and its answer decides those that clash.
-	shown bool
 	// orphaned says that the row only lost a parent. Then before has it without that, and after is nil.
 	orphaned bool
 	// beside is for an ending that no commit records, and has those that are recorded. Then before is the keeper, and after is nil.
@@ -59,26 +54,13 @@ func (r *rescue) deletionsOf(ctx context.Context, l *table.Layout, row rowops.Ro
 	if err != nil {
 		return nil, err
 	}
-	return r.lastOf(ctx, endings.deleted[row.ID().First], row.ID())
-}
-
-// movesOf returns how the deleter took one of the base's rows from its key. That ends the row as the other side knew it.
-func (r *rescue) movesOf(ctx context.Context, l *table.Layout, base rowops.Row) ([]ending, error) {
-	endings, err := r.endingsIn(ctx, l)
-	if err != nil {
-		return nil, err
-	}
-	moves, err := r.lastOf(ctx, endings.moved[string(base.Key)], base.ID())
-	for i := range moves {
-		moves[i].shown = true
-	}
-	return moves, err
+	return r.lastOf(ctx, endings.deleted, row.ID())
 }
 
 // lastOf returns those of a row's endings that stand.
-func (r *rescue) lastOf(ctx context.Context, ended []endedRow, id table.RowID) ([]ending, error) {
+func (r *rescue) lastOf(ctx context.Context, ended map[string][]endedRow, id table.RowID) ([]ending, error) {
 	var all []history.Ending
-	for _, row := range ended {
+	for _, row := range ended[id.First] {
 		if row.id.Is(id) {
 			all = append(all, row.Ending)
 		}
@@ -111,7 +93,7 @@ func (r *rescue) endingsIn(ctx context.Context, l *table.Layout) (*tableEndings,
 	if err != nil {
 		return nil, err
 	}
-	endings := &tableEndings{deleted: map[string][]endedRow{}, retargeted: map[string][]endedRow{}, moved: map[string][]endedRow{}}
+	endings := &tableEndings{deleted: map[string][]endedRow{}, retargeted: map[string][]endedRow{}}
 	emptying := slices.DeleteFunc(slices.Clone(r.editor.Catalog().Links()), func(link *table.Link) bool {
 		return !link.EmptiesOnUpdate() || link.Target.ID != l.ID
 	})
@@ -196,9 +178,6 @@ func (r *rescue) addEndings(ctx context.Context, endings *tableEndings, step his
 			return err
 		}
 		id := change.ID()
-		if changesKey(change) {
-			endings.moved[string(change.OldKey)] = append(endings.moved[string(change.OldKey)], endedRow{step, id})
-		}
 		switch {
 		case change.New == nil:
 			endings.deleted[id.First] = append(endings.deleted[id.First], endedRow{step, id})
@@ -211,10 +190,6 @@ func (r *rescue) addEndings(ctx context.Context, endings *tableEndings, step his
 		endings.all = append(endings.all, step)
 	}
 	return nil
-}
-
-func changesKey(c table.RowChange) bool {
-	return c.Old != nil && c.New != nil && !bytes.Equal(c.OldKey, c.NewKey)
 }
 
 // retargets reports whether a change to a row empties the references to it.

@@ -121,9 +121,6 @@ func (r *rescue) mergeCells(ctx context.Context, kept *keptRow, last ending, met
 			return err
 		}
 	}
-	if last.shown {
-		clear(kept.clashes)
-	}
 	return nil
 }
 
@@ -310,7 +307,7 @@ func (o *Open) asKept(ctx context.Context, c *record.Conflict) (*record.Conflict
 // keptSide is asKept for one side of one row.
 func (o *Open) keptSide(ctx context.Context, c *record.Conflict, m record.Member, side Side) (keptRow, error) {
 	row := keptRow{Row: m.Sides[side]}
-	if row.Data == nil || m.Sides[Base].Data == nil || m.Sides[side.Other()].Data != nil && !isOverKey(c, m) || !o.hasLayout(m.Table) {
+	if row.Data == nil || m.Sides[Base].Data == nil || m.Sides[side.Other()].Data != nil || !o.hasLayout(m.Table) {
 		return row, nil
 	}
 	r, err := o.newRescue(ctx, c.Source)
@@ -319,21 +316,9 @@ func (o *Open) keptSide(ctx context.Context, c *record.Conflict, m record.Member
 	}
 	r.deleter = side.Other()
 	l := o.currentTable(m.Table)
-	var endings []ending
-	if isOverKey(c, m) {
-		endings, err = r.movesOf(ctx, l, m.Sides[Base])
-	} else {
-		endings, err = r.deletionsOf(ctx, l, row.Row)
-	}
+	endings, err := r.deletionsOf(ctx, l, row.Row)
 	if len(endings) == 0 || err != nil {
 		return row, err
 	}
-	return r.withDeletedWork(ctx, l, row.Row, endings, c.Kind == record.Delete && !isOverKey(c, m))
-}
-
-// isOverKey reports whether a conflict is over one row, which both sides have under different keys.
-func isOverKey(c *record.Conflict, m record.Member) bool {
-	base := m.Sides[Base]
-	ours, theirs := m.Sides[Ours], m.Sides[Theirs]
-	return c.Kind == record.Delete && base.Data != nil && ours.Is(base.ID()) && theirs.Is(base.ID()) && !bytes.Equal(ours.Key, theirs.Key)
+	return r.withDeletedWork(ctx, l, row.Row, endings, c.Kind == record.Delete)
 }

@@ -30,9 +30,6 @@ type placement struct {
 	parted bool
 	// restores says what the row gets back, if a side has deleted it.
 	restores restoring
-	// unmoved is set if the loser has the row under another key. It is the base's row, as the conflict row shows it.
-	unmoved rowops.Row
-	loser   Side
 }
 
 // A restoring says how much of the work that a deletion removed is merged into a row: see kept_row.go.

@@ -99,10 +99,6 @@ func (o *Open) placementsOf(ctx context.Context, c *record.Conflict, members []r
 		p := &placement{table: m.Table, Change: rowops.Change{Now: m.Sides[chosen.side]}}
 		p.lacking = sidesLacking(m)
 		p.restores = restoredBy(c, m, chosen)
-		if chosen.turnsDownKey(c, m) {
-			p.unmoved = m.Sides[Base]
-			p.loser = chosen.side.Other()
-		}
 		if p.Was, err = o.ourRow(ctx, m); err != nil {
 			return nil, err
 		}
@@ -130,11 +126,6 @@ func (o *Open) placementsOf(ctx context.Context, c *record.Conflict, members []r
 		}
 		return nil
 	})
-}
-
-// turnsDownKey reports whether a choice takes one side's key for a row, and not the other's.
-func (chosen choice) turnsDownKey(c *record.Conflict, m record.Member) bool {
-	return chosen.side != Base && chosen.how != record.ByValue && isOverKey(c, m)
 }
 
 // restoredBy says what a choice gives back to a row. The base and a typed row are meant as they are, and so are a tangle's keys.

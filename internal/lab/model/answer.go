@@ -213,7 +213,7 @@ func (m *Model) rowAsks(seen Events, a Answer, f Fault, truth bool) bool {
 	switch {
 	case f.Harm == Picked, f.Harm == Lost && m.isOneOf(a.Removes, f.Fact.Row):
 		return true
-	case m.wasDeletedForItself(a, f), m.takesOneRow(a) && m.cameBeforeNewKey(seen, f):
+	case m.wasDeletedForItself(a, f):
 		return false
 	case a.Both:
 		return f.Fact.Column == Key || f.Harm == Back

@@ -152,31 +152,3 @@ func (m *Model) isAtOrAbove(row string, rows []string) bool {
 	}
 	return m.isOneOf(rows, row)
 }
-
-// takesOneRow reports whether an answer takes a side's version of a single row, which can be told by its ID.
-func (m *Model) takesOneRow(a Answer) bool {
-	isSingle := len(slices.Compact(slices.Clone(a.Rows))) == 1 && !a.Tangled && len(a.Copies) == 0 && !m.isJoined(a.Rows[0])
-	return isSingle && !m.LacksIDs && !a.TurnsDown && len(a.Took) > 0
-}
-
-// cameBeforeNewKey reports whether a lost value was written before its row's only change of key, and nobody else has written
-// that cell or deleted that row. An answer that turns the key down has no reason to drop it.
-func (m *Model) cameBeforeNewKey(seen Events, f Fault) bool {
-	var movers, others Events
-	var move event
-	for _, e := range m.events {
-		for fact, truth := range m.plainAll(e.says) {
-			switch {
-			case e.bit&seen == 0 || fact.Row != f.Fact.Row:
-			case fact.Column == Name && !truth:
-				return false
-			case fact.Column == Key && !truth:
-				movers |= e.bit
-				move = e
-			case fact.Column == f.Fact.Column:
-				others |= e.bit
-			}
-		}
-	}
-	return f.Harm == Lost && f.Fact.isValue() && movers != 0 && movers == move.bit && others&^move.past == 0
-}
