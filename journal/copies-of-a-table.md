@@ -1,12 +1,15 @@
 # A copy is another table, and stale work may be meant for it
 
-**The rules.** A table that is kept gives its ID only to a whole copy that takes its name. Where one side has moved rows or values to another table, the other side's work on them clashes, even if it only removes something. They end Y15, Y16, Y23 and Y24.
+**The rules.** While a table and the copy that took its name are both there, work from before that clashes. Where one side has moved rows or values to another table, the other side's work on them clashes, even if it only removes something. They end Y15, Y16, Y23 and Y24.
 
 ## A copy that takes the name of a kept table
 
 | option | result |
 | --- | --- |
-| Pass the ID on only if the `INSERT` leaves no column's values behind, and else let the name clash | Taken. A season that is copied whole and then cleared still takes it (Y65). |
+| Pass the ID on only if the `INSERT` leaves no column's values behind, and else let the name clash | Built and undone. A statement doesn't say what its copy is for (Y65, Y70, Y72, Y76). |
+| Always ask while both tables are there, and let the copy's rows decide only which has the history | Taken. A wrong choice of history costs the curator some SQL, and misplaces nothing unasked. |
+| The same, but pass the ID only to an exact copy | Not built. A rebuild that trims or filters would clash whole once its backup is dropped. |
+| Let one answer move the work to the other table | Not built. That is a second merge inside an answer, with conflicts of its own. |
 | Never pass it on, and never ask | Not built. After a rebuild with a backup, stale counts would go to the backup unseen. |
 | Let both tables clash whole | Not built. Neither answer keeps both the late work and the new season. |
 | Never pass it on, and let the name clash unless the copy started blank | Built and undone. It took exact copies for blank ones (Y50), and cut a rebuild with a backup off from its past (Y53, Y57, Y59). |

@@ -6,9 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
-	"tabletrail/internal/data/value"
 	"tabletrail/internal/query/ddl"
 	"tabletrail/internal/query/syntax"
 	"tabletrail/internal/repo"
@@ -84,64 +82,8 @@ func (m *modification) noteCopy(ctx context.Context, head table.Snapshot, read m
 		}
 		m.next.Work.NoteCopy(m.table.ID, t.ID, t.Rows.Root() != head.At(at).Rows.Root())
 		isCopy = true
-		leaves, err := m.leavesValues(t, now.At(now.Catalog.PositionOf(m.table.ID)))
-		if err != nil {
-			return false, err
-		}
-		if !leaves {
-			m.next.Work.NoteWholeCopy(m.table.ID, t.ID)
-		}
 	}
 	return isCopy, nil
-}
-
-// leavesValues reports whether the INSERT has left behind the values of a column that both tables have, apart from a key.
-func (m *modification) leavesValues(original, copied table.Table) (bool, error) {
-	first := copied.Rows.Cursor()
-	if !first.Next() {
-		return false, first.Err()
-	}
-	given, err := rowops.Decode(copied.Layout, first.Key(), first.Value())
-	if err != nil {
-		return false, err
-	}
-	for i, c := range copied.Columns {
-		at := original.Position(c.Name)
-		if at < 0 || copied.InKey(i) || m.readsInto(i) {
-			continue
-		}
-		if found, err := hasOtherValue(original, at, given[i]); found || err != nil {
-			return found, err
-		}
-	}
-	return false, nil
-}
-
-// readsInto reports whether the INSERT may give a column anything but its default or a literal.
-func (m *modification) readsInto(column int) bool {
-	at := column
-	if len(m.Columns) > 0 {
-		at = slices.IndexFunc(m.Columns, func(name string) bool { return m.table.Position(name) == column })
-	}
-	return at >= 0 && slices.ContainsFunc(m.Source.Cores, func(core *syntax.Core) bool {
-		hasStar := slices.ContainsFunc(core.Results, func(r *syntax.Result) bool { return r.Expr == nil })
-		return hasStar || at >= len(core.Results) || core.Results[at].Expr.Kind != syntax.Literal
-	})
-}
-
-// hasOtherValue reports whether a column holds anything but NULL and one value.
-func hasOtherValue(t table.Table, column int, v value.Value) (bool, error) {
-	cursor := t.Rows.Cursor()
-	for cursor.Next() {
-		row, err := rowops.Decode(t.Layout, cursor.Key(), cursor.Value())
-		if err != nil {
-			return false, err
-		}
-		if !row[column].IsNull() && !row[column].Equal(v) {
-			return true, nil
-		}
-	}
-	return false, cursor.Err()
 }
 
 // noteEmptying tells the working set of the table's rows, if the statement is about to delete them all.

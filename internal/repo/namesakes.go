@@ -24,19 +24,6 @@ func (w *Work) NoteCopy(copied, original table.ID, isEdited bool) {
 	}
 }
 
-// NoteWholeCopy records that such a copy has left no column's values behind. If it takes the original's name, it takes its
-// ID, even if the original is kept under another name.
-func (w *Work) NoteWholeCopy(copied, original table.ID) {
-	w.Facts = w.Facts.WithOnce(history.Field{Tag: history.TagFilledFrom, Table: copied, Bytes: []byte(original + whole)})
-}
-
-// whole follows the original's ID in the record of a whole copy.
-const whole = "\x00whole"
-
-func (w *Work) isWholeCopy(copied, original table.ID) bool {
-	return slices.ContainsFunc(w.copiesOf(original+whole), func(f history.Field) bool { return f.Table == copied })
-}
-
 // wasCopiedUnedited reports whether a table has been copied, and only ever as it was committed.
 func (w *Work) wasCopiedUnedited(original table.ID) bool {
 	return len(w.copiesOf(original)) > 0 && !w.Facts.Marks(history.TagFilledFrom, original)
@@ -93,7 +80,7 @@ func (w *Work) AdoptNamesakes(ctx context.Context, before *table.Catalog, data t
 		return data, nil, err
 	}
 	for _, t := range data.Tables() {
-		former, err := w.formerOwner(committed, before, data.Catalog, t.Layout)
+		former, err := w.formerOwner(committed, before, data, t)
 		if err != nil {
 			return data, nil, err
 		}
@@ -116,7 +103,8 @@ func (w *Work) AdoptNamesakes(ctx context.Context, before *table.Catalog, data t
 }
 
 // formerOwner returns the table whose ID one is to take, or nil. Only a table that has just got its name is looked for in history.
-func (w *Work) formerOwner(committed, before, now *table.Catalog, l *table.Layout) (former *table.Layout, err error) {
+func (w *Work) formerOwner(committed, before *table.Catalog, now table.Snapshot, t table.Table) (former *table.Layout, err error) {
+	l := t.Layout
 	holder := before.Table(l.Name)
 	hadName := holder != nil && holder.ID == l.ID
 	if hadName && committed.Has(l.ID) {
@@ -125,11 +113,13 @@ func (w *Work) formerOwner(committed, before, now *table.Catalog, l *table.Layou
 	if former, err = w.lastCalled(committed, l.Name); former == nil && !hadName && err == nil {
 		former, err = w.lastTable(func(old *table.Layout) bool { return sameName(old, l) })
 	}
-	switch {
-	case former == nil || former.ID == l.ID || l.IsReserved():
+	if former == nil || former.ID == l.ID || l.IsReserved() {
 		return nil, err
-	case now.Has(former.ID) && !w.isWholeCopy(l.ID, former.ID):
-		return nil, nil // it was renamed
+	}
+	if renamed, err := w.wasOnlyRenamed(former, now, t); renamed || err != nil {
+		return nil, err
+	}
+	switch {
 	case committed.Has(l.ID) && !committed.Has(former.ID):
 		return nil, fmt.Errorf("another table was once called %s, and colleagues may still have work for that one: "+
 			"choose another name, or make %s again and copy the rows into it", l.Name, l.Name)

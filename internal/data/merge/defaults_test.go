@@ -45,15 +45,16 @@ func checkStaleWork(t *testing.T, l *lab, stale, changes string) {
 		l.on("first").exec("UPDATE " + name + " SET year = NULL WHERE plot = 'p4'").commit()
 	}
 	want := l.on("first").dump()
+	if lacksKey { // the table clashes whole, and the office's side has none of the stale work
+		want = l.on("office").dump()
+		questions = map[string]int{"ours": 1, "theirs": max(1, questions["theirs"])}
+	}
 	for office, pair := range map[string][2]string{"ours": {"office", "stale"}, "theirs": {"stale", "office"}} {
 		conflicts := l.fork("curator", pair[0]).merge(pair[1])
-		if lacksKey && conflicts == 0 {
-			t.Fatalf("after %q, a row has landed under a year that nobody gave it:\n%s", stale, l.dump())
-		}
 		if conflicts > 0 {
 			l.exec("UPDATE trail_conflicts SET take = '" + office + "'").commit()
 		}
-		if !lacksKey && (int(conflicts) != questions[office] || l.dump() != want) {
+		if int(conflicts) != questions[office] || l.dump() != want {
 			t.Fatalf("after %q, %s had %d conflict rows and has\n%s\nbut should have\n%s", stale, pair[0], conflicts, l.dump(), want)
 		}
 	}

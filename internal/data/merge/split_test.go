@@ -127,6 +127,12 @@ const askedOfCurator = `SELECT kind, table_name, row_key, column_name, iif(kind 
 // the tables after each way of settling them.
 func checkSplit(l *lab, ours, theirs string) split.Outcome {
 	l.Helper()
+	return checkSplitTaking(l, ours, theirs, merge.Ours, merge.Theirs)
+}
+
+// checkSplitTaking is checkSplit for some of the answers.
+func checkSplitTaking(l *lab, ours, theirs string, sides ...merge.Side) split.Outcome {
+	l.Helper()
 	whole := l.host(ours, true)
 	parts := l.host(ours, false)
 	whole.land(l.head(theirs))
@@ -147,13 +153,13 @@ func checkSplit(l *lab, ours, theirs string) split.Outcome {
 	for _, row := range parts.held(out.Waits) {
 		l.Logf("held: %s %s: %s", row.Name, row.Held, row.Reason)
 	}
-	checkSameReviews(whole, parts)
+	checkSameReviews(whole, parts, sides...)
 	return out
 }
 
-func checkSameReviews(whole, parts *host) {
+func checkSameReviews(whole, parts *host, sides ...merge.Side) {
 	whole.Helper()
-	for _, side := range []merge.Side{merge.Ours, merge.Theirs} {
+	for _, side := range sides {
 		var asked, tables [2]string
 		for i, h := range []*host{whole, parts} {
 			h.openReview()
@@ -264,7 +270,7 @@ func TestReviewShowsTheLastWordOfALaptopThatHasNotHeard(t *testing.T) {
 			whole.land(l.head("ben"))
 			parts.land(l.head("ben"))
 		}
-		checkSameReviews(whole, parts)
+		checkSameReviews(whole, parts, merge.Ours, merge.Theirs)
 	})
 }
 

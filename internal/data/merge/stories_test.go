@@ -162,6 +162,12 @@ func finishWith(l *lab, side merge.Side) {
 // taken, and the direction makes no difference.
 func checkBothWays(l *lab, a, b string) {
 	l.Helper()
+	checkTaking(l, a, b, a, b)
+}
+
+// checkTaking is checkBothWays for the answers that take some of the two branches.
+func checkTaking(l *lab, a, b string, taken ...string) {
+	l.Helper()
 	var outcomes [2][]string
 	for direction, pair := range [2][2]string{{a, b}, {b, a}} {
 		before := l.fork("curator", pair[0]).dump()
@@ -178,7 +184,10 @@ func checkBothWays(l *lab, a, b string) {
 		if l.dump() != before {
 			l.Fatal("abort left other tables")
 		}
-		for _, side := range []merge.Side{merge.Ours, merge.Theirs} {
+		for i, side := range []merge.Side{merge.Ours, merge.Theirs} {
+			if !slices.Contains(taken, pair[i]) {
+				continue
+			}
 			l.fork("curator", pair[0]).merge(pair[1])
 			finishWith(l, side)
 			outcomes[direction] = append(outcomes[direction], l.dump())

@@ -68,6 +68,13 @@ func ruleConflict(rivals [3]*placedRule) *record.Conflict {
 
 func (m *merger) tableConflict(ctx context.Context, p *Table) (*record.Conflict, error) {
 	c := &record.Conflict{Kind: record.Schema, Table: p.Layout, Column: -1, Aspects: p.Clashes}
+	var notes [3]string
+	for side, rival := range p.rivals {
+		if rival != nil {
+			c.Subject = p.Sides[side].Name + " or " + rival.Name
+			notes[side] = ", which gets the other side's changes, though they may be meant for " + rival.Name
+		}
+	}
 	for side, l := range p.Sides {
 		if l == nil {
 			continue
@@ -85,7 +92,7 @@ func (m *merger) tableConflict(ctx context.Context, p *Table) (*record.Conflict,
 			definition.Side = Side(side)
 			definition.Rows = &count
 		}
-		c.Sides[side] = record.Define(definition, schemaops.DescribeTable(l))
+		c.Sides[side] = record.Define(definition, schemaops.DescribeTable(l)+notes[side])
 	}
 	return c, nil
 }

@@ -1,8 +1,6 @@
 package definitions
 
 import (
-	"context"
-	"errors"
 	"slices"
 
 	"tabletrail/internal/data/history"
@@ -13,41 +11,25 @@ import (
 // The other side's work follows a table or a column that is renamed. But the name clashes if that work may have been meant
 // for another one of the old name.
 
-// clashTableName is for a table that the other side has joined with another of its name, or in whose place the renamer has put a copy.
-func (m *merger) clashTableName(ctx context.Context, p *Table, renamer Side) error {
+// clashTableName is for a table that the other side has joined with another of its name.
+func (m *merger) clashTableName(p *Table, renamer Side) error {
 	base := p.Sides[Base]
 	if base == nil || !aloneRenamed(base.Name, p.Sides[renamer].Name, p.Sides[renamer.Other()].Name) {
 		return nil
 	}
-	former, errFormer := m.Former(renamer.Other())
+	former, err := m.Former(renamer.Other())
 	wasJoined := slices.ContainsFunc(former, func(catalog *table.Catalog) bool {
 		return catalog.Table(base.Name) != nil && !catalog.Has(base.ID)
 	})
-	mayMeanCopy, err := m.mayMeanCopy(ctx, p, renamer)
-	if wasJoined || mayMeanCopy {
-		p.Clashes |= record.OfName
-		p.schema.Name = p.Sides[Ours].Name
+	if wasJoined {
+		p.clashName()
 	}
-	return errors.Join(errFormer, err)
+	return err
 }
 
-// mayMeanCopy reports whether one side changed the rows of a table whose name the renamer has given to one that it filled
-// from it. That may be next season's table, or this one rebuilt.
-func (m *merger) mayMeanCopy(ctx context.Context, p *Table, renamer Side) (bool, error) {
-	copies, err := m.tablesFilledFrom(p, renamer)
-	if len(copies) == 0 || err != nil {
-		return false, err
-	}
-	former, err := m.Former(renamer)
-	namesACopy := func(catalog *table.Catalog) bool {
-		namesake := catalog.Table(p.Sides[Base].Name)
-		return namesake != nil && namesake.ID != p.Sides[Base].ID &&
-			slices.ContainsFunc(copies, func(l *table.Layout) bool { return l.ID == namesake.ID })
-	}
-	if !namesACopy(m.Catalogs[renamer]) && !slices.ContainsFunc(former, namesACopy) || err != nil {
-		return false, err
-	}
-	return m.changedRows(ctx, p, renamer.Other())
+func (p *Table) clashName() {
+	p.Clashes |= record.OfName
+	p.schema.Name = p.Sides[Ours].Name
 }
 
 // clashColumnNames is for the columns that the other side has joined with others of their names.

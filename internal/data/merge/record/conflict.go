@@ -104,6 +104,9 @@ func ReferenceSubject(link *table.Link) string {
 // InReference reports whether the conflict is over a cell of a reference of several columns. Those take one side together.
 func (c *Conflict) InReference() bool { return c.Kind == Cell && c.Subject != "" }
 
+// IsOverRivals reports whether some work may be meant for either of two tables, which the Subject names.
+func (c *Conflict) IsOverRivals() bool { return c.Aspects&OfName != 0 && c.Subject != "" }
+
 // TableName returns the name of the table, or of the view, that the conflict is in.
 func (c *Conflict) TableName() string {
 	if c.Table == nil {

@@ -204,3 +204,33 @@ do: UPDATE trail_conflicts SET take = '{theirs}'
 done:
 want: SELECT * FROM a ORDER BY plot => p1,10 / p2,20
 want: SELECT * FROM t => p1,11 / p2,21
+
+== a new season that is copied first, and then set to zero
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20)
+ours: CREATE TABLE c (plot TEXT PRIMARY KEY, n INT); INSERT INTO c SELECT * FROM t; ALTER TABLE t RENAME TO t_2025;
+  ALTER TABLE c RENAME TO t; UPDATE t SET n = 0
+theirs: UPDATE t SET n = 11 WHERE plot = 'p1'
+conflicts: schema,t,-,- / cell,t,["p1"],n
+do: UPDATE t_2025 SET n = 11 WHERE plot = 'p1'; UPDATE trail_conflicts SET take = '{ours}'
+done:
+want: SELECT * FROM t_2025 => p1,11 / p2,20
+want: SELECT * FROM t => p1,0 / p2,0
+
+== either answer beside a rebuild's backup keeps both sides' work
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n COUNTER); INSERT INTO t VALUES ('p1', 10), ('p2', 20)
+ours: ALTER TABLE t RENAME TO old; CREATE TABLE t (plot TEXT PRIMARY KEY, n COUNTER NOT NULL); INSERT INTO t SELECT * FROM old
+ours: UPDATE t SET n = n + 5
+theirs: UPDATE t SET n = n + 1 WHERE plot = 'p1'; INSERT INTO t VALUES ('p3', 30)
+conflicts: schema,t,-,-
+do: UPDATE trail_conflicts SET take = 'theirs'
+done:
+want: SELECT * FROM t => p1,16 / p2,25 / p3,30
+want: SELECT * FROM old => p1,10 / p2,20
+
+== a backup that both sides know of is no rival in a later rebuild
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10)
+main: ALTER TABLE t RENAME TO old; CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t SELECT * FROM old
+ours: CREATE TABLE c (plot TEXT PRIMARY KEY, n INT NOT NULL); INSERT INTO c SELECT * FROM t; DROP TABLE t; ALTER TABLE c RENAME TO t
+theirs: INSERT INTO t VALUES ('p3', 30)
+conflicts:
+want: SELECT * FROM t => p1,10 / p3,30

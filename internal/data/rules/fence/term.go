@@ -116,7 +116,11 @@ func (t Term) Renamed(from, to *table.Catalog) (_ Term, ok bool) {
 	if at < 0 {
 		return t, false
 	}
-	now := to.Tables[at]
+	return t.movedTo(was, to.Tables[at]), true
+}
+
+// movedTo returns a term about one table in the names of another.
+func (t Term) movedTo(was, now *table.Layout) Term {
 	sources := table.MatchColumns(was, now)
 	rename := func(name string) string {
 		if i := was.Position(name); i >= 0 && slices.Contains(sources, i) {
@@ -126,7 +130,7 @@ func (t Term) Renamed(from, to *table.Catalog) (_ Term, ok bool) {
 		}
 		return name
 	}
-	return Term{Table: now.Name, Column: rename(t.Column), Condition: sqltext.RenameIdentifiers(t.Condition, rename)}, true
+	return Term{Table: now.Name, Column: rename(t.Column), Condition: sqltext.RenameIdentifiers(t.Condition, rename)}
 }
 
 // Fits reports whether a catalog has all that a term names.
@@ -155,11 +159,22 @@ func (t Term) Readings(env *table.Env, catalog *table.Catalog, writtenFor []*tab
 		if renamed, ok := t.Renamed(earlier, catalog); ok && !slices.Contains(all, renamed) {
 			all = append(all, renamed)
 		}
+		for _, kept := range catalog.Tables {
+			if was := earlier.Table(t.Table); IsKeptFrom(kept, was, writtenFor) && !slices.Contains(all, t.movedTo(was, kept)) {
+				all = append(all, t.movedTo(was, kept))
+			}
+		}
 		if slices.ContainsFunc(all, fits) {
 			return slices.DeleteFunc(all, func(t Term) bool { return !fits(t) })
 		}
 	}
 	return all
+}
+
+// IsKeptFrom reports whether a table is an original that was kept when a guarded one was rebuilt, since its rule was set.
+// The rows that the rule was set for may be there alone.
+func IsKeptFrom(kept, guarded *table.Layout, writtenFor []*table.Catalog) bool {
+	return guarded != nil && kept.ID != guarded.ID && !writtenFor[len(writtenFor)-1].Has(kept.ID) && kept.CopyOf(guarded)
 }
 
 // Heirs returns the tables of a catalog that may have what a term guarded, if a merge has dropped what it names. Following

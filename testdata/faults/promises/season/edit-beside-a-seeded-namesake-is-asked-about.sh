@@ -1,10 +1,11 @@
 # Y15. A table is renamed, and one that was seeded from it takes its old name. Nothing says which a stale edit is for, so it waits.
-# In the control the copy is whole, and the edit lands in it.
+# In the control the copy is whole and the original is dropped, so the edit lands in the copy.
 . "$(dirname "$0")/lib.sh"
 COVERS="CREATE TABLE covers (plot TEXT PRIMARY KEY, cover INTEGER)"
 survey "$COVERS; INSERT INTO covers VALUES ('p1', 10), ('p2', 20)" ana
 save office "ALTER TABLE covers RENAME TO kept; $COVERS; INSERT INTO covers SELECT plot, $(pick 0 cover) FROM kept"
 if ! triggered; then
+  save office "DROP TABLE kept"
   save ana "UPDATE covers SET cover = 40 WHERE plot = 'p2'"
   want "the covers" "$(ask ana "SELECT cover FROM covers")" "10 40"
   exit
