@@ -184,7 +184,7 @@ func (w *Work) reopenUndone(ctx context.Context, ended *history.Commit) error {
 // factsOfMergeItself returns the facts of an open merge without those of the edits that were made in it.
 func (w *Work) factsOfMergeItself(ofCommits bool) history.Fields {
 	if ofCommits {
-		kinds := []history.Tag{history.TagPulled, history.TagReviewed, history.TagHadOnMain}
+		kinds := []history.Tag{history.TagPulled, history.TagReviewed, history.TagHadOnMain, history.TagConsent}
 		return w.Facts.Without(func(f history.Field) bool { return !slices.Contains(kinds, f.Tag) })
 	}
 	isAddition := func(f history.Field) bool { return counts.Recorded(history.Fields{f}) }

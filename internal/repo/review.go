@@ -17,14 +17,14 @@ import (
 
 // Review is MergeAll for branches that waited. Each hold that a rule has on one is a conflict row, which accept answers
 // with theirs. It never fast-forwards: the commit of a curator is what lets work land that a rule would hold.
-func (w *Work) Review(ctx context.Context, sources []Source, accept bool, who Authorship, message string) (MergeOutcome, error) {
+func (w *Work) Review(ctx context.Context, sources []Source, accept bool, who Authorship, message string, facts ...history.Field) (MergeOutcome, error) {
 	if err := w.RequireClean(); err != nil {
 		return MergeOutcome{}, err
 	}
 	if has, err := w.hasAll(sources); has || err != nil {
 		return MergeOutcome{Kind: UpToDate}, err
 	}
-	outcome, err := w.mergeAndCommit(ctx, sources, conflict.Review, who, message, history.Field{Tag: history.TagReviewed})
+	outcome, err := w.mergeAndCommit(ctx, sources, conflict.Review, who, message, append(facts, history.Field{Tag: history.TagReviewed})...)
 	if w.steppedFrom != nil {
 		w.factsBeforeMerge = w.factsBeforeMerge.With(history.Field{Tag: history.TagSteppedFrom, Bytes: w.steppedFrom.Hash[:]})
 	}

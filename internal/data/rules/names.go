@@ -164,7 +164,7 @@ func doubtOf(ctx context.Context, g *history.Graph, gate *members.Gate, c *histo
 func (r Rules) Vouched(g *history.Graph, gate *members.Gate, commits []*history.Commit) (map[chunk.Hash]bool, error) {
 	vouched := map[chunk.Hash]bool{}
 	for _, c := range slices.Backward(commits) {
-		isReview := len(c.Parents) > 1 && c.Holding() == nil && (c.IsReview() || c.TurnsDown())
+		isReview := len(c.Parents) > 1 && c.Holding() == nil && (c.IsReview() || c.TurnsDown()) && !r.outdated[c.Hash]
 		if vouched[c.Hash] || !isReview || !r.Trusts(c.Author) {
 			continue
 		}

@@ -40,7 +40,7 @@ func (r Rules) notTakenBy(ctx context.Context, g *history.Graph, commits []*hist
 		case chosen[c.Hash] || names.passed[c.Hash]:
 		case r.isSuspect(c):
 			suspects = append(suspects, c)
-		case counts(c):
+		case counts(c) && !r.outdated[c.Hash]:
 			brought, err := r.chosenBy(g, c)
 			if err != nil {
 				return nil, err

@@ -75,7 +75,7 @@ func (s *Splitter) crossedBy(ctx context.Context, b *backlog, instead *history.C
 		return nil, err
 	}
 	try := func(*history.Commit) (fence.Effect, error) { return b.target().trial(ctx)(instead) }
-	breaches, err := inForce.Judge(ctx, s.Graph, b.input.Brought, func() (table.Delta, error) { return b.change, nil }, try)
+	breaches, err := s.judge(ctx, inForce, b.target(), b.input.Brought, func() (table.Delta, error) { return b.change, nil }, try)
 	return slices.DeleteFunc(breaches, func(breach rules.Breach) bool { return !breach.Tried }), err
 }
 
