@@ -16,7 +16,7 @@ No two sealings of a value are equal, so a hash of sealed cells finds no repeat.
 
 A download records, by the column's ID, the heading as the server wrote it. It also records the heading that each name in its options fell on.
 
-- If a column's heading changes, the answers that the new one lacks leave the base, and so stay in the table. One returns to the base when the server fills its cell or deletes its row. Treating every empty cell of such a column as no edit was rejected, since the server could then never empty one.
+- If a column's heading changes, the answers that the new one lacks leave the base, and so stay in the table. One returns to the base when the server fills its cell or deletes its submission. A row that a download lacks says nothing, and is judged by the first one that has it. Treating every empty cell of such a column as no edit was rejected, since the server could then never empty one.
 - An option stays with its heading. It follows a new spelling only if that has never had a column of its own. Exact matching was rejected, since `--ignore phone` must still cover a question that becomes `Phone`.
 - A heading is private if its column is, whoever made it so.
 

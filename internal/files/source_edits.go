@@ -25,14 +25,12 @@ func (f *feed) isBookkeeping(at int) bool {
 	return (isCentrals || slices.Contains(bookkeeping, object)) && !slices.Contains(editMarks, heading)
 }
 
-// showsEveryEdit reports whether an edit of a private cell would show in another. A list that is no server's may have no mark,
-// and a server's may be left out.
+// showsEveryEdit reports whether an edit of a private cell would show in another. Only a mark in the form's own table
+// does that, and it may be missing or left out.
 func (im *importer) showsEveryEdit() bool {
-	at := slices.IndexFunc(im.feed.headings, func(heading string) bool { return slices.Contains(editMarks, heading) })
-	if at < 0 {
-		return im.hasServerKey()
-	}
-	return im.sheet.places[at] >= 0
+	form := im.feed.source.parts[0]
+	at := slices.IndexFunc(form.feed.headings, func(heading string) bool { return slices.Contains(editMarks, heading) })
+	return at >= 0 && form.sheet.places[at] >= 0
 }
 
 // answerColumns returns those in which a changed cell shows an edit. One that the form's own table has just gained shows none.

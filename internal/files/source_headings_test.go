@@ -89,3 +89,52 @@ func TestASparedAnswerIsStillTheServers(t *testing.T) {
 		t.Fatalf("a cell that both sides changed gives %d conflict rows", done.Conflicts)
 	}
 }
+
+func TestAServersEmptyingIsSeenHoweverARespellingIsCutIntoNights(t *testing.T) {
+	for seed := range uint64(12) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		d := newDB(t, "SELECT 1")
+		rows := []string{"a,1", "b,2", "c,3", "d,4"}
+		d.download("KEY,Age "+strings.Join(rows, " "), fromServer)
+		for night := range 1 + random.IntN(3) {
+			rows = append(rows, fmt.Sprintf("e%d,5", night))
+			some := rows[random.IntN(len(rows)):]
+			d.download("KEY,age "+strings.Join(some, " "), fromServer)
+		}
+		emptied := random.IntN(len(rows))
+		key, _, _ := strings.Cut(rows[emptied], ",")
+		rows[emptied] = key + ","
+		whole := d.write("whole.csv", "KEY,age\n"+strings.Join(rows, "\n")+"\nf,6\n")
+		if _, err := ImportFile(t.Context(), d.repo, "", d.path(whole), fromServer); err != nil {
+			d.answer("", whole, fromServer, AskRepeat, "emptied")
+		}
+		d.expect("SELECT key FROM people WHERE age IS NULL", "'"+key+"'")
+	}
+}
+
+func TestAHeadingThatOnceRepeatedAnOldAnswerIsAskedAboutLater(t *testing.T) {
+	d := newDB(t, "SELECT 1")
+	d.download("KEY,Age a,30 b,41", fromServer)
+	d.download("KEY,age a,30 c,1", fromServer)
+	d.answer("", d.write("next.csv", "KEY,age\na,\nd,2\n"), fromServer, AskRepeat, "emptied")
+	d.expect("SELECT age FROM people", "NULL 41 1 2")
+}
+
+func TestASubmissionThatReturnsWithoutItsOldAnswerIsAskedAbout(t *testing.T) {
+	replacing := ImportOptions{Source: "people", Mode: Replace}
+	for _, nights := range [][]string{
+		{"KEY,age a, b, c,1", "KEY,age a, c,1 d,2"},
+		{"KEY,age a, c,1 d,2"},
+		{"KEY,Age a,30 c,"},
+	} {
+		d := newDB(t, "SELECT 1")
+		d.download("KEY,Age a,30 b,41", replacing)
+		for _, lines := range nights {
+			d.download(lines, replacing)
+		}
+		d.answer("", d.write("back.csv", "KEY,age\na,\nb,\nc,1\nd,2\n"), replacing, AskRepeat, "without their old answers")
+		d.commit()
+		d.download("KEY,age a, b, c,1 d,2 e,", replacing)
+		d.expect("SELECT age FROM people", "30 NULL 1 2 NULL")
+	}
+}

@@ -42,62 +42,113 @@ func (f *feed) fedLast(heading string, column table.ID) bool {
 	return slices.ContainsFunc(names, func(name string) bool { return f.past.headings[name] == column })
 }
 
+// beforeTakeover returns the rows as they were before a heading took its column over, while the base may still have answers
+// of that time which no download has shown under it.
+func (im *importer) beforeTakeover(at int) (_ tree.Tree, isOpen bool) {
+	f := im.feed
+	if slices.Contains(im.takenOver(), at) {
+		return f.rows, true
+	}
+	if f.past == nil || im.sheet.places[at] < 0 {
+		return f.rows, false
+	}
+	column := im.table.Columns[im.sheet.places[at]].ID
+	rows := f.rows
+	for n, d := range slices.Backward(f.past.downloads) {
+		question, isFed := d.Questions[column]
+		if !isFed {
+			continue
+		}
+		if question != f.headings[at] || !slices.Contains(d.Unseen, column) {
+			break
+		}
+		rows, isOpen = im.work.Repo.Env.Trees.Open(f.earlier[n]), true
+	}
+	return rows, isOpen
+}
+
 // spareOldAnswers takes out of the base the answers that such a heading lacks, so that they stay as the office's work does. It
 // reports whether there were any.
 func (im *importer) spareOldAnswers(ctx context.Context, d *draft) (hadAny bool, err error) {
-	j := im.feed.source
-	for _, at := range im.takenOver() {
-		name := qualified(im.feed.name, im.feed.headings[at])
-		if j.hasAnswer(answerEmptied(name)) {
+	f, j := im.feed, im.feed.source
+	for at, i := range d.places {
+		before, isOpen := im.beforeTakeover(at)
+		if !isOpen {
 			continue
 		}
-		lacked, repeated, err := im.forgetLacked(ctx, d, d.places[at])
+		name, column := qualified(f.name, f.headings[at]), d.layout.Columns[i].ID
+		rest, old, err := d.withoutLacked(ctx, im.base.rows, before, i)
 		if err != nil {
 			return false, err
 		}
-		if lacked == 0 {
+		hasRepeated := f.noteTakeover(column, old)
+		if old.lacked == 0 || j.hasAnswer(answerEmptied(name)) {
 			continue
 		}
-		why := fmt.Sprintf("%s goes into a column that another heading fed, and lacks some of that one's answers (%d)", name, lacked)
-		if repeated > 0 && !j.hasAnswer(answerRenamed(name)) {
+		why := fmt.Sprintf("%s goes into a column that another heading fed, and lacks some of that one's answers (%d)", name, old.lacked)
+		if hasRepeated && !j.hasAnswer(answerRenamed(name)) {
 			return false, &Question{Kind: AskRepeat, Why: why + ", though it has others", Choices: []Choice{
 				j.choice("The question was renamed, and the old answers stay", answerRenamed(name)),
 				j.choice("Those answers were emptied", answerEmptied(name)),
 			}}
 		}
 		im.sheet.Notes = append(im.sheet.Notes, setting.Messagef("%s, which stay", why))
-		im.feed.next.Spared = joinLists(im.feed.next.Spared, []table.ID{d.layout.Columns[d.places[at]].ID})
+		f.next.Spared = joinLists(f.next.Spared, []table.ID{column})
+		im.base.rows = rest
 		hadAny = true
 	}
 	return hadAny, nil
 }
 
-// forgetLacked does so for one column. It counts the last download's answers that the draft lacks, and those that it repeats.
-func (im *importer) forgetLacked(ctx context.Context, d *draft, column int) (lacked, repeated int, err error) {
-	base := im.base.rows.Edit()
-	for p, err := range d.pairs(im.base.rows, true) {
+// oldAnswers counts what a download does with the answers from before a takeover. Of the unseen it doesn't have the rows.
+type oldAnswers struct{ lacked, repeated, unseen int }
+
+// noteTakeover records what the next download must know. It reports whether the heading has shown any old answer so far.
+func (f *feed) noteTakeover(column table.ID, old oldAnswers) (hasRepeated bool) {
+	if old.unseen > 0 {
+		f.next.Unseen = joinLists(f.next.Unseen, []table.ID{column})
+	}
+	hadRepeated := slices.ContainsFunc(f.past.downloads, func(d *download) bool {
+		return slices.Contains(d.Repeated, column) && d.Questions[column] == f.next.Questions[column]
+	})
+	if old.unseen > 0 && old.repeated > 0 && !hadRepeated {
+		f.next.Repeated = joinLists(f.next.Repeated, []table.ID{column})
+	}
+	return hadRepeated || old.repeated > 0
+}
+
+// withoutLacked returns a base without the old answers that the draft lacks in one column.
+func (d *draft) withoutLacked(ctx context.Context, base, before tree.Tree, column int) (_ tree.Tree, old oldAnswers, err error) {
+	rest := base.Edit()
+	for p, err := range d.pairs(base, true) {
 		if err != nil {
-			return 0, 0, err
+			return base, old, err
 		}
+		first, firstErr := origin.Row(d.layout, before, p.key)
 		was, wasErr := origin.Decode(d.layout, p.key, p.old)
 		is, isErr := origin.Row(d.layout, d.rows, p.key)
-		err = cmp.Or(wasErr, isErr)
-		switch {
-		case was == nil || is == nil || was[column].IsNull():
-		case is[column].IsNull() || p.line == 0: // a later download may have that row
-			lacked++
+		switch err = cmp.Or(firstErr, wasErr, isErr); {
+		case err != nil, first == nil, was == nil, was[column].IsNull(), !was[column].Equal(first[column]):
+		case is == nil && !d.mayBeElsewhere(p.key):
+		case is != nil && p.line == 0:
+			old.unseen++
+		case is == nil || is[column].IsNull():
+			old.lacked++
 			was[column] = value.Value{}
-			err = base.Put(p.key, d.layout.Recode(p.old, was))
+			err = rest.Put(p.key, d.layout.Recode(p.old, was))
 		case d.isSameAnswer(column, was[column], is[column]):
-			repeated++
+			old.repeated++
 		}
 		if err != nil {
-			return 0, 0, err
+			return base, old, err
 		}
 	}
-	im.base.rows, err = base.Flush(ctx)
-	return lacked, repeated, err
+	base, err = rest.Flush(ctx)
+	return base, old, err
 }
+
+// mayBeElsewhere reports whether a row that has gone may only have another place, since its submission is still there.
+func (d *draft) mayBeElsewhere(key []byte) bool { return d.isKnownByPlace(key) && d.leftRepeat(key) }
 
 // spares reports whether this download spares old answers in a column.
 func (d *draft) spares(column int) bool {
@@ -115,18 +166,12 @@ func (d *draft) sparedColumns() (columns []int) {
 	return columns
 }
 
-// recallSpared puts a spared answer back in the base once the server fills that cell, or deletes its row. The merge then sees
-// whether the office has corrected it. A repeat's row that may only have moved up is not deleted, so its answers clash.
+// recallSpared puts a spared answer back in the base once the server fills that cell, or deletes its submission. The merge then
+// sees whether the office has corrected it.
 func (d *draft) recallSpared(ctx context.Context) (err error) {
 	columns := d.sparedColumns()
 	if len(columns) == 0 {
 		return nil
-	}
-	renumbered := map[string]bool{}
-	for _, key := range d.replaced {
-		if place, ok := d.layout.RepeatKey(key); ok {
-			renumbered[place.Siblings] = true
-		}
 	}
 	base := d.base.Edit()
 	for change, err := range tree.Diff(d.base, d.rows) {
@@ -134,32 +179,20 @@ func (d *draft) recallSpared(ctx context.Context) (err error) {
 		if err := cmp.Or(err, decodeErr, ctx.Err()); err != nil {
 			return err
 		}
-		if was == nil {
+		if was == nil || is == nil && d.mayBeElsewhere(change.Key) {
 			continue
 		}
-		place, _ := d.layout.RepeatKey(change.Key)
-		err = d.recallRow(change, was, is, columns, is == nil && renumbered[place.Siblings])
+		for _, i := range columns {
+			if err == nil && was[i].IsNull() && (is == nil || !is[i].IsNull()) {
+				was[i], err = d.sparedAnswer(change, i)
+			}
+		}
 		if err := cmp.Or(err, base.Put(change.Key, d.layout.Recode(change.Old, was))); err != nil {
 			return err
 		}
 	}
 	d.base, err = base.Flush(ctx)
 	return err
-}
-
-// recallRow does so for some columns of one row, in was.
-func (d *draft) recallRow(change tree.Change, was, is []value.Value, columns []int, mayHaveMoved bool) (err error) {
-	for _, i := range columns {
-		switch {
-		case mayHaveMoved && d.spares(i):
-			was[i] = value.Value{}
-		case !mayHaveMoved && was[i].IsNull() && (is == nil || !is[i].IsNull()):
-			if was[i], err = d.sparedAnswer(change, i); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }
 
 // sparedAnswer returns what an empty cell of a changed row last had, if the download that lacked it spared it.
@@ -182,4 +215,55 @@ func (d *draft) sparedAnswer(change tree.Change, column int) (value.Value, error
 		break
 	}
 	return value.Value{}, nil
+}
+
+// askReturned returns a Question if a row that had gone is back without an answer, in a column that has changed its heading.
+func (im *importer) askReturned(ctx context.Context, d *draft) error {
+	if d.feed == nil || d.feed.past == nil || d.Added == 0 || d.feed.source.hasAnswer(answerReturned) {
+		return nil
+	}
+	for _, i := range im.columnsOfOtherHeadings(d) {
+		for change, err := range tree.Diff(d.base, d.rows) {
+			was, is, _, decodeErr := decodeChange(d.layout, change, d.rows)
+			hadAnswer := false
+			if err = cmp.Or(err, decodeErr, ctx.Err()); err == nil && was == nil && is[i].IsNull() {
+				hadAnswer, err = d.hasLostAnswer(change.Key, i)
+			}
+			if err != nil {
+				return err
+			}
+			if hadAnswer {
+				why := fmt.Sprintf("%s was deleted, and is back without the %s that it had before that question's heading changed. Only the history has such answers",
+					d.layout.DescribeKey(change.Key), d.layout.Columns[i].Name)
+				return &Question{Kind: AskRepeat, Why: why, Choices: []Choice{d.feed.source.choice("Add such rows without their old answers", answerReturned)}}
+			}
+		}
+	}
+	return nil
+}
+
+// columnsOfOtherHeadings returns those that some earlier download fed under another heading than this one does.
+func (im *importer) columnsOfOtherHeadings(d *draft) []int {
+	spared, takenOver := d.sparedColumns(), im.takenOver()
+	return slices.DeleteFunc(d.given(), func(i int) bool {
+		id := d.layout.Columns[i].ID
+		hadOther := func(past *download) bool {
+			return past.Questions[id] != "" && past.Questions[id] != d.feed.next.Questions[id]
+		}
+		return !slices.Contains(spared, i) && !slices.Contains(takenOver, slices.Index(d.places, i)) && !slices.ContainsFunc(d.feed.past.downloads, hadOther)
+	})
+}
+
+// hasLostAnswer reports whether some earlier download had an answer in a row that the table lacks.
+func (d *draft) hasLostAnswer(key []byte, column int) (bool, error) {
+	if _, isKept, err := d.current.Get(key); isKept || err != nil {
+		return false, err
+	}
+	for _, root := range slices.Backward(d.feed.earlier) {
+		row, err := origin.Row(d.layout, d.env.Trees.Open(root), key)
+		if err != nil || row != nil && !row[column].IsNull() {
+			return true, err
+		}
+	}
+	return false, nil
 }

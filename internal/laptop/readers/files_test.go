@@ -187,7 +187,9 @@ func TestASourceRemembersNoPlainValue(t *testing.T) {
 	wantCounts(t, must.Get(download(o.ana, rows, "keep")), "1 0 0")
 	o.ana.Lands("")
 	rows += "d,OPEN,SECRET-d\n"
-	wantCounts(t, must.Get(download(o.ana, rows, "")), "1 0 0")
+	_, err = download(o.ana, rows, "") // it has no mark of edits, so the answer is not remembered
+	wantQuestion(t, err, tabletrail.AskPrivate)
+	wantCounts(t, must.Get(download(o.ana, rows, "keep")), "1 0 0")
 	o.ana.Lands("")
 
 	o.Carla.Lands("")
