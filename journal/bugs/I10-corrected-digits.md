@@ -4,4 +4,10 @@
 
 **Cause.** The spelling was taken as a sign that a program had cut the digits, but a person's correction has the same bytes.
 
-**Tried, and undone.** Making every such time a conflict row passed `corrected-digits-are-left-out`. But GDAL writes those very bytes for a time that nobody touched, so each ordinary edit of such a row was asked about, and `.ci/own-tools` failed. The bug is open. What is left to try is to ask only if that time is the row's one change, and other rows keep their digits.
+**Tried, and undone.** Making every such time a conflict row passed `corrected-digits-are-left-out`. But GDAL writes those very bytes for a time that nobody touched, so each ordinary edit of such a row was asked about, and `.ci/own-tools` failed.
+
+**Fix.** Such a time is a conflict row if it is its row's one change, unless each of several rows was written (`takeCorrectedTimes`).
+
+**Test.** `corrected-digits-are-left-out` and `TestATimeThatIsARowsOneChangeIsAskedAbout`.
+
+**Cost.** A needless question if GDAL writes back some rows unchanged. A correction beside another edit of its row is still left out, since the file is then just as GDAL leaves it after that other edit alone. That is J66, which `corrected-digits-beside-another-edit-are-left-out` shows.

@@ -25,7 +25,7 @@ type Intake struct {
 	Into        table.ID
 	IsRewritten bool
 	// Entries has the last of each millisecond, since a copy of the file may go its own way after any transaction.
-	// A receipt follows for each cell that the intake sealed or attached.
+	// A receipt follows for each cell that the intake sealed or attached, and for each new row that the survey had already.
 	Entries []int64
 	// Unlogged is a tree with a digest of each row that differed from what the log says, by key.
 	Unlogged chunk.Hash

@@ -142,7 +142,7 @@ func watch(conn *sqlite3.Conn, l *table.Layout, layer *sqlitefile.Layer) error {
 	if err := fitLog(conn, l, layer); err != nil {
 		return err
 	}
-	statements := countTriggers(l, layer.Columns)
+	statements := countTriggers(l, layer)
 	bodies := triggerBodies(l, layer.Columns)
 	for _, event := range events {
 		when := event

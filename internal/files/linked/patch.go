@@ -30,6 +30,8 @@ type patcher struct {
 	unique []int
 	// statements are by their kind and columns.
 	statements map[string]*sqlite3.Stmt
+	// newRowid is set if the table hides its rowids.
+	newRowid func() value.Value
 	// late are the rows to insert once all others have let go of their keys.
 	late    []lateRow
 	all     []int
@@ -75,6 +77,9 @@ func (r *refresher) patch(ctx context.Context, s *sheet, changes tree.Changes) e
 	defer p.close()
 	for i := range s.names {
 		p.all = append(p.all, i)
+	}
+	if hidesRowid(s.Layout, s.layer) {
+		p.newRowid = func() value.Value { return r.newRowid(s.ID) }
 	}
 	// The log's triggers cost time even while they record nothing. Any others must run, such as those of a spatial index.
 	triggers := slices.DeleteFunc(r.objects.on(s.name), func(o *object) bool { return o.kind != "trigger" || o.isOfLog() })
@@ -220,6 +225,8 @@ func (p *patcher) change(c table.RowChange) (err error) {
 		return p.delete(was)
 	case was != nil:
 		return p.update(was, now)
+	case p.newRowid != nil:
+		now = append(now, p.newRowid())
 	}
 	if err = p.insert(now); errors.Is(err, errUnseen) {
 		p.late = append(p.late, kept(now))
@@ -234,9 +241,13 @@ func (p *patcher) delete(was []value.Value) error {
 	return p.run('d', nil, p.args, func() string { return "DELETE FROM " + p.quoted + p.whereStill(p.all) })
 }
 
-// others returns the table's columns that are not the layer's: its feature id, and those that were added.
+// others returns the table's columns that are not the layer's: its rowid or feature id, and those that were added.
 func (p *patcher) others() []string {
-	return slices.DeleteFunc(slices.Clone(p.present), func(name string) bool { return hasName(p.names, name) })
+	others := slices.DeleteFunc(slices.Clone(p.present), func(name string) bool { return hasName(p.names, name) })
+	if p.newRowid != nil {
+		return slices.Insert(others, 0, rowidColumn)
+	}
+	return others
 }
 
 func (p *patcher) insert(row lateRow) error {

@@ -20,7 +20,7 @@ import (
 )
 
 // A table is made again if its definition has changed, or another program has rewritten it. Its rows keep their feature
-// ids, and their cells in the columns that were added to the file.
+// ids or rowids, and their cells in the columns that were added to the file.
 
 // sameInFile reports whether a file declares two versions of a table alike.
 func sameInFile(a, b table.Schema) bool {
@@ -161,13 +161,19 @@ func (h *heir) inherited() (from, to []string) {
 	return from, to
 }
 
-// insertSQL readies the new table, and returns the statement that adds a row. If it inherits anything, the values of the old
-// key follow the row's.
+// insertSQL readies the new table, and returns the statement that adds a row. After the row's values it takes a new rowid if
+// the table hides those, and then the old key if it inherits anything.
 func (r *refresher) insertSQL(h *heir) (sql string, inherits bool, err error) {
 	name := sqltext.Quote(h.to.Name)
 	from, to := h.inherited()
-	sql = fmt.Sprintf("INSERT OR FAIL INTO %s (%s) SELECT %s", name, commas(slices.Concat(h.layer.Columns, to)), list(h.layer.Columns, "?", ", "))
-	if len(from) == 0 {
+	columns, values := h.layer.Columns, list(h.layer.Columns, "?", ", ")
+	isHidden := hidesRowid(h.to.Layout, h.layer)
+	if isHidden {
+		columns = append(slices.Clip(columns), rowidColumn)
+		values += ", " + h.rowidSQL()
+	}
+	sql = fmt.Sprintf("INSERT OR FAIL INTO %s (%s) SELECT %s", name, commas(slices.Concat(columns, to)), values)
+	if h.key == nil || len(from) == 0 && !isHidden {
 		return sql, false, nil
 	}
 	old, key := h.from.asideName(), pick(h.from.names, h.from.key)
@@ -184,7 +190,19 @@ func (r *refresher) insertSQL(h *heir) (sql string, inherits bool, err error) {
 	for _, statement := range statements {
 		err = cmp.Or(err, sqlitefile.Run(r.conn, statement))
 	}
-	return fmt.Sprintf("%s, %s FROM (SELECT 1) LEFT JOIN %s ON %s LIMIT 1", sql, commas(from), old, list(key, "@ = ?", " AND ")), true, err
+	return fmt.Sprintf("%s%s FROM (SELECT 1) LEFT JOIN %s ON %s LIMIT 1", sql, list(from, ", @", ""), old, list(key, "@ = ?", " AND ")), true, err
+}
+
+// rowidSQL returns an expression for a row's old rowid, or else the new one that is bound. In a table that another program
+// has written, two keys may find one row.
+func (h *heir) rowidSQL() string {
+	switch {
+	case h.key == nil:
+		return "?"
+	case h.from.watcher != nil:
+		return fmt.Sprintf("coalesce(%s._rowid_, ?)", h.from.asideName())
+	}
+	return fmt.Sprintf("coalesce(nullif(%[1]s._rowid_, (SELECT _rowid_ FROM %[2]s WHERE _rowid_ = %[1]s._rowid_)), ?)", h.from.asideName(), sqltext.Quote(h.to.Name))
 }
 
 func (h *heir) findFormer() error {
@@ -234,6 +252,9 @@ func (r *refresher) fill(ctx context.Context, h *heir) error {
 	cursor := h.to.Rows.Sweeper()
 	for ok := cursor.Seek(nil); ok; ok = cursor.Next() {
 		row, err := now.spell(cursor.Key(), cursor.Value())
+		if hidesRowid(h.to.Layout, h.layer) {
+			row = append(row, r.newRowid(h.to.ID))
+		}
 		if err == nil && inherits {
 			row, err = h.appendOldKey(row, cursor.Key(), &former)
 		}
