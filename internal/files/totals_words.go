@@ -2,10 +2,12 @@ package files
 
 import (
 	"bytes"
+	"slices"
 	"unicode"
 	"unicode/utf8"
 
 	"tabletrail/internal/files/grid"
+	"tabletrail/internal/storage/tree"
 )
 
 // totalWords are what spreadsheets, R and pandas call a sum, in the languages that they are most used in.
@@ -21,6 +23,19 @@ var totalWords = map[string]bool{
 // isCalledTotal reports whether a row's label names a statistic, or begins or ends with a word for a sum.
 func isCalledTotal(cells []grid.Cell) bool {
 	return namesTotal(firstLabel(cells)) || statisticOf(cells) != nil
+}
+
+// addsKeyCalledTotal reports whether a new row has such a word as its key, which no server gives.
+func (d *draft) addsKeyCalledTotal() bool {
+	if !slices.ContainsFunc(d.tallies, func(t *tally) bool { return len(t.named) > 0 }) {
+		return false
+	}
+	for change, err := range tree.Diff(d.base, d.rows) {
+		if err != nil || change.Old == nil && namesTotal([]byte(d.submissionOf(change.Key))) {
+			return true // after an error, the rows had better be checked
+		}
+	}
+	return false
 }
 
 // firstLabel returns the text of a row's first cell that isn't empty.
