@@ -30,6 +30,8 @@ type link struct {
 	hasUnknown bool
 	// scanned is one more than the number of the parent's tracked keys when their children were last gone through.
 	scanned int
+	// spared has the tracked values for whose sake none of their children was tracked (see followers.go).
+	spared map[string][]value.Value
 	// hasReadOurs says that our changes to the children have been gone through.
 	hasReadOurs bool
 	// searched has the values whose children have been looked up.
@@ -47,7 +49,7 @@ type passedValue struct {
 func newLink(l *table.Link, child, parent *tracker) *link {
 	collated := slices.ContainsFunc(l.TargetColumns, func(i int) bool { return l.Target.Columns[i].Collate != table.Binary })
 	isKey := len(l.TargetColumns) == len(l.Target.KeyColumns) && !slices.ContainsFunc(l.TargetColumns, func(i int) bool { return !l.Target.InKey(i) })
-	made := &link{Link: l, child: child, parent: parent, byKey: isKey && !collated}
+	made := &link{Link: l, child: child, parent: parent, byKey: isKey && !collated, spared: map[string][]value.Value{}}
 	child.links = append(child.links, made)
 	parent.referred = append(parent.referred, made)
 	return made
@@ -254,10 +256,11 @@ func changeOf(c tree.Change) rowops.Change {
 // trackTheirChildren goes through their changes to the child table.
 func (l *link) trackTheirChildren(ctx context.Context) error {
 	changes, err := l.child.Changes(Theirs)
-	if changes == nil || err != nil || l.scanned > len(l.parent.tracked) {
+	if changes == nil || err != nil || l.scanned > len(l.parent.tracked) && l.sparesStill() {
 		return err
 	}
 	l.scanned = 1 + len(l.parent.tracked)
+	clear(l.spared)
 	calm, err := l.isCalm(ctx, Ours)
 	if calm && err == nil && len(l.child.Contested) > 0 {
 		calm, err = l.isCalm(ctx, Theirs)
@@ -265,7 +268,7 @@ func (l *link) trackTheirChildren(ctx context.Context) error {
 	if calm && len(l.parent.tracked) == 0 || err != nil {
 		return err
 	}
-	return l.trackChanged(ctx, changes, l.child.sidesThatMatter)
+	return l.trackChanged(ctx, Theirs, changes)
 }
 
 // trackOurFormerChildren goes through our changes to the child table, if theirs passed a value from one parent to another.
@@ -277,7 +280,7 @@ func (l *link) trackOurFormerChildren(ctx context.Context) (err error) {
 	if l.hasReadOurs, err = l.wasHandedOnByThem(ctx); !l.hasReadOurs {
 		return err
 	}
-	return l.trackChanged(ctx, l.child.changesOf(Ours), func([]byte) []Side { return []Side{Theirs} })
+	return l.trackChanged(ctx, Ours, l.child.changesOf(Ours))
 }
 
 // wasHandedOnByThem reports whether theirs did so. A parent whose key names a replaced row is another one too, which
@@ -301,13 +304,13 @@ func (l *link) wasHandedOnByThem(ctx context.Context) (bool, error) {
 	return false, err
 }
 
-// trackChanged tracks each changed child that has or had a reference which one of some sides disturbs.
-func (l *link) trackChanged(ctx context.Context, changes tree.Changes, sidesFor func(key []byte) []Side) error {
+// trackChanged tracks each child that a side changed, if it has or had a reference that may mean something else by now.
+func (l *link) trackChanged(ctx context.Context, side Side, changes tree.Changes) error {
 	reader := rowops.NewChangeReader(l.Child)
 	for c, err := range changes {
 		was, now, err := reader.Read(c, err)
 		if err == nil {
-			err = l.trackChild(ctx, c.Key, sidesFor(c.Key), was, now)
+			err = l.trackChild(ctx, side, c.Key, was, now)
 		}
 		if err != nil {
 			return err
@@ -317,7 +320,11 @@ func (l *link) trackChanged(ctx context.Context, changes tree.Changes, sidesFor 
 }
 
 // trackChild is for one change.
-func (l *link) trackChild(ctx context.Context, key []byte, sides []Side, versions ...*table.Row) error {
+func (l *link) trackChild(ctx context.Context, side Side, key []byte, versions ...*table.Row) error {
+	sides := []Side{Theirs}
+	if side == Theirs {
+		sides = l.child.sidesThatMatter(key)
+	}
 	values := make([]value.Value, len(l.ChildColumns))
 	for _, version := range versions {
 		if version == nil {
@@ -327,10 +334,14 @@ func (l *link) trackChild(ctx context.Context, key []byte, sides []Side, version
 			values[n] = version.Column(i)
 		}
 		tracked, err := l.trackParents(ctx, values, sides...)
+		spared := false
+		if err == nil && tracked && side == Theirs && !l.child.IsContested(key) {
+			spared, err = l.spare(ctx, values)
+		}
 		if err != nil {
 			return err
 		}
-		if tracked {
+		if tracked && !spared {
 			return l.child.track(ctx, key)
 		}
 	}
@@ -360,7 +371,7 @@ func (l *link) trackOurChildren(ctx context.Context) (err error) {
 		l.searched[text] = true
 		for key, err := range l.child.merger.Merged.Children(ctx, l.Link, values) {
 			if err == nil {
-				err = l.child.track(ctx, key)
+				err = l.trackUnlessFollower(ctx, key, values)
 			}
 			if err != nil {
 				return err
