@@ -30,7 +30,7 @@ These are runs of `lab simulate seeds`, on a shared machine. None was run twice,
 | e574c675 | plain | 550002000 | 1,600 | 550002751 |
 
 In 550000268 a sync with no faults took 604 s, which is over the limit. It ended up to date and with no error, but it downloaded two packs of one large entry twice: 17 MB in place of 8.5, on a slow link. The seed stops there, before its last checks.
-We did not find why they were read again, and changed neither the program nor the limit. `lab simulate show --first 550000268` plays it.
+[I41](bugs/I41-large-change-is-downloaded-twice.md) has the cause and the fix. `lab simulate show --first 550000268` plays it.
 
 In 550002751 a laptop that was set up from a copy of another's disk, as a power cut would leave it, could not open its store: "a saved update fails its checksum".
 A sync of the first laptop had been killed, and the seed sets disk faults. An `fsync` of the journal failed, and the next command built on that batch. [E1](bugs/E1-commits-after-a-failed-fsync.md) has the fix.

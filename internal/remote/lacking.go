@@ -54,10 +54,37 @@ func (client *Client) mayHaveMostOf(s step) bool {
 	return (!client.AtHome() || len(client.Mirror.Refs) == 0) && !client.Holds(s.rec)
 }
 
+// repeaters returns those of some steps' records that name a pack which an earlier one names too. A sync that is cut short
+// leaves such a pair, if its entry was saved and the next sync sends later commits behind the same packs.
+func (client *Client) repeaters(steps []step) map[*format.Record]bool {
+	named := map[format.Digest]bool{}
+	repeaters := map[*format.Record]bool{}
+	note := func(rec *format.Record) {
+		for _, f := range rec.Packs {
+			if named[f.Sum] {
+				repeaters[rec] = true
+			}
+			named[f.Sum] = true
+		}
+	}
+	for _, rec := range client.Current().Tail {
+		if rec.Generation <= client.Mirror.Fetched.Generation {
+			note(rec)
+		}
+	}
+	for _, s := range steps {
+		if s.rec != nil {
+			note(s.rec)
+		}
+	}
+	return repeaters
+}
+
 // takeLacking is takeSteps, but of a record that the laptop may have most of it reads only the end.
 func (client *Client) takeLacking(ctx context.Context, steps []step, began time.Time) error {
+	repeaters := client.repeaters(steps)
 	for {
-		at := slices.IndexFunc(steps, client.mayHaveMostOf)
+		at := slices.IndexFunc(steps, func(s step) bool { return repeaters[s.rec] || client.mayHaveMostOf(s) })
 		if at < 0 {
 			return client.takeSteps(ctx, steps, began)
 		}
