@@ -21,28 +21,38 @@ func (ls Links) Refresh(ctx context.Context) {
 	if err != nil || !w.Merge.IsZero() { // the command that ends the merge comes here again
 		return
 	}
+	ctx, cancel := withGrace(ctx)
+	defer cancel()
 	for _, path := range ls.paths(w.Metadata) {
-		if report := ls.refreshWithGrace(ctx, path); report.Behind != nil || report.Written > 0 || len(report.Sentences()) > 0 {
+		report := ls.refresh(ctx, path, linked.RefreshOptions{})
+		if report.Behind != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			report.Behind = errOutOfTime
+		}
+		if report.Behind != nil || report.Written > 0 || len(report.Sentences()) > 0 {
 			ls.Tell(report)
 		}
 	}
 }
 
-// refreshWithGrace goes on a little past a deadline, since the command has moved the branch and may well report success.
-func (ls Links) refreshWithGrace(ctx context.Context, path string) Report {
-	const grace = 10 * time.Second
-	if ctx.Err() == nil {
-		report := ls.refresh(ctx, path, linked.RefreshOptions{})
-		if report.Behind == nil || ctx.Err() == nil {
-			return report
+var errOutOfTime = errors.New("the time ran out. The next commit or sync that has enough will do it")
+
+// withGrace lasts a moment past a deadline, since the command has moved the branch, and most refreshes need no more.
+func withGrace(ctx context.Context) (context.Context, context.CancelFunc) {
+	const grace = 500 * time.Millisecond
+	deadline, hasDeadline := ctx.Deadline()
+	if !hasDeadline {
+		return context.WithCancel(ctx)
+	}
+	longer, cancel := context.WithTimeout(context.WithoutCancel(ctx), max(0, time.Until(deadline))+grace)
+	stop := context.AfterFunc(ctx, func() {
+		if errors.Is(ctx.Err(), context.Canceled) {
+			cancel()
 		}
+	})
+	return longer, func() {
+		stop()
+		cancel()
 	}
-	if errors.Is(ctx.Err(), context.Canceled) {
-		return Report{Path: path, Behind: ctx.Err()}
-	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), grace)
-	defer cancel()
-	return ls.refresh(ctx, path, linked.RefreshOptions{})
 }
 
 func (ls Links) refresh(ctx context.Context, path string, o linked.RefreshOptions) Report {
