@@ -18,25 +18,36 @@ func isBulk(entries int, rows int64) bool {
 	return entries >= fewest && int64(entries)*rowsForEach >= rows
 }
 
-// playPlain makes an edit if it is plain: it updates a row in place or adds one at a free key, and is spelled just as a
-// refresh would spell it. All that rowAt needs to know of such a row is then in held.
+// playPlain makes an edit if it is plain: it takes no other row's key, and is spelled just as a refresh would spell it.
+// All that rowAt needs to know of such a row is then in held and in departures.
 func (s *sheet) playPlain(ctx context.Context, op, name string, values []value.Value, birth table.Birth) (isPlain bool, err error) {
-	if op != opUpdated && op != opInserted || s.rows[name] != nil {
+	if op != opUpdated && op != opInserted && op != opDeleted || s.rows[name] != nil {
 		return false, nil
 	}
 	r, err := s.rowInHeld(name)
 	if err != nil || op == opInserted && r.cells != nil {
 		return false, err
 	}
+	if op == opDeleted {
+		return s.deletePlain(r)
+	}
+	if r.cells == nil {
+		if err := s.recallDeleted(r, name); r.hasOrigin || r.from != nil || err != nil {
+			return false, err
+		}
+	}
 	if s.Keyless() {
 		r.key = pack(pick(values, s.key))
 	}
 	key, cells, problem := s.encodeValues(ctx, r, values)
-	if problem != nil || name[:1] != storedKey || name[1:] != string(key) {
+	if problem != nil || name[:1] != storedKey {
 		return false, nil
 	}
 	if spelled, err := s.spell(key, cells); err != nil || !slices.EqualFunc(spelled, values, same) {
 		return false, err
+	}
+	if name[1:] != string(key) {
+		return s.movePlain(r, key, cells)
 	}
 	if r.cells == nil {
 		s.bear(r, key, birth)
@@ -48,6 +59,10 @@ func (s *sheet) playPlain(ctx context.Context, op, name string, values []value.V
 // takeBackPlain leaves to settle the plain edits of this stage in a row that has had another kind. A short log and a long
 // one must give the same rows, since one may grow into the other between intakes.
 func (s *sheet) takeBackPlain(r *row) error {
+	if r.hasOrigin {
+		s.departures.recalled = append(s.departures.recalled, r)
+		return nil
+	}
 	cells, _, err := s.held.Get(r.storedKey)
 	if err != nil || cells != nil && bytes.Equal(cells, r.cells) {
 		return err

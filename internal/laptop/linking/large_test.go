@@ -81,3 +81,50 @@ func TestALongLogIsReadAsAShortOneIs(t *testing.T) {
 		o.want(o.ben, "id, n, note", "plots", answer(o.ana.DB, "id, n, note", "plots"))
 	})
 }
+
+// The long log is the short one, and then edits that change nothing. A table's hash covers the IDs of its rows.
+func TestALongLogMovesAndDeletesAsAShortOneDoes(t *testing.T) {
+	edits := []string{
+		"UPDATE OR IGNORE plots SET id = %d WHERE id = %d",
+		"UPDATE OR IGNORE plots SET id = %d, n = n + 1 WHERE id = %d",
+		"UPDATE OR REPLACE plots SET id = %d WHERE id = %d",
+		"UPDATE plots SET n = %d WHERE id = %d",
+		"DELETE FROM plots WHERE id = %d AND n <> %d",
+		"INSERT OR IGNORE INTO plots (id, n, note) VALUES (%d, %d / 12, printf('%%.40c', 'x'))",
+	}
+	inBoth(t, func(o *office) {
+		export := o.exportPlots()
+		hashAfter := func(path string) tabletrail.Hash {
+			o.importAll(o.ana, path)
+			hash := must.Get(must.Get(o.ana.DB.State()).Working().Hash())
+			must.Do(o.ana.DB.Restore(o.Context(), "HEAD"))
+			return hash
+		}
+		for seed := range uint64(25) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			var script strings.Builder
+			for range 30 {
+				fmt.Fprintf(&script, edits[random.IntN(len(edits))]+";", random.IntN(16), random.IntN(16))
+			}
+			path := o.copyOf(export)
+			edit(path, "BEGIN;"+script.String()+"COMMIT")
+			short := hashAfter(path)
+			edit(path, "UPDATE plots SET n = n WHERE abs(id) > 16")
+			if hashAfter(path) != short {
+				o.Errorf("a long log gives other rows for %s", &script)
+			}
+		}
+	})
+}
+
+func TestAMovedRowThatCannotBeReadStaysAtItsOldKey(t *testing.T) {
+	inBoth(t, func(o *office) {
+		o.exportPlots()
+		o.edit("UPDATE plots SET id = id + 10000; UPDATE plots SET n = 'many' WHERE id = 10004")
+		o.ana.Commit("")
+		o.want(o.ana, "id, n", "plots WHERE id < 5000", "4 0")
+		o.edit("UPDATE plots SET n = 7 WHERE id = 10004")
+		o.ana.Commit("")
+		o.want(o.ana, "id, n", "plots WHERE id < 5000 OR n > 0", "10004 7")
+	})
+}
