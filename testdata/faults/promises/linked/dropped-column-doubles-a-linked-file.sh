@@ -1,0 +1,9 @@
+#!/usr/bin/env bash
+# Z31. A column is dropped. Right: the file keeps its size. Wrong: every row is written again under a lock, and the file doubles.
+. "$(dirname "$0")/lib.sh"
+start "CREATE TABLE readings (id INTEGER PRIMARY KEY, depth REAL, note TEXT); INSERT INTO readings SELECT value, value / 7.0, 'clear water' FROM generate_series(1, 50000)"
+must on office link "$W/f.sqlite"
+before=$(wc -c <f.sqlite)
+edit office "ALTER TABLE readings $(pick 'DROP depth' 'ADD level REAL')"
+want "its columns" "$(sqlite3 f.sqlite "SELECT count(*) FROM pragma_table_info('readings')")" "$(pick 2 4)"
+want "whether the file has grown by half" $(($(wc -c <f.sqlite) > before * 3 / 2)) 0
