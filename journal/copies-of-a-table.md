@@ -23,7 +23,7 @@ The copy has a new ID, and is looked for among the new rows of the tables that w
 So the merge reads the commits of whoever filled the archive, and compares the row as they found it. A key alone is reason to ask, but an answer changes only a sole, exact and untouched copy.
 A table that has only the key, or less than half of the columns, is not searched.
 
-A backup and an archive are made by the same statement. So a deletion by somebody else is no move (Y66), and an edit's answer leaves a copy that an earlier commit made (Y67).
+A backup and an archive are made by the same statement. Telling them apart by who deleted the row, or in which commit, missed real moves (Y66, Y67). Now anybody's deletion counts, and a copy is a backup only while some row that was copied with it has not been deleted.
 
 Trying that by hand showed two more ways for a removed value to live on. The office may keep its rows and only reset their cells, which agrees with a stale laptop that emptied one. That is now the same tangle.
 And a column may move to a table with no foreign key to this one, which then keeps the value of a deleted row. That is now a clash over the column.

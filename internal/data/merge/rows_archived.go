@@ -76,7 +76,7 @@ func (r *rowMerger) clashMove(row rowops.Row, emptied []int, copies rowCopies, a
 	if len(members) == 1 {
 		return nil
 	}
-	return r.clashCopy(members, copies.isCertain && copies.atOnce, archive, mover)
+	return r.clashCopy(members, copies.isCertain && copies.isMove, archive, mover)
 }
 
 // changedByBoth returns the base's rows that the other side has changed, and the mover has deleted or edited alike. For the

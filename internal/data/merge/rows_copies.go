@@ -2,8 +2,10 @@ package merge
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"tabletrail/internal/data/history"
@@ -20,27 +22,30 @@ type rowCopies struct {
 	rows []rowops.Row
 	// isCertain says that there is one, which has all the row's values, and in which nobody has written since.
 	isCertain bool
-	// atOnce says that the commit which made it also changed the row.
-	atOnce bool
+	// isMove says that it is no backup: the commit which made it also changed the row, or all that it copied has been deleted.
+	isMove bool
 }
 
 // A pastRow is a row as a commit found it or left it.
 type pastRow struct {
 	rowops.Row
 	commit *history.Commit
+	// isDeleted says that the commit deleted it.
+	isDeleted bool
 }
 
-// An archiving is the work of those who have filled an archive.
+// An archiving is the work of a side that has filled an archive.
 type archiving struct {
 	layout *table.Layout
-	// changed has the versions of the rows that they edited or deleted in the original, by their first keys, the oldest first.
+	// changed has the versions of the rows that it edited or deleted in the original, by their first keys, the oldest first.
 	changed map[string][]pastRow
-	// inserted has their new rows in the archive, by key.
+	// inserted has the rows that it copied to the archive, by key.
 	inserted map[string]pastRow
+	// parents has the keys of those from which a deletion would reach rows that were not copied with them.
+	parents map[string]bool
 }
 
-// findCopies returns the possible copies of each of some rows of the base. A row has none unless whoever filled the archive
-// also changed the row, or if both sides have copied it.
+// findCopies returns the possible copies of each of some rows of the base. A row has none if both sides have copied it.
 func (r *rowMerger) findCopies(ctx context.Context, archive *tablePlan, mover Side, rows []rowops.Row) ([]rowCopies, error) {
 	work, err := r.readArchiving(ctx, archive, mover)
 	if err != nil {
@@ -55,10 +60,12 @@ func (r *rowMerger) findCopies(ctx context.Context, archive *tablePlan, mover Si
 		sought[n] = work.changed[table.IDOf(row.Key, row.Data).First]
 	}
 	copies := make([]rowCopies, len(rows))
-	for _, s := range searchesFor(r.plan.Layout, archive.Layout, keptKeys) {
+	searches := searchesFor(r.plan.Layout, archive.Layout, keptKeys)
+	for _, s := range searches {
 		others, errOthers := r.newRowsBy(ctx, archive, mover.Other(), s.columns)
-		own, err := r.newRowsBy(ctx, archive, mover, s.columns)
-		if err := errors.Join(errOthers, err); err != nil {
+		own, errOwn := r.newRowsBy(ctx, archive, mover, s.columns)
+		backups, err := r.backupsIn(work, own, s.columns)
+		if err := errors.Join(errOthers, errOwn, err); err != nil {
 			return nil, err
 		}
 		for n := range rows {
@@ -71,11 +78,32 @@ func (r *rowMerger) findCopies(ctx context.Context, archive *tablePlan, mover Si
 			}
 			sought[n] = nil
 			if len(others[text]) == 0 {
-				copies[n], own[text] = work.choose(own[text], s.isExact, commit)
+				copies[n], own[text] = work.choose(own[text], s.isExact, commit, backups)
 			}
 		}
 	}
-	return copies, nil
+	return copies, r.findAlteredCopies(ctx, archive, mover, work, searches, sought, copies)
+}
+
+// backupsIn returns the commits that have copied any row whose original was not deleted afterwards.
+func (r *rowMerger) backupsIn(work *archiving, copies map[string][]rowops.Row, columns []int) (map[*history.Commit]bool, error) {
+	left := maps.Clone(copies)
+	for _, versions := range work.changed {
+		if last := versions[len(versions)-1]; last.isDeleted {
+			text, err := textOf(r.plan.Layout, last.Row, columns)
+			if err != nil {
+				return nil, err
+			}
+			delete(left, text)
+		}
+	}
+	backups := map[*history.Commit]bool{}
+	for _, rows := range left {
+		for _, row := range rows {
+			backups[work.inserted[string(row.Key)].commit] = true
+		}
+	}
+	return backups, nil
 }
 
 // lastAmong returns the text of a row's last version that some rows resemble, and the commit that changed it, or nil.
@@ -89,14 +117,14 @@ func (r *rowMerger) lastAmong(rows map[string][]rowops.Row, versions []pastRow, 
 }
 
 // choose takes a row's copies from those that resemble it, and returns the rest too. Of rows that differ in nothing, any will do.
-func (a *archiving) choose(alike []rowops.Row, isExact bool, change *history.Commit) (rowCopies, []rowops.Row) {
+func (a *archiving) choose(alike []rowops.Row, isExact bool, change *history.Commit, backups map[*history.Commit]bool) (rowCopies, []rowops.Row) {
 	first := alike[0]
 	made := a.inserted[string(first.Key)]
 	differs := func(row rowops.Row) bool { return !a.isRepeat(first, row) }
-	if !isExact || made.commit == nil || !a.isRepeat(first, made.Row) || slices.ContainsFunc(alike, differs) {
+	if !isExact || made.commit == nil || a.parents[string(first.Key)] || !a.isRepeat(first, made.Row) || slices.ContainsFunc(alike, differs) {
 		return rowCopies{rows: alike}, nil
 	}
-	return rowCopies{rows: alike[:1], isCertain: true, atOnce: made.commit == change}, alike[1:]
+	return rowCopies{rows: alike[:1], isCertain: true, isMove: made.commit == change || !backups[made.commit]}, alike[1:]
 }
 
 // isRepeat reports whether two rows of the archive have the same values.
@@ -106,61 +134,112 @@ func (a *archiving) isRepeat(one, other rowops.Row) bool {
 	return errOne == nil && err == nil && slices.EqualFunc(values, others, value.Value.Equal)
 }
 
-// readArchiving reads the commits of those on a side who have filled an archive.
+// readArchiving reads the commits of a side that has filled an archive.
 func (r *rowMerger) readArchiving(ctx context.Context, archive *tablePlan, mover Side) (*archiving, error) {
 	commits, err := r.commitsOf(mover, history.Filter{})
 	if err == nil {
 		commits, err = r.graph.WorkIn(commits)
 	}
-	copiers := map[string]bool{}
-	for _, c := range commits {
-		copiers[c.Author] = copiers[c.Author] || c.Fields.Marks(history.TagReadFrom, archive.Sides[mover].ID)
+	if err != nil {
+		return nil, err
 	}
-	work := &archiving{layout: archive.Layout, changed: map[string][]pastRow{}, inserted: map[string]pastRow{}}
+	commits = slices.DeleteFunc(slices.Clone(commits), func(c *history.Commit) bool { return len(c.Parents) != 1 })
+	work := &archiving{layout: archive.Layout, changed: map[string][]pastRow{}, inserted: map[string]pastRow{}, parents: map[string]bool{}}
 	for _, c := range commits {
-		if !copiers[c.Author] || len(c.Parents) != 1 || err != nil {
-			continue
-		}
-		errChanged := r.eachChange(ctx, c, r.plan.Layout, func(change table.RowChange) {
+		err := r.eachChange(ctx, c, r.plan.Layout, func(change table.RowChange) {
 			if change.Old != nil {
 				first := table.IDOf(change.OldKey, change.Old).First
-				work.changed[first] = append(work.changed[first], keepRow(change.OldKey, change.Old, c))
+				work.changed[first] = append(work.changed[first], pastRow{cloneRow(change.OldKey, change.Old), c, change.New == nil})
 			}
 		})
-		errInserted := r.eachChange(ctx, c, archive.Layout, func(change table.RowChange) {
-			if change.Old == nil {
-				work.inserted[string(change.NewKey)] = keepRow(change.NewKey, change.New, c)
-			}
-		})
-		err = errors.Join(errChanged, errInserted)
+		if err == nil && c.Fields.Marks(history.TagReadFrom, archive.Sides[mover].ID) {
+			err = r.eachChange(ctx, c, archive.Layout, func(change table.RowChange) {
+				if change.Old == nil {
+					work.inserted[string(change.NewKey)] = pastRow{Row: cloneRow(change.NewKey, change.New), commit: c}
+				}
+			})
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	for _, link := range r.merged.Catalog().Links() {
+		if err == nil && link.ActsOnDelete() && link.Target.ID == archive.Layout.ID {
+			err = r.findParents(ctx, work, link, commits)
+		}
 	}
 	return work, err
 }
 
-func keepRow(key, cells []byte, c *history.Commit) pastRow {
-	return pastRow{rowops.Row{Key: bytes.Clone(key), Data: slices.Clone(cells)}, c}
+// findParents notes the copies under which some commits have written children, other than by copying them at the same time.
+func (r *rowMerger) findParents(ctx context.Context, work *archiving, link *table.Link, commits []*history.Commit) error {
+	copies := map[string]pastRow{}
+	for _, copied := range work.inserted {
+		values, err := rowops.Decode(work.layout, copied.Key, copied.Data)
+		if err != nil {
+			return err
+		}
+		copies[link.AsParent(rowops.Pick(values, link.TargetColumns))] = copied
+	}
+	for _, c := range commits {
+		var errRows error
+		err := r.eachChange(ctx, c, link.Child, func(change table.RowChange) {
+			values, err := rowops.Decode(link.Child, change.NewKey, change.New)
+			if errRows = cmp.Or(errRows, err); values == nil {
+				return
+			}
+			parent, found := copies[link.AsParent(rowops.Pick(values, link.ChildColumns))]
+			if found && (parent.commit != c || !table.BirthOf(change.New).ByQuery()) {
+				work.parents[string(parent.Key)] = true
+			}
+		})
+		if err := errors.Join(errRows, err); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func cloneRow(key, cells []byte) rowops.Row {
+	return rowops.Row{Key: bytes.Clone(key), Data: slices.Clone(cells)}
 }
 
 // eachChange visits what a commit did to a table's rows, in a later layout. It visits none if the table then had another key.
 func (s *step) eachChange(ctx context.Context, c *history.Commit, l *table.Layout, visit func(table.RowChange)) error {
-	parent, err := s.graph.Load(c.Parents[0])
-	if err != nil {
-		return err
-	}
-	was, errWas := s.rowsIn(ctx, parent, l)
-	now, err := s.rowsIn(ctx, c, l)
-	if err := errors.Join(errWas, err); errors.Is(err, table.ErrRekey) {
+	changes, err := s.changesBy(ctx, c, l)
+	if errors.Is(err, table.ErrRekey) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	for change, err := range table.DiffByID(tree.Diff(was, now)) {
+	for change, err := range table.DiffByID(changes) {
 		if err != nil {
 			return err
 		}
 		visit(change)
 	}
 	return nil
+}
+
+// changesBy returns those changes. It builds the commit's table only if its stored edits won't do.
+func (s *step) changesBy(ctx context.Context, c *history.Commit, l *table.Layout) (tree.Changes, error) {
+	parent, errParent := s.graph.Load(c.Parents[0])
+	catalog, err := s.graph.Catalog(c)
+	if err := errors.Join(errParent, err); err != nil {
+		return nil, err
+	}
+	if at := catalog.PositionOf(l.ID); at >= 0 && parent.Catalog == c.Catalog {
+		to := table.NewLenientConverter(catalog.Tables[at], l)
+		if edits, ok, err := s.graph.StoredEdits(c, to.From); ok && to.SameKeys() && err == nil {
+			return rowops.ConvertChanges(to, edits), nil
+		}
+	}
+	was, errWas := s.rowsIn(ctx, parent, l)
+	now, err := s.rowsIn(ctx, c, l)
+	if err := errors.Join(errWas, err); err != nil {
+		return nil, err
+	}
+	return tree.Diff(was, now), nil
 }
 
 // rowsIn returns a commit's rows of a table, in a later layout.

@@ -234,3 +234,50 @@ ours: CREATE TABLE c (plot TEXT PRIMARY KEY, n INT NOT NULL); INSERT INTO c SELE
 theirs: INSERT INTO t VALUES ('p3', 30)
 conflicts:
 want: SELECT * FROM t => p1,10 / p3,30
+
+== a row is corrected while it moves to an archive in two commits
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20), ('p3', 30)
+ours: CREATE TABLE a AS SELECT * FROM t WHERE n < 30
+ours: DELETE FROM t WHERE n < 30
+theirs: UPDATE t SET n = 11 WHERE plot = 'p1'
+conflicts: tangle,t,["p1"],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM a => p2,20
+want: SELECT * FROM t => p1,11 / p3,30
+
+== rows that get other keys on their way to an archive are asked about, and stay there
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 10), ('p3', 30)
+ours: CREATE TABLE a (plot TEXT PRIMARY KEY, n INT); INSERT INTO a SELECT '2025-' || plot, n FROM t; DELETE FROM t
+theirs: DELETE FROM t WHERE n = 10
+conflicts: tangle,t,["p1"],- / tangle,t,["p2"],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM a => 2025-p1,10 / 2025-p2,10 / 2025-p3,30
+
+== both sides delete a row before one makes a backup
+main: CREATE TABLE t (plot TEXT, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 10), ('p3', 10)
+ours: DELETE FROM t WHERE plot = 'p1'; CREATE TABLE a AS SELECT * FROM t
+ours: UPDATE t SET n = 11 WHERE plot = 'p2'
+theirs: DELETE FROM t WHERE plot = 'p1'
+conflicts:
+want: SELECT * FROM a => p2,10 / p3,10
+
+== no answer deletes a copy with a note under it
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20)
+ours: CREATE TABLE a (plot TEXT PRIMARY KEY, n INT); INSERT INTO a SELECT * FROM t; DELETE FROM t;
+  CREATE TABLE c (note TEXT PRIMARY KEY, plot TEXT REFERENCES a ON DELETE SET NULL); INSERT INTO c VALUES ('wet', 'p1')
+theirs: DELETE FROM t
+conflicts: tangle,t,["p1"],- / tangle,t,["p2"],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM a => p1,10
+want: SELECT * FROM c => wet,p1
+
+== both sides delete a row whose copy is gone too
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 10)
+ours: CREATE TABLE a AS SELECT * FROM t; DELETE FROM t
+ours: DELETE FROM a WHERE plot = 'p1'
+theirs: DELETE FROM t WHERE plot = 'p1'
+conflicts:
+want: SELECT * FROM a => p2,10

@@ -1,0 +1,109 @@
+package merge
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"tabletrail/internal/data/merge/rowops"
+)
+
+// A row may be changed on its way to an archive, so that no commit has it as it was copied. Its copy is then among the
+// archive's new rows that resemble no row of the original. Those are reason to ask, and no answer changes them.
+
+// mostAltered is how many of them a tangle shows.
+const mostAltered = 8
+
+// findAlteredCopies fills in the copies of the deleted rows that are still sought: those that share its rarest value.
+func (r *rowMerger) findAlteredCopies(
+	ctx context.Context, archive *tablePlan, mover Side, work *archiving, searches []search, sought [][]pastRow, copies []rowCopies,
+) error {
+	isDeleted := func(versions []pastRow) bool { return len(versions) > 0 && versions[len(versions)-1].isDeleted }
+	if len(searches) == 0 || !slices.ContainsFunc(sought, isDeleted) {
+		return nil
+	}
+	altered, err := r.alteredRows(ctx, archive, mover, work, searches)
+	if err != nil {
+		return err
+	}
+	positions := positionsIn(archive.Layout, r.plan.Layout)
+	for _, i := range searches[0].columns {
+		byValue := map[string][]rowops.Row{}
+		for _, row := range altered {
+			text, err := textOf(archive.Layout, row, positions[i:i+1])
+			if err != nil {
+				return err
+			}
+			byValue[text] = append(byValue[text], row)
+		}
+		for n, versions := range sought {
+			text, commit, err := r.lastAmong(byValue, versions, []int{i})
+			if err != nil {
+				return err
+			}
+			if commit != nil && isDeleted(versions) {
+				copies[n].narrowTo(byValue[text])
+			}
+		}
+	}
+	return nil
+}
+
+// narrowTo takes some rows for the possible copies, if they are the first or fewer.
+func (c *rowCopies) narrowTo(rows []rowops.Row) {
+	if c.rows == nil || len(rows) < len(c.rows) {
+		c.rows = rows[:min(len(rows), mostAltered)]
+	}
+}
+
+// alteredRows returns the copied rows that no search finds for any row which the mover has or had, in the order of their keys.
+func (r *rowMerger) alteredRows(ctx context.Context, archive *tablePlan, mover Side, work *archiving, searches []search) ([]rowops.Row, error) {
+	originals, err := r.definitions().MergedRows(ctx, r.plan.Table, mover)
+	if err != nil {
+		return nil, err
+	}
+	left := maps.Clone(work.inserted)
+	for _, s := range searches {
+		copies, err := r.newRowsBy(ctx, archive, mover, s.columns)
+		explain := func(original rowops.Row) {
+			text, errText := textOf(r.plan.Layout, original, s.columns)
+			for _, row := range copies[text] {
+				delete(left, string(row.Key))
+			}
+			delete(copies, text)
+			err = cmp.Or(err, errText)
+		}
+		for _, versions := range work.changed {
+			for _, version := range versions {
+				explain(version.Row)
+			}
+		}
+		cursor := originals.Cursor()
+		for len(left) > 0 && cursor.Next() {
+			explain(rowops.Row{Key: cursor.Key(), Data: cursor.Value()})
+		}
+		if err := cmp.Or(err, cursor.Err()); err != nil {
+			return nil, err
+		}
+	}
+	return r.rowsUnder(ctx, archive, mover, slices.Sorted(maps.Keys(left)))
+}
+
+// rowsUnder returns those of a side's rows that have some keys.
+func (s *step) rowsUnder(ctx context.Context, p *tablePlan, side Side, keys []string) (rows []rowops.Row, _ error) {
+	all, err := s.definitions().MergedRows(ctx, p.Table, side)
+	if err != nil {
+		return nil, err
+	}
+	for _, key := range keys {
+		cells, found, err := all.Get([]byte(key))
+		if err != nil {
+			return nil, err
+		}
+		if found {
+			rows = append(rows, cloneRow([]byte(key), cells))
+		}
+	}
+	return rows, nil
+}
