@@ -12,28 +12,64 @@ import (
 // The rows from before a column have what ADD COLUMN gave them. A new row whose writer had not heard of the column gets
 // that too, unless it has been withdrawn. Then it gets the present default, or none.
 
-// withdrewDefault reports whether a side has withdrawn the first default of a column of its table: it has no default now,
-// or no commit since the base had that one, or no row has it any more.
-func (in Input) withdrewDefault(side Side, t table.Table, i int) (bool, error) {
+// A firstDefault says what has become of the default that a column was added with.
+type firstDefault int
+
+const (
+	stands firstDefault = iota
+	// withdrawn says that it was NULL, that the column has no default now, or that no commit since the base had it.
+	withdrawn
+	// doubted says that no row has it any more. It may have been a slip, or that of a season which is over. A new row is
+	// merged as if it were withdrawn, and then clashes.
+	doubted
+)
+
+// judgeDefault returns what a side has made of the first default of a column of its table.
+func (in Input) judgeDefault(side Side, t table.Table, i int) (firstDefault, error) {
 	c := &t.Columns[i]
 	if len(c.Backfill) == 0 || c.HasLateDefault() {
-		return false, nil
+		return stands, nil
 	}
 	if c.Backfilled().IsNull() || rowops.DecodeCell(c.Fill).IsNull() {
-		return true, nil
+		return withdrawn, nil
 	}
 	former, err := in.Former(side)
 	hadIt := func(catalog *table.Catalog) bool { return hasFirstDefault(history.RefTo(t.Layout).In(catalog), c) }
 	if !slices.ContainsFunc(former, hadIt) || err != nil {
-		return true, err
+		return withdrawn, err
 	}
 	cursor := t.Rows.Cursor()
 	for cursor.Next() {
 		if row, err := rowops.Decode(t.Layout, cursor.Key(), cursor.Value()); err != nil || row[i].Equal(c.Backfilled()) {
-			return false, err
+			return stands, err
 		}
 	}
-	return true, cursor.Err()
+	return doubted, cursor.Err()
+}
+
+// DoubtedDefaults returns the merged columns that a side has added to a table, and whose first defaults are doubted. base is
+// the table as the base has it, before any conversion to a new key.
+func (in Input) DoubtedDefaults(ctx context.Context, p *Table, base *table.Layout, adder Side) (columns []int, _ error) {
+	l := p.Sides[adder]
+	for i, c := range p.Columns {
+		own := c.Sides[adder]
+		addedByBoth := c.Sides[Base] == nil && c.Sides[adder.Other()] != nil
+		if own == nil || len(own.Backfill) == 0 || addedByBoth || table.MatchColumns(base, l)[l.Position(own.Name)] >= 0 {
+			continue
+		}
+		rows, err := in.Rows(ctx, p, adder)
+		if err != nil {
+			return nil, err
+		}
+		first, err := in.judgeDefault(adder, table.Table{Layout: l, Rows: rows}, l.Position(own.Name))
+		if err != nil {
+			return nil, err
+		}
+		if first == doubted {
+			columns = append(columns, i)
+		}
+	}
+	return columns, nil
 }
 
 func hasFirstDefault(l *table.Layout, c *table.Column) bool {
@@ -41,7 +77,8 @@ func hasFirstDefault(l *table.Layout, c *table.Column) bool {
 }
 
 // NoteNewRows tells a table's converters which rows a side has inserted, if it lacks a column whose first default was
-// withdrawn. bore reports whether its work inserted the rows of a birth.
+// withdrawn. bore reports whether its work inserted the rows of a birth. A row that it has deleted counts too, if an earlier
+// merge gave that one the present default.
 func (in Input) NoteNewRows(ctx context.Context, p *Table, side Side, bore func(Side, table.Birth) (bool, error)) error {
 	if lacksOne, err := in.findWithdrawn(ctx, p, side.Other()); !lacksOne || err != nil {
 		return err
@@ -51,15 +88,42 @@ func (in Input) NoteNewRows(ctx context.Context, p *Table, side Side, bore func(
 		return err
 	}
 	p.newRows[side] = map[table.RowID]bool{}
+	cameLate := map[uint32]bool{}
 	for c, err := range table.DiffByID(changes.All()) {
 		if err == nil && c.Old == nil {
 			p.newRows[side][c.ID()], err = bore(side, c.ID().Birth)
+		}
+		if err == nil && c.New == nil {
+			err = in.noteDeletedRow(p, side.Other(), c.ID(), cameLate)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// noteDeletedRow gives one of the base's rows the present defaults, if it reached the adder only after those were set.
+// cameLate remembers that for each stem.
+func (in Input) noteDeletedRow(p *Table, adder Side, id table.RowID, cameLate map[uint32]bool) (err error) {
+	late, known := cameLate[id.Birth.Stem()]
+	if !known {
+		late = true
+		for _, c := range p.Columns {
+			if late && c.isWithdrawn && c.Sides[adder] != nil {
+				late, err = in.CameAfterDefault(adder, p.Sides[adder], c.Sides[adder], id.Birth)
+			}
+		}
+		cameLate[id.Birth.Stem()] = late
+	}
+	if late {
+		if p.newRows[Base] == nil {
+			p.newRows[Base] = map[table.RowID]bool{}
+		}
+		p.newRows[Base][id] = true
+		p.Materialize = true // the adder's changes take that default for an edit
+	}
+	return err
 }
 
 // findWithdrawn marks the columns that only one side has, and whose first defaults it withdrew. It reports whether there are any.
@@ -75,7 +139,9 @@ func (in Input) findWithdrawn(ctx context.Context, p *Table, adder Side) (found 
 		rows, err := in.Rows(ctx, p, adder)
 		if err == nil {
 			l := p.Sides[adder]
-			c.isWithdrawn, err = in.withdrewDefault(adder, table.Table{Layout: l, Rows: rows}, l.Position(own.Name))
+			var first firstDefault
+			first, err = in.judgeDefault(adder, table.Table{Layout: l, Rows: rows}, l.Position(own.Name))
+			c.isWithdrawn = first != stands
 		}
 		if err != nil {
 			return false, err

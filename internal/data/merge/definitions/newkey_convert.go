@@ -23,6 +23,8 @@ type rekeying struct {
 	added []int
 	// withdrawn are those whose first defaults are not for new rows.
 	withdrawn map[int]bool
+	// cameAfterDefault is that of the Input.
+	cameAfterDefault func(Side, *table.Layout, *table.Column, table.Birth) (bool, error)
 	// byOldKey has the changer's rows under the base's keys, to look up the added columns. It may have no layout.
 	byOldKey table.Table
 	// done holds the bases that were converted before.
@@ -53,12 +55,13 @@ type Conversions map[conversion]table.Table
 // Rekey returns the base's table and the other side's under the key that changer gave it, and the duplicates that this
 // leaves out. If any other row doesn't convert, the error wraps table.ErrRekey.
 func (in Input) Rekey(ctx context.Context, tables [3]table.Table, changer Side, done Conversions) ([3]table.Table, []Duplicate, error) {
-	k := &rekeying{env: in.Env, tables: tables, changer: changer, done: done, withdrawn: map[int]bool{}}
+	k := &rekeying{env: in.Env, tables: tables, changer: changer, done: done, withdrawn: map[int]bool{}, cameAfterDefault: in.CameAfterDefault}
 	for _, i := range tables[changer].KeyColumns {
-		var err error
-		if k.withdrawn[i], err = in.withdrewDefault(changer, tables[changer], i); err != nil {
+		first, err := in.judgeDefault(changer, tables[changer], i)
+		if err != nil {
 			return tables, nil, err
 		}
+		k.withdrawn[i] = first != stands
 	}
 	converted, err := k.run(ctx)
 	return converted, k.duplicates, err
@@ -302,9 +305,25 @@ func (k *rekeying) checkIdentity(there *table.Converter, c tree.Change) error {
 	case !found: // the row may live on under two keys, or under one that the keeper doesn't know of
 		return table.ErrRekey
 	}
-	row, err := rowops.Decode(changed.Layout, key, cells)
-	if err == nil && !k.makesUpKeys() && slices.ContainsFunc(k.added, func(i int) bool { return !row[i].Equal(changed.Columns[i].Backfilled()) }) {
-		return table.ErrRekey // the changer wrote in the row's new key
+	return k.checkKeyUnwritten(key, cells)
+}
+
+// checkKeyUnwritten refuses the conversion if the changer wrote in the new key of one of its rows.
+func (k *rekeying) checkKeyUnwritten(key, cells []byte) error {
+	l := k.tables[k.changer].Layout
+	row, err := rowops.Decode(l, key, cells)
+	if k.makesUpKeys() || err != nil {
+		return err
 	}
-	return err
+	for _, i := range k.added {
+		c := &l.Columns[i]
+		unwritten := row[i].Equal(c.Backfilled())
+		if !unwritten && k.withdrawn[i] && row[i].Equal(rowops.DecodeCell(c.Fill)) {
+			unwritten, err = k.cameAfterDefault(k.changer, l, c, table.BirthOf(cells))
+		}
+		if !unwritten {
+			return cmp.Or(err, table.ErrRekey)
+		}
+	}
+	return nil
 }

@@ -230,3 +230,6 @@ func (l *Ledger) members(id []byte) (members []Member, err error) {
 	}
 	return members, cursor.Err()
 }
+
+// EitherDefault is the subject of a tangle over a new row that may be meant to have a column's first default, or its present one.
+const EitherDefault = "default"

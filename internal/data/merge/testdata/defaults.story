@@ -101,7 +101,9 @@ main: CREATE TABLE t (plot TEXT, n INT); INSERT INTO t VALUES ('p1', 10)
 ours: ALTER TABLE t ADD year INT DEFAULT 2052
 ours: ALTER TABLE t ALTER year SET DEFAULT 2025; UPDATE t SET year = 2025
 theirs: INSERT INTO t VALUES ('p3', 30)
-conflicts:
+conflicts: tangle,t,*,-
+do: UPDATE trail_conflicts SET take = '{ours}'
+done:
 want: SELECT year FROM t => 2025 / 2025
 
 == a new row whose key gets another type doesn't get a dropped default
@@ -118,3 +120,49 @@ ours: ALTER TABLE t ADD year INT NOT NULL DEFAULT 0; UPDATE t SET year = 2025; A
 ours: ALTER TABLE t DROP PRIMARY KEY; ALTER TABLE t ADD PRIMARY KEY (plot, year); INSERT INTO t VALUES ('p3', 31, 2025)
 theirs: INSERT INTO t VALUES ('p3', 30)
 conflicts: schema,t,-,-
+
+== a new row may be of the season that was cleared in place
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n COUNTER); INSERT INTO t VALUES ('p1', 10);
+  CREATE TABLE c (jar TEXT PRIMARY KEY, plot TEXT REFERENCES t ON DELETE CASCADE)
+ours: ALTER TABLE t ADD year INT DEFAULT 2025
+ours: ALTER TABLE t ALTER year SET DEFAULT 2026; UPDATE t SET year = 2026, n = 0
+theirs: INSERT INTO t VALUES ('p3', 30); INSERT INTO c VALUES ('j3', 'p3')
+conflicts: tangle,t,["p3"],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM t => p1,0,2026 / p3,30,2025
+want: SELECT * FROM c => j3,p3
+
+== a new row may be of the year that has left the key
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10)
+ours: ALTER TABLE t ADD year INT DEFAULT 2025; ALTER TABLE t DROP PRIMARY KEY; ALTER TABLE t ADD PRIMARY KEY (plot, year)
+ours: ALTER TABLE t ALTER year SET DEFAULT 2026; DELETE FROM t
+theirs: INSERT INTO t VALUES ('p3', 30)
+conflicts: tangle,t,["p3",2026],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM t => p3,30,2025
+
+== the default that a merge gave a row is no edit
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10)
+theirs: INSERT INTO t VALUES ('p3', 30), ('p4', 40), ('p5', 50)
+ours: ALTER TABLE t ADD year INT
+ours: ALTER TABLE t ALTER year SET DEFAULT 2026
+ours merges theirs:
+ours: UPDATE t SET year = 2026 WHERE plot = 'p1'; UPDATE t SET year = 2027 WHERE plot = 'p4'
+theirs: DELETE FROM t WHERE plot < 'p5'; UPDATE t SET n = 51
+conflicts: delete,t,["p1"],- / delete,t,["p4"],-
+do: UPDATE trail_conflicts SET take = '{ours}'
+done:
+want: SELECT * FROM t => p1,10,2026 / p4,40,2027 / p5,51,2026
+
+== a new row whose default is in doubt still follows its parent
+main: CREATE TABLE s (code TEXT PRIMARY KEY); INSERT INTO s VALUES ('weir');
+  CREATE TABLE t (plot TEXT PRIMARY KEY, site TEXT REFERENCES s ON UPDATE CASCADE)
+ours: ALTER TABLE t ADD year INT DEFAULT 2025
+ours: ALTER TABLE t ALTER year SET DEFAULT 2026; UPDATE s SET code = 'dam'
+theirs: INSERT INTO t VALUES ('p3', 'weir')
+conflicts: tangle,t,["p3"],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM t => p3,dam,2025

@@ -1,0 +1,132 @@
+package merge
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
+)
+
+// A new row whose writer had not heard of a column gets one of its defaults. If nothing says which, the row is a tangle. Its
+// writer's side has the first default, and the side that added the column has the present one.
+
+// clashDoubtedDefaults makes those tangles, for the columns that one side has added.
+func (r *rowMerger) clashDoubtedDefaults(ctx context.Context, adder Side) error {
+	base := r.plan.Sides[Base]
+	if base == nil || r.joining {
+		return nil
+	}
+	columns, err := r.definitions().DoubtedDefaults(ctx, r.plan.Table, cmp.Or(r.rekeyed[base.ID], base), adder)
+	if len(columns) == 0 || err != nil {
+		return err
+	}
+	others, errOthers := r.definitions().MergedRows(ctx, r.plan.Table, adder)
+	changes, err := r.mergedChanges(ctx, r.plan, adder.Other())
+	if err := errors.Join(errOthers, err); err != nil {
+		return err
+	}
+	for c, err := range table.DiffByID(changes) {
+		if err != nil {
+			return err
+		}
+		if c.Old != nil {
+			continue
+		}
+		_, isTaken, errTaken := others.Get(c.NewKey)
+		isNew, err := r.bore(adder.Other(), c.ID().Birth)
+		if err = errors.Join(errTaken, err); isNew && err == nil {
+			err = r.clashDefaults(cloneRow(c.NewKey, c.New), columns, adder, isTaken)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// clashDefaults makes the tangle of one row, which was merged with the present defaults of some columns. isTaken says
+// that the adder has a row under its key.
+func (r *rowMerger) clashDefaults(row rowops.Row, columns []int, adder Side, isTaken bool) error {
+	l := r.plan.Layout
+	for _, err := range r.found.All(record.RowPlace(l.Name, row.Key)) {
+		return err // it waits already
+	}
+	if isTaken && !slices.ContainsFunc(columns, l.InKey) {
+		return nil // the two are one row, which has the adder's value
+	}
+	var err error
+	if row.Data, err = r.rows.Get(row.Key); err != nil {
+		return err
+	}
+	if isTaken || row.Data == nil { // it has been joined with what may be another row, or has followed a parent
+		return r.giveUpOn(r.plan)
+	}
+	row.Data = slices.Clone(row.Data)
+	first, err := withFirstDefaults(l, row, columns)
+	if err != nil {
+		return err
+	}
+	member := record.Member{Table: l}
+	member.Sides[adder] = row
+	member.Sides[adder.Other()] = first
+	c, err := record.ForTangle(l, row.Key, []record.Member{member})
+	if err != nil {
+		return err
+	}
+	c.Subject = record.EitherDefault
+	if err := r.clash(c); adder == Ours || err != nil {
+		return err
+	}
+	return errors.Join(r.rewrite(row.Key, nil), r.rewrite(first.Key, first.Data)) // the tables hold ours meanwhile
+}
+
+func withFirstDefaults(l *table.Layout, row rowops.Row, columns []int) (rowops.Row, error) {
+	values, err := rowops.Decode(l, row.Key, row.Data)
+	if err != nil {
+		return row, err
+	}
+	for _, i := range columns {
+		values[i] = l.Columns[i].Backfilled()
+	}
+	first := rowops.Row{Key: row.Key, Data: l.Recode(row.Data, values)}
+	if slices.ContainsFunc(columns, l.InKey) {
+		first.Key, err = l.AppendKey(nil, values)
+		first.Data = table.WithID(first.Key, first.Data, table.IDOf(row.Key, row.Data))
+	}
+	return first, err
+}
+
+// cameAfterDefault reports whether a side gave a column its present default before it had the base's rows of a birth.
+func (s *step) cameAfterDefault(side Side, l *table.Layout, column *table.Column, birth table.Birth) (bool, error) {
+	commits, err := s.commitsOf(side, history.Reshaping())
+	if err == nil {
+		commits, err = s.graph.WorkIn(commits)
+	}
+	if len(s.bases) == 0 || birth == 0 || err != nil {
+		return false, err
+	}
+	isAsNow := func(c table.Column) bool { return c.ID == column.ID && bytes.Equal(c.Fill, column.Fill) }
+	for _, c := range commits {
+		catalog, err := s.graph.Catalog(c)
+		if err != nil {
+			return false, err
+		}
+		if then := history.RefTo(l).In(catalog); then == nil || !slices.ContainsFunc(then.Columns, isAsNow) {
+			continue
+		}
+		unheard, err := s.graph.Ancestry(c).MissingOf(history.Bearing(birth), s.bases...)
+		if err != nil {
+			return false, err
+		}
+		if bore, err := s.graph.Bore(unheard, birth); bore || err != nil {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
