@@ -8,6 +8,6 @@ The tester of short stories, a model, found it.
 
 **The fix.** Taking work out goes by the cascade's list of children, where it has one. `review --reject` still turns down all that waits.
 
-**Tests.** `turned-down-deletion-revives-an-unrelated-row`.
+**Tests.** `turned-down-deletion-revives-an-unrelated-row`, and `turned-down-deletion-revives-a-row-beside-seeded-ones` and `-beside-thousands` for cascades that list no children.
 
-**The cost.** None.
+**The cost.** None. Y81 is left: if the sync also alters the children's table, all its changes there are taken out together, as the conflict row says. Rows can't be put back singly under another definition. `turned-down-deletion-revives-a-row-of-an-altered-table` shows it.

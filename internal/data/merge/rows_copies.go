@@ -185,7 +185,8 @@ func (r *rowMerger) findParents(ctx context.Context, work *archiving, link *tabl
 		var errRows error
 		err := r.eachChange(ctx, c, link.Child, func(change table.RowChange) {
 			values, err := rowops.Decode(link.Child, change.NewKey, change.New)
-			if errRows = cmp.Or(errRows, err); values == nil {
+			errRows = cmp.Or(errRows, err)
+			if values == nil {
 				return
 			}
 			parent, found := copies[link.AsParent(rowops.Pick(values, link.ChildColumns))]
