@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -44,7 +45,7 @@ func (r Rules) unseenApprovals(ctx context.Context, g *history.Graph, commits []
 			return nil, err
 		}
 		tables = append(tables, changed...)
-		markUnsound(waits, breaches, sound, look == looks[0])
+		markUnsound(waits, breaches, sound)
 	}
 	slices.Sort(tables)
 	reason := fmt.Sprintf("freezes rows of %s that others had changed meanwhile", strings.Join(slices.Compact(tables), " and "))
@@ -70,7 +71,7 @@ func (r Rules) addGivenAgain(ctx context.Context, g *history.Graph, later []*his
 			return err
 		}
 		approvals, err := r.approvalsIn(g.Env, change)
-		if err != nil {
+		if err := cmp.Or(err, followNewKeys(sound, change)); err != nil {
 			return err
 		}
 		for _, b := range approvals {
@@ -82,12 +83,32 @@ func (r Rules) addGivenAgain(ctx context.Context, g *history.Graph, later []*his
 	return nil
 }
 
-// markUnsound marks the approvals that a look doesn't vouch for. An earlier look doesn't speak of those that came after it.
-func markUnsound(waits map[fence.Place]bool, approvals []Breach, sound map[fence.Place]bool, isLast bool) {
+// followNewKeys moves what is known of some rows to the keys that a change gives them.
+func followNewKeys(sound map[fence.Place]bool, change table.Delta) error {
+	moved := map[fence.Place]bool{}
+	for _, t := range change.Tables {
+		if t.From == nil || t.To == nil {
+			continue
+		}
+		for row, err := range table.DiffByID(t.Rows) {
+			if err != nil {
+				return err
+			}
+			if row.Moved() {
+				moved[fence.Place{Table: t.To.ID, Key: string(row.NewKey)}] = sound[fence.Place{Table: t.From.ID, Key: string(row.OldKey)}]
+			}
+		}
+	}
+	maps.Copy(sound, moved)
+	return nil
+}
+
+// markUnsound marks the approvals that a look doesn't vouch for.
+func markUnsound(waits map[fence.Place]bool, approvals []Breach, sound map[fence.Place]bool) {
 	for _, b := range approvals {
 		for _, key := range b.Keys {
 			place := fence.Place{Table: b.To.ID, Key: key}
-			if isSound, isKnown := sound[place]; !isSound && (isKnown || isLast) {
+			if !sound[place] {
 				waits[place] = true
 			}
 		}
