@@ -27,6 +27,6 @@ It doesn't yet demand a question where a revert meets a second deletion, or the 
 
 ## What stays
 
-What was written under the new key is still dropped with that key (A80). The conflict row shows it. Merging it would be a guess, since it may have been meant for what the new key stands for.
+What was written in a row is dropped with its new key, as the conflict row shows. Merging it would be a guess, since it may have been meant for what the new key stands for. A count is [asked about](bugs/A53-refused-key-dropped-an-addition.md) by itself.
 
 A count that comes back after a rule's answer counts as set, if the branch had added to it. An addition from a laptop that hasn't heard of the review then waits, where it could be added up.

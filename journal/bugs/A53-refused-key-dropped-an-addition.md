@@ -1,17 +1,10 @@
 # A53: turning down a new key dropped a third person's addition
 
-**It is open.** The fix below (1d5f79fe and 3efe9abd) was taken out. The model's exhaustive stories showed that it brought back an addition which an earlier answer had overruled, as in `survey; ann export; ann add site1; bob add site1; bob file move site1 3; bob import: all-theirs; ann merge bob: all-ours`. The model's demand for it (`cameBeforeNewKey`, in 8d9a2410) went with it. That demand also fired when the answer took the new key, so mend it before the next try.
+- **Found by** the tester of field stories, a model.
+- **How it showed.** Cy added 5 herons, Ann corrected the site's code, and Bob's stale edit waited. Taking it gave the old code and the old 10 herons. A80 is the same, with Cy's addition after the new code.
+- **Cause.** One answer decided the key and every cell. The conflict row showed 15 against 10, but no side had both the old key and the addition.
+- **Fix.** When `theirs` replaces a row to which ours gave a new key, each `COUNTER` that ours changed stays, and gets a conflict row that `add` can answer. Only the conflict row's own three sides are read. Other cells go with the answer, as the row shows.
+- **Tests.** `refused-new-key-drops-a-landed-addition`, `refused-new-key-drops-a-later-addition` and `refused-new-key-asks-about-its-count`. The first used to answer `theirs` to everything, and now adds up the counts.
+- **Cost.** One more question for each such count.
 
-The tester of field stories, a model, found it.
-
-**How it showed.** Cy added 5 herons, Ann corrected the site's code, and Bob's stale edit waited. Taking it gave the old code and the old 10 herons.
-
-**The cause.** Only a side that lacked the row had its earlier work merged in.
-
-**The fix.** The commit that took the row from its key counts as its ending, and the row before it is merged into the one that is taken. A cell that both wrote gets no second question, since the conflict row showed both.
-
-The first try told the losing side by its key. A child that follows its parent has another key on both sides, so seeded splits found answers that differed from their conflict rows, and were refused.
-
-**Tests.** `refused-new-key-drops-a-landed-addition`, and the model.
-
-**The cost.** None that was measured.
+The first fix (1d5f79fe and 3efe9abd) treated the commit that changed the key as the row's ending, and merged the row before it into the one that was taken. It was taken out, since it brought back an addition that an earlier answer had overruled: `survey; ann export; ann add site1; bob add site1; bob file move site1 3; bob import: all-theirs; ann merge bob: all-ours`. The model's demand for it (`cameBeforeNewKey`, in 8d9a2410) went with it.

@@ -9,6 +9,7 @@ import (
 	"tabletrail/internal/data/merge/counts"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 )
 
@@ -16,16 +17,31 @@ import (
 
 // moverOf returns the side that gave a row another key, while the other kept the row and its key. Otherwise it is Base.
 func moverOf(c *record.Conflict) Side {
-	base := c.Sides[Base]
-	if c.Kind != record.Delete || base.Data == nil || !c.Sides[Ours].Is(base.ID()) || !c.Sides[Theirs].Is(base.ID()) {
-		return Base
-	}
 	for _, side := range [...]Side{Ours, Theirs} {
-		if !bytes.Equal(c.Sides[side].Key, base.Key) && bytes.Equal(c.Sides[side.Other()].Key, base.Key) {
+		if hasMoved(c, side) && !hasMoved(c, side.Other()) {
 			return side
 		}
 	}
 	return Base
+}
+
+// hasMoved reports whether a side gave a row another key, while the other has the row too.
+func hasMoved(c *record.Conflict, side Side) bool {
+	base := c.Sides[Base]
+	isOneRow := c.Kind == record.Delete && base.Data != nil && c.Sides[Ours].Is(base.ID()) && c.Sides[Theirs].Is(base.ID())
+	return isOneRow && !bytes.Equal(c.Sides[side].Key, base.Key)
+}
+
+// movedCell returns the sides of such a row, for any of its counts.
+func movedCell(c *record.Conflict) (counts.Cell, error) {
+	cell := counts.Cell{Table: c.Table, Moved: true, Counter: true}
+	for side, own := range c.Sides {
+		cell.Rows[side] = c.Table.NewRow()
+		if err := cell.Rows[side].Reset(own.Key, own.Data); err != nil {
+			return cell, err
+		}
+	}
+	return cell, nil
 }
 
 // movedSum returns the row under its new key with both sides' changes to its counts, or why TakeAdd is no answer.
@@ -35,12 +51,9 @@ func (o *Open) movedSum(ctx context.Context, c *record.Conflict) (rowops.Row, re
 	if rowops.HasUnknown(c.Sides[Base].Data) {
 		return row, record.NoOneBase, nil
 	}
-	cell := counts.Cell{Table: l, Moved: true, Counter: true}
-	for side, own := range c.Sides {
-		cell.Rows[side] = l.NewRow()
-		if err := cell.Rows[side].Reset(own.Key, own.Data); err != nil {
-			return row, record.NoCount, err
-		}
+	cell, err := movedCell(c)
+	if err != nil {
+		return row, record.NoCount, err
 	}
 	for _, i := range rowops.CellColumns(l) {
 		if !rowops.Wrote(cell.Rows[Base], cell.Rows[mover.Other()], i) {
@@ -67,8 +80,10 @@ func (o *Open) sumBesideMove(ctx context.Context, c *record.Conflict, cell count
 	switch {
 	case c.Table.Columns[cell.Column].Type.Kind != value.KindCounter:
 		return sum, record.NoCount, nil
-	case cell.Values[moverOf(c)].Equal(cell.Values[Base]):
-		return cell.Values[moverOf(c).Other()], record.CanAdd, nil
+	case cell.Values[Ours].Equal(cell.Values[Base]):
+		return cell.Values[Theirs], record.CanAdd, nil
+	case cell.Values[Theirs].Equal(cell.Values[Base]):
+		return cell.Values[Ours], record.CanAdd, nil
 	case !fits:
 		return sum, record.NoSum, nil
 	}
@@ -83,4 +98,43 @@ func (o *Open) sumBesideMove(ctx context.Context, c *record.Conflict, cell count
 		return outcome.Value, record.CanAdd, errors.Join(errBases, err)
 	}
 	return sum, outcome.Adding, errors.Join(errBases, err)
+}
+
+// askAboutMovedCounts is for a row that theirs has replaced, after ours gave it a new key. That answer is about the key, so
+// each count that ours has changed stays, and gets a conflict row of its own.
+func (o *Open) askAboutMovedCounts(ctx context.Context, c *record.Conflict, chosen choice, p *placement) error {
+	if chosen.how != Theirs.String() || !hasMoved(c, Ours) || rowops.HasUnknown(c.Sides[Base].Data) || !o.hasLayout(c.Table) {
+		return nil
+	}
+	l := o.currentTable(c.Table)
+	cell, errCell := movedCell(c)
+	taken, err := o.rowAt(l, p.Now.Key)
+	if err := errors.Join(errCell, err); err != nil {
+		return err
+	}
+	row := taken
+	for _, i := range l.ColumnsOf(value.KindCounter) {
+		if !rowops.Wrote(cell.Rows[Base], cell.Rows[Ours], i) {
+			continue
+		}
+		cell.Column = i
+		clash := &record.Conflict{Kind: record.Cell, Table: l, Key: row.Key, Column: i, Source: c.Source, Revision: 1}
+		clash.Mark = table.WithID(nil, []byte{}, row.ID())
+		clash.Authors[Theirs] = c.Authors[Theirs]
+		for side, own := range cell.Rows {
+			clash.Sides[side].Data = rowops.EncodeCell(own.Column(i))
+		}
+		if _, clash.Adding, err = o.sumBesideMove(ctx, c, cell); err != nil {
+			return err
+		}
+		row.Data, err = rowops.WithCell(l, row, i, cell.Rows[Ours].Column(i))
+		if err := errors.Join(err, o.conflicts.Add(clash)); err != nil {
+			return err
+		}
+		o.rescued = true
+	}
+	if !row.Equal(taken) {
+		_, err = o.placeAlone(ctx, []*placement{{table: l, Change: rowops.Change{Was: taken, Now: row}}}, typesFrom(nil))
+	}
+	return err
 }

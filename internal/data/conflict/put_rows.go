@@ -47,6 +47,9 @@ func (o *Open) putRows(ctx context.Context, stored *record.Conflict, chosen choi
 	if err != nil {
 		return err
 	}
+	if err := o.askAboutMovedCounts(ctx, c, chosen, placements[0]); err != nil {
+		return err
+	}
 	return refuseGuessedParent(c, chosen, placed[len(placements):])
 }
 
