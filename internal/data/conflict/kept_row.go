@@ -24,13 +24,15 @@ type keptRow struct {
 	values []value.Value
 	// clashes has the cells that both changed, by their columns. They have no key yet.
 	clashes map[int]*record.Conflict
+	// otherKey is one that the deleter gave the row, and that a rule or another row keeps it from getting.
+	otherKey []byte
 }
 
 // withDeletedWork merges the keeper's row with what some deletions removed. With mayMove, that includes a corrected key,
 // and any other value by which children refer to it.
 func (r *rescue) withDeletedWork(ctx context.Context, l *table.Layout, row rowops.Row, endings []ending, mayMove bool) (keptRow, error) {
 	values, err := rowops.Decode(l, row.Key, row.Data)
-	kept := keptRow{row, l, slices.Clone(values), map[int]*record.Conflict{}}
+	kept := keptRow{Row: row, table: l, values: slices.Clone(values), clashes: map[int]*record.Conflict{}}
 	for n := 0; n < len(endings) && err == nil; n++ {
 		err = r.mergeEnding(ctx, &kept, endings[:n+1])
 	}
@@ -51,6 +53,8 @@ func (r *rescue) withDeletedWork(ctx context.Context, l *table.Layout, row rowop
 	other, err := r.rowAt(l, key)
 	if other.Data == nil || other.Is(row.ID()) {
 		kept.Row = kept.Under(key)
+	} else if r.refusal != nil { // otherwise a conflict row has shown the key
+		kept.otherKey = key
 	}
 	return kept, err
 }
@@ -105,7 +109,7 @@ func (r *rescue) mergeEnding(ctx context.Context, kept *keptRow, endings []endin
 func (r *rescue) mergeCells(ctx context.Context, kept *keptRow, last ending, met meeting, cell counts.Cell) error {
 	l, before := kept.table, last.before
 	undone, errUndone := r.undoneValues(ctx, l, kept.Row)
-	guarded, err := r.guardedColumns(ctx, last, l, kept.Key)
+	guarded, err := r.guardedColumns(ctx, last, l, kept.Row)
 	if err := errors.Join(errUndone, err); err != nil {
 		return err
 	}
@@ -178,6 +182,9 @@ func (r *rescue) mergeCell(ctx context.Context, kept *keptRow, met meeting, cell
 		kept.clashes[i] = clash
 	case seq.Overlap(guarded, together) && (cell.Counter || differ(Ours, Theirs)):
 		kept.clashes[i] = clash
+		if l.InKey(i) {
+			kept.otherKey = bytes.Clone(cell.Rows[r.deleter].Key())
+		}
 	case !differ(Base, r.deleter.Other()):
 		kept.values[i] = cell.Values[r.deleter]
 	case l.InKey(i): // the conflict row has shown the keeper's
@@ -224,6 +231,9 @@ func (r *rescue) restoreWork(ctx context.Context, p *placement, keepers rowops.R
 	values, errValues := rowops.Decode(l, now.Key, now.Data)
 	asKeeper, err := rowops.Decode(l, keepers.Key, keepers.Data)
 	if err := errors.Join(errKept, errValues, err); err != nil {
+		return now, nil, err
+	}
+	if asks, err := r.askAboutKey(kept, now); asks || err != nil {
 		return now, nil, err
 	}
 	for _, i := range rowops.CellColumns(l) {

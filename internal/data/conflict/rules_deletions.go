@@ -108,10 +108,15 @@ func (o *Open) restoreRefused(ctx context.Context, rest, head *history.Commit) e
 		return err
 	}
 	for _, p := range slices.Concat(rows.held, rows.children) {
-		if _, err := o.giveBack(ctx, p); err != nil {
+		p.restores = cellsAndKey
+		if p.Now, err = r.rowNow(ctx, r.opened, p.table, p.Now); err == nil { // it may have followed a parent's new key
+			_, err = o.giveBack(ctx, p)
+		}
+		if err != nil {
 			return err
 		}
 	}
+	err = r.askAboutNewRows(ctx, rows.held)
 	last := []ending{{before: whole[0].after, Ending: history.Ending{Before: head}, orphaned: true}}
 	for i := 0; i < len(rows.orphans) && err == nil; i++ {
 		_, _, err = r.restoreWork(ctx, rows.orphans[i], rows.orphans[i].Now, last)
@@ -246,7 +251,10 @@ func (r *rescue) wentWithAnyParent(ctx context.Context, whole ending, p *placeme
 	endings, err := r.deletionsOf(ctx, p.table, p.Now)
 	endings = append(endings, whole)
 	for i := 0; i < len(endings) && !went && err == nil; i++ {
-		went, err = r.wentWithParent(ctx, endings[i], p.table, p.Now)
+		var then rowops.Row // it may have had another key and another parent by then
+		if then, err = r.rowThen(ctx, endings[i].before, p.table, p.Now); err == nil {
+			went, err = r.wentWithParent(ctx, endings[i], p.table, firstOf(then, p.Now))
+		}
 	}
 	return went, err
 }
