@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
 	"tabletrail/internal/data/merge/counts"
 	"tabletrail/internal/data/merge/record"
@@ -101,15 +103,16 @@ func (o *Open) sumBesideMove(ctx context.Context, c *record.Conflict, cell count
 }
 
 // askAboutMovedCounts is for a row that theirs has replaced, after ours gave it a new key. That answer is about the key, so
-// each count that ours has changed stays, and gets a conflict row of its own.
+// each count that ours has changed stays, and gets a conflict row of its own. That is needless if one person wrote all of ours.
 func (o *Open) askAboutMovedCounts(ctx context.Context, c *record.Conflict, chosen choice, p *placement) error {
 	if chosen.how != Theirs.String() || !hasMoved(c, Ours) || rowops.HasUnknown(c.Sides[Base].Data) || !o.hasLayout(c.Table) {
 		return nil
 	}
 	l := o.currentTable(c.Table)
 	cell, errCell := movedCell(c)
-	taken, err := o.rowAt(l, p.Now.Key)
-	if err := errors.Join(errCell, err); err != nil {
+	taken, errTaken := o.rowAt(l, p.Now.Key)
+	several, err := o.hasSeveralAuthors(c)
+	if err := errors.Join(errCell, errTaken, err); !several || err != nil {
 		return err
 	}
 	row := taken
@@ -137,4 +140,20 @@ func (o *Open) askAboutMovedCounts(ctx context.Context, c *record.Conflict, chos
 		_, err = o.placeAlone(ctx, []*placement{{table: l, Change: rowops.Change{Was: taken, Now: row}}}, typesFrom(nil))
 	}
 	return err
+}
+
+// hasSeveralAuthors reports whether more than one person may have edited our side of a row since the base.
+func (o *Open) hasSeveralAuthors(c *record.Conflict) (bool, error) {
+	past, err := o.pastsAgainst(c.Source)
+	if err != nil {
+		return false, err
+	}
+	theirs := o.graph.Ancestry(past.heads[Theirs]...)
+	editing, err := theirs.EditingRowsSince([][]byte{c.Sides[Base].Key, c.Sides[Ours].Key}, past.heads[Ours]...)
+	if err != nil {
+		return false, err
+	}
+	edits, err := theirs.MissingOf(editing, past.heads[Ours]...)
+	edits = slices.DeleteFunc(edits, func(e *history.Commit) bool { return len(e.Parents) > 1 && !e.MayBeEditedMerge() })
+	return slices.ContainsFunc(edits, func(e *history.Commit) bool { return e.Author != edits[0].Author }), err
 }
