@@ -34,7 +34,7 @@ func (s *rewriteSearch) landedChanges(ctx context.Context, filter history.Filter
 			var delta table.Delta
 			delta, err = s.graph.OwnDelta(ctx, work[i])
 			for _, t := range delta.Tables {
-				if !s.yieldUnheld(t, holds[work[i].Hash], yield) {
+				if !s.yieldUnheld(t, holds[work[i].Hash], s.withoutCascades(delta, yield)) {
 					return
 				}
 			}
