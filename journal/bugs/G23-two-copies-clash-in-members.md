@@ -3,7 +3,7 @@
 - **Found by** the tester of the fixes of guards, members and photos, a model.
 - **How it showed.** The second copy's sync exited with 3. Its work landed, and the row waited for a curator.
 - **Cause.** Each copy wrote the row of the laptop's key, with its own invitation.
-- **Fix.** [`join` lands that row](Cav18-used-invitation-admitted-its-finder.md), so the second copy finds it. Two joins from sticks can still clash.
+- **Fix.** [`join` lands that row](Cav18-used-invitation-admitted-its-finder.md), so the second copy finds it. Two joins from sticks can still clash. That is A132, which `two-copies-from-a-stick-clash-in-members` shows.
 - **Test.** `two-copies-on-one-laptop-clash-in-members`.
 
 | Idea that was not built | Why not |
