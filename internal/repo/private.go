@@ -168,8 +168,8 @@ func (w *Work) requireNoNewValue(ctx context.Context, column string, parents []*
 		}
 		for cell := range written {
 			if lackedBy[cell]++; lackedBy[cell] == len(parents) {
-				return fmt.Errorf("%s has been made private by work that this branch doesn't have yet, so its new values would be sent in the clear: "+
-					"take them out until it has that work, or make the column private here too, or fetch if that work has been turned down", column)
+				return baredError{fmt.Errorf("%s has been made private by work that this branch doesn't have yet, so its new values would be sent in the clear: "+
+					"take them out until it has that work, or make the column private here too, or fetch if that work has been turned down", column), column}
 			}
 		}
 	}

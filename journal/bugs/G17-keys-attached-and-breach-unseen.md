@@ -20,3 +20,5 @@ The log could record where each sync ends. But the changed program would write t
 Nor does it gain anything by the breach: `most-rows` is a limit for one sync, so an unchanged program lands the same commits by syncing after each. A check that summed them would accuse just those honest syncs, once a batch or a restore had put them in one move.
 
 Signatures can't tell where a sync ends either. An unchanged program sends only the last one of a run, but a changed one can send them all. And a laptop that puts several lost syncs back sends one for the lot.
+
+`honest-syncs-put-back-together-are-not-accused` shows the honest twin on the real program: two syncs that each keep to the limit, and that one sync puts back after a restore. Any later cure must still pass it.

@@ -9,4 +9,4 @@
 
 `false-name-becomes-a-proved-one` shows it. The true Ben's laptop and an impostor's leave the same history: one key that has signed under one name. So no rule can admit the one and not the other.
 
-Admitting nobody would pass the script. But a survey's first invitation would then hold all the work of everybody who had cloned it. The curator would answer with `members admit --all`, which admits the same keys. So that was not built.
+Admitting nobody was tried, and passed the script. But a survey's first invitation then held the true Ben's next sync, as it would that of everybody who had cloned it. The curator would answer with `members admit --all`, which admits the same keys. So that was not kept.

@@ -34,6 +34,9 @@ func Push(ctx context.Context, l *laptop.Laptop, remoteName, name string) (PushR
 	result := PushResult{Remote: cmp.Or(remoteName, l.UsualRemote()), Branch: cmp.Or(name, w.Branch)}
 	err = l.OnRemote(ctx, result.Remote, func(client *remote.Client) error {
 		tip, isTag, err := tipToPush(ctx, w, result.Remote, result.Branch)
+		if err == nil {
+			err = requireNoPlainValues(ctx, l, w, tip, result.Remote)
+		}
 		if err != nil {
 			return err
 		}

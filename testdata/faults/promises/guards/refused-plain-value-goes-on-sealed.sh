@@ -1,0 +1,18 @@
+# G129. No road takes a plain value of a column that the laptop knows to be private. The way on that the refusal names keeps the value and the count.
+. "$(dirname "$0")/lib.sh"
+survey "CREATE TABLE nests (id INTEGER PRIMARY KEY, phone TEXT, eggs COUNTER); INSERT INTO nests VALUES (1, NULL, 2)" ana; stick ana
+must on ana switch -c north; edit ana "INSERT INTO nests VALUES (2, '$SECRET', 0); UPDATE nests SET eggs = eggs + 3 WHERE id = 1"
+sealing="ALTER TABLE nests ALTER COLUMN phone TYPE PRIVATE(office)"
+must on ana switch main; save office "$sealing"; syncs ana; must on ana sync stick; must on ana switch north
+if triggered; then
+  for road in sync push "sync stick" "push stick"; do
+    run on ana $road; refused "nests.phone has been made private" || wrong "$road is not refused"
+  done
+  must on ana switch main; exits 3 on ana merge north; must on ana resolve --theirs
+  run on ana sync -m merged; refused "nests.phone has been made private" || wrong "the sync of its merge is not refused"
+  must on ana undo; must on ana merge --abort; must on ana switch north
+fi
+must on ana undo; save ana "$sealing"
+syncs office; exits 3 on office merge origin/north; must on office resolve --theirs; must on office sync -m merged
+[ "$(ask office "SELECT max(reveal(phone)) || sum(eggs) FROM nests")" = "${SECRET}5" ] || wrong "the phone or the eggs are lost"
+kept_secret
