@@ -4,7 +4,7 @@
 
 **Cause.** QGIS saves by rowid. A refresh numbered the rows again when it remade a table, and SQLite gave a deleted last row's number to the next new one.
 
-**Fix.** A refresh keeps each row's rowid, and gives new rows ones that the table has never had (`rowids.go`). A column of feature ids was rejected, since every script's `SELECT *` would get it.
+**Fix.** A refresh keeps each row's rowid, and gives new rows ones that the table has never had (`rowids.go`). A table that gets a new `INTEGER` key can't keep them, so its edits clash until `link --reloaded`. A column of feature ids was rejected, since every script's `SELECT *` would get it.
 
 **Test.** `remade-table-puts-a-qgis-edit-on-another-row`, `reused-rowid-puts-a-qgis-edit-on-a-new-row`, and `TestARowidNeverPassesToAnotherRow`, which is seeded.
 

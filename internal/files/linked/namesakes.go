@@ -9,6 +9,7 @@ import (
 
 // QGIS saves by the names that it has read, and nothing shows that it has a .sqlite file open. So if a name passes from
 // one column or table to another, the edits under it are in doubt until the programs have been reloaded.
+// So are those of a table whose rowids become its keys.
 
 // notePassedNames lists the columns that have taken such names.
 func (r *refresher) notePassedNames(jobs []job) {
@@ -23,7 +24,8 @@ func (r *refresher) notePassedNames(jobs []job) {
 		sources := table.MatchColumns(former.Layout, j.to.Layout)
 		for i, c := range j.to.Columns {
 			namesake := former.Position(c.Name)
-			if namesake >= 0 && (former != j.from || namesake != sources[i]) && !slices.Contains(r.next.PassedNames, c.ID) {
+			hasPassed := namesake >= 0 && (former != j.from || namesake != sources[i] || j.renumbers())
+			if hasPassed && !slices.Contains(r.next.PassedNames, c.ID) {
 				r.next.PassedNames = append(r.next.PassedNames, c.ID)
 			}
 		}

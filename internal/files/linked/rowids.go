@@ -19,6 +19,15 @@ func hidesRowid(l *table.Layout, layer *sqlitefile.Layer) bool {
 	return layer.FeatureID == "" && !isKey
 }
 
+// renumbers reports whether a table in a .sqlite file gets a new key that is its rowid, so that its rows can't keep theirs.
+func (j job) renumbers() bool {
+	s := j.from
+	if hidesRowid(j.to.Layout, s.layer) {
+		return false
+	}
+	return hidesRowid(s.Layout, s.layer) || table.MatchColumns(s.Layout, j.to.Layout)[j.to.KeyColumns[0]] != s.KeyColumns[0]
+}
+
 // noteRowids finds the highest that a job's table has had, before any row is removed.
 func (r *refresher) noteRowids(j job) error {
 	s := j.from

@@ -85,3 +85,15 @@ func TestATimeThatIsARowsOneChangeIsAskedAbout(t *testing.T) {
 		o.want(o.ben, "seen, at", "visits WHERE site = 1", "50 2026-03-01 09:00:00"+want)
 	}
 }
+
+func TestAnEditIsAskedAboutOnceRowidsHaveBecomeKeys(t *testing.T) {
+	t.Parallel()
+	o := newOffice(t, "survey.sqlite", tabletrail.LinkOptions{})
+	o.ben.Commit("CREATE TABLE traps (code TEXT PRIMARY KEY, n INTEGER); INSERT INTO traps VALUES ('2', 0), ('3', 0)")
+	o.share()
+	o.wantInFile("SELECT code FROM traps WHERE _rowid_ = 2", "3")
+	o.ben.Commit("ALTER TABLE traps ALTER COLUMN code TYPE INTEGER")
+	o.share()
+	o.edit("UPDATE traps SET n = 9 WHERE _rowid_ = 2")
+	o.wantClash("cell traps [2] n", "ours")
+}
