@@ -62,6 +62,11 @@ func (w *Work) DeleteBranch(name string, force bool) error {
 	if kept, err := w.Repo.Graph.Ancestry(heads...).Contains(c); kept || err != nil {
 		return err
 	}
+	if strings.HasPrefix(name, keptBranch) {
+		if taken, err := w.lastTaken([]*history.Commit{c}, heads...); taken != nil || err != nil {
+			return err
+		}
+	}
 	return remedy.ForceDelete.For(fmt.Errorf("%s has commits that are on no other branch", name), ": merge or push it first, or force it to drop them")
 }
 

@@ -2,6 +2,7 @@ package repo
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,16 +13,15 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
 	"tabletrail/internal/data/merge/counts"
-	"tabletrail/internal/data/table"
-	"tabletrail/internal/data/value"
-	"tabletrail/internal/storage/tree"
 )
 
 // keptBranch starts the name of the branch on which ReopenMerge keeps an earlier release's working set.
 const keptBranch = "before-upgrade"
 
-// The messages of the two commits on that branch, by which a merge knows them.
+// The messages of the two commits on that branch, by which a merge knows them. The first has reopenedMessage if the
+// edits by hand couldn't be told from the rest.
 const (
+	uneditedMessage = "The merge before the upgrade, without its edits by hand"
 	reopenedMessage = "The merge as it was reopened after the upgrade"
 	keptMessage     = "What the merge had besides, before the upgrade"
 )
@@ -52,9 +52,9 @@ func (w *Work) ReopenMerge(ctx context.Context, who Authorship) (kept string, er
 	if open == nil {
 		return "", err
 	}
-	differs, err := differVisibly(ctx, open.Tables(), w.Data)
+	differs, err := conflict.DifferVisibly(ctx, open.Tables(), w.Data)
 	if differs {
-		kept, err = w.keepOnBranch(ctx, open.Tables(), who)
+		kept, err = w.keepOnBranch(ctx, open, who)
 	}
 	if err != nil {
 		return "", err
@@ -66,44 +66,19 @@ func (w *Work) ReopenMerge(ctx context.Context, who Authorship) (kept string, er
 	return kept, err
 }
 
-func differVisibly(ctx context.Context, a, b table.Snapshot) (bool, error) {
-	delta, err := table.Diff(ctx, a, b)
-	if err != nil || delta.From.Hash() != delta.To.Hash() {
-		return err == nil, err
+// keepOnBranch commits the working set on a new branch, first without its edits by hand. So its last commit shows just
+// those. Nothing says which row is which in those commits, so a merge doubts their keys.
+func (w *Work) keepOnBranch(ctx context.Context, reopened *conflict.Open, who Authorship) (name string, err error) {
+	unedited, known, err := conflict.Unedited(ctx, w.Repo.Graph, w.Merge, reopened)
+	if err != nil {
+		return "", err
 	}
-	for _, t := range delta.Tables {
-		for c, err := range table.Visible(t.Rows) {
-			if err != nil || !isOnlyResealed(a.Env, t.Layout(), c) {
-				return err == nil, err
-			}
-		}
+	first := history.Draft{Data: unedited, Message: uneditedMessage}
+	if !known {
+		first = history.Draft{Data: reopened.Tables(), Message: reopenedMessage}
 	}
-	return false, nil
-}
-
-// isOnlyResealed reports whether a changed row shows the same values. An answer that is given again is sealed with other random bytes.
-func isOnlyResealed(env *table.Env, l *table.Layout, c tree.Change) bool {
-	was, now := l.NewRow(), l.NewRow()
-	if c.Old == nil || c.New == nil || was.Reset(c.Key, c.Old) != nil || now.Reset(c.Key, c.New) != nil {
-		return false
-	}
-	for i, column := range l.Columns {
-		isResealed := column.Type.Kind == value.KindPrivate && env.Shown(was.Column(i)).Equal(env.Shown(now.Column(i)))
-		if !isResealed && !bytes.Equal(was.Raw(i), now.Raw(i)) {
-			return false
-		}
-	}
-	return true
-}
-
-// keepOnBranch commits the reopened tables on a new branch, and then the working set. So its last commit shows just what
-// they lack. Nothing says which row is which in those commits, so a merge doubts their keys.
-func (w *Work) keepOnBranch(ctx context.Context, reopened table.Snapshot, who Authorship) (name string, err error) {
 	head := w.Head
-	for _, d := range [...]history.Draft{
-		{Data: reopened, Message: reopenedMessage},
-		{Data: w.Data, Message: keptMessage},
-	} {
+	for _, d := range [...]history.Draft{first, {Data: w.Data, Message: keptMessage}} {
 		d.Parents = []*history.Commit{head}
 		d.Author = who.Author
 		d.Time = who.Time
@@ -122,7 +97,8 @@ func (w *Work) keepOnBranch(ctx context.Context, reopened table.Snapshot, who Au
 	return name, errors.Join(w.oweFiles(ctx, head), w.AddBranch(name, head))
 }
 
-// reopenedIn returns the first commit of keepOnBranch, if some sources bring one.
+// reopenedIn is for sources that bring the commits of keepOnBranch. It returns the last whose edits the current branch
+// has taken, or else the first. For other sources it returns nil.
 func (w *Work) reopenedIn(sources []Source) (*history.Commit, error) {
 	for _, src := range sources {
 		if !w.isKeptBranch(src) {
@@ -132,11 +108,28 @@ func (w *Work) reopenedIn(sources []Source) (*history.Commit, error) {
 		if err != nil {
 			return nil, err
 		}
-		if i := slices.IndexFunc(missing, func(c *history.Commit) bool { return c.Message == reopenedMessage }); i >= 0 {
-			return missing[i], nil
+		if i := slices.IndexFunc(missing, startsKeptBranch); i >= 0 {
+			taken, err := w.lastTaken(missing, w.Head)
+			return cmp.Or(taken, missing[i]), err
 		}
 	}
 	return nil, nil
+}
+
+func startsKeptBranch(c *history.Commit) bool {
+	return c.Message == uneditedMessage || c.Message == reopenedMessage
+}
+
+// lastTaken returns the last of some commits that takeKept has applied in the history of some heads, or nil.
+func (w *Work) lastTaken(commits []*history.Commit, heads ...*history.Commit) (*history.Commit, error) {
+	since, err := w.Repo.Graph.Ancestry(commits...).Missing(heads...)
+	for _, kept := range slices.Backward(commits) {
+		names := func(f history.Field) bool { return f.Tag == history.TagTookKept && bytes.Equal(f.Bytes, kept.Hash[:]) }
+		if slices.ContainsFunc(since, func(c *history.Commit) bool { return slices.ContainsFunc(c.Fields, names) }) {
+			return kept, nil
+		}
+	}
+	return nil, err
 }
 
 func (w *Work) isKeptBranch(src Source) bool {
@@ -148,21 +141,29 @@ func (w *Work) isKeptBranch(src Source) bool {
 	return src.Commit.Message == keptMessage
 }
 
-// takeKept is the merge of a branch that keepOnBranch made. It applies only what follows the reopened tables, since
-// those hold others' work, which would come in again as new.
+// takeKept is the merge of a branch that keepOnBranch made. It applies only what follows reopenedIn's commit, since
+// that holds others' work, which would come in again as new.
 func (w *Work) takeKept(ctx context.Context, sources []Source, reopened *history.Commit, who Authorship, message string) (MergeOutcome, error) {
 	if len(sources) > 1 {
 		return MergeOutcome{}, fmt.Errorf("the branch %s must be merged by itself", keptBranch)
 	}
-	if err := w.RequireClean(); err != nil {
-		return MergeOutcome{}, err
+	if reopened.Message == reopenedMessage {
+		return MergeOutcome{}, fmt.Errorf("%s can't be merged, since nothing tells its edits by hand from what the earlier release merged otherwise: "+
+			"its last commit shows both, so make your edits again from that", sources[0].Name)
+	}
+	if err := w.RequireClean(); err != nil || reopened.Hash == sources[0].Commit.Hash {
+		return MergeOutcome{Kind: UpToDate}, err
 	}
 	kept := merge.Version{Commit: sources[0].Commit}
 	result, err := conflict.Apply(ctx, w.Repo.Graph, merge.Version{Commit: reopened}, merge.Version{Commit: w.Head}, kept, sources[0].Name)
-	if err != nil || result.Conflicts == 0 && result.Data.Hash() == w.Head.Snapshot {
-		return MergeOutcome{Kind: UpToDate}, err
+	if err != nil {
+		return MergeOutcome{}, err
 	}
 	outcome, err := w.adopt(ctx, result)
+	w.Facts = w.Facts.With(history.Field{Tag: history.TagTookKept, Bytes: kept.Commit.Hash[:]})
+	if err == nil && result.Conflicts == 0 && result.Data.Hash() == w.Head.Snapshot {
+		return outcome, w.write(ctx, history.Draft{Parents: []*history.Commit{w.Head}, Message: message}, who)
+	}
 	if err == nil {
 		err = w.noteUnmarkedBetween(kept.Commit, reopened)
 	}

@@ -22,7 +22,7 @@ func ReopenMerge(ctx context.Context, l *laptop.Laptop) (note string, err error)
 			return err
 		}
 		note = fmt.Sprintf("the open merge was made again after the upgrade, without your edits by hand or any answer that no longer fits. "+
-			"Its tables as they were are on the branch %s, whose last commit shows the difference", kept)
+			"Its tables as they were are on the branch %s, whose last commit shows those edits", kept)
 		news.KeepReopened(w, who.Author, kept, note)
 		return nil
 	})
