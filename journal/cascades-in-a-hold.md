@@ -93,4 +93,4 @@ And a child that 0.4.0 had renumbered looked deleted, so its kept parent doubled
 A split used to record which moves landed and which waited, and it read each commit's moves in case the net ones had been cut. Putting a row back copies its bytes, and so its ID. All of that is gone.
 
 That coarse clash is I44, which `copied-children-beside-a-cascade-clash-whole` shows. I tried to do without it, now that an answer gives back what the deleting commit removed. That script then passed, and so did the eleven older ones about a query's copies.
-But with `ON DELETE SET NULL`, and the refill and the deletion in one commit, the kept site's sample was there twice. So the clash stays. It could be spared where the refill was complete before the deleting commit, which I have not built.
+But with `ON DELETE SET NULL`, and the refill and the deletion in one commit, the kept site's sample was there twice. So the clash stays. A second try spared it under `CASCADE`, where every insert came before the deleting commit. That doubled a sample whose site went between the refill's `INSERT` and its `DELETE`, and was undone too. `copies.story` has that case.

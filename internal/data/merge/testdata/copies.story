@@ -281,3 +281,15 @@ ours: DELETE FROM a WHERE plot = 'p1'
 theirs: DELETE FROM t WHERE plot = 'p1'
 conflicts:
 want: SELECT * FROM a => p2,10
+
+== a kept parent gets each child once, though it went between the two steps of a refill
+main: CREATE TABLE s (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO s VALUES (1, 'weir'), (2, 'marsh');
+  CREATE TABLE c (id INTEGER PRIMARY KEY, site INT REFERENCES s ON DELETE CASCADE, name TEXT); INSERT INTO c VALUES (1, 1, 'kick'), (2, 2, 'net')
+ours: INSERT INTO c SELECT id + 10, site, name FROM c
+ours: DELETE FROM s WHERE id = 1
+ours: DELETE FROM c WHERE id < 10
+theirs: UPDATE s SET name = 'dam' WHERE id = 1
+conflicts: schema,c,-,- / schema,s,-,-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT name FROM c ORDER BY 1 => kick / net
