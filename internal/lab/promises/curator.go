@@ -18,8 +18,8 @@ func (l *laptop) curate() {
 		l.lookAtHeldRows()
 	}
 	waiting := l.reviews()
-	if at := slices.IndexFunc(waiting, l.isForged); at >= 0 && (l.calm.Load() || l.chance(0.3)) {
-		l.reject(waiting[at])
+	if slices.ContainsFunc(waiting, l.isForged) && (l.calm.Load() || l.chance(0.3)) {
+		l.rejectForged(waiting)
 	}
 	waiting = slices.DeleteFunc(l.reviews(), l.isForged)
 	switch {
@@ -75,6 +75,19 @@ func (l *laptop) review(branches ...string) {
 	c := l.call(l.online(args...))
 	c.Tolerated = slices.ContainsFunc(branches, func(name string) bool { return l.branches.Remote[name] != before[name] })
 	l.finishMerge(c, false)
+}
+
+// rejectForged turns down the first forged branch that it can. One that includes another must wait for that.
+func (l *laptop) rejectForged(waiting []string) {
+	for _, branch := range waiting {
+		if !l.isForged(branch) {
+			continue
+		}
+		l.reject(branch)
+		if !l.calm.Load() || !slices.Contains(l.reviews(), branch) {
+			return
+		}
+	}
 }
 
 // reject turns a branch down. To the host that is a push, of a commit that the laptop names only if all goes well.
