@@ -123,7 +123,6 @@ func (l *laptop) answerFile(d *draft) {
 	take := []ledger.Take{ledger.Ours, ledger.Theirs}[l.rng.IntN(2)]
 	l.fault("answer to a file: " + string(take))
 	d.saw(l.contents("--at", l.head).Values[d.replaces])
-	d.Settles = d.replaces
 	if take == ledger.Ours {
 		delete(d.Writes, d.replaces)
 	}

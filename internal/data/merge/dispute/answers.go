@@ -312,7 +312,7 @@ func (m Merge) answersIn(commits []*history.Commit) (answers, error) {
 }
 
 // answersOf returns one commit's answers, in the terms of a catalog. It leaves out those that turn work down, which a
-// commit of its own takes out.
+// commit of its own takes out, and those that are only edits.
 func (m Merge) answersOf(c *history.Commit, catalog *table.Catalog) (answers, error) {
 	deciders, err := m.decidersOf(c)
 	if err != nil {
@@ -324,7 +324,7 @@ func (m Merge) answersOf(c *history.Commit, catalog *table.Catalog) (answers, er
 		if err != nil {
 			return nil, err
 		}
-		if !p.turnsDown() {
+		if !p.turnsDown() && !p.IsOwnEdit() {
 			all.add(p, converters)
 		}
 	}

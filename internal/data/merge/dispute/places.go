@@ -21,6 +21,12 @@ type Place struct {
 	Commit *history.Commit
 }
 
+// IsOwnEdit reports whether an answer only settled a linked file's edit of a cell or a row. That judges nobody's commit,
+// and so it merges and waits like any edit.
+func (p Place) IsOwnEdit() bool {
+	return len(p.Commit.Parents) == 1 && len(p.Commit.Fields.Tagged(history.TagLinked)) > 0 && len(p.Keys) > 0 && !p.Answer.IsOverTangle()
+}
+
 // Places yields where some commits decided: at each conflict row that they settled, and in each row that this reached.
 func Places(g *history.Graph, commits ...*history.Commit) iter.Seq2[Place, error] {
 	return placesOf(g, commits, notesOf)

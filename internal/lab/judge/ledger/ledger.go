@@ -90,9 +90,6 @@ type Deed struct {
 	Writes map[Place]Write `json:",omitempty"`
 	// Answers settle a merge's conflict rows.
 	Answers []Answer `json:",omitempty"`
-	// Settles is a place at which a linked file clashed with its own laptop. The answer is a decision like any other,
-	// and Writes has the place only if the file won.
-	Settles Place `json:",omitzero"`
 	// Alters is a table to which it adds a column.
 	Alters string `json:",omitempty"`
 	// Curator says that a curator made it, and Reviews that it merges what waited for one.
@@ -198,10 +195,6 @@ func (l *Ledger) Add(hash string, c Commit) {
 	for _, p := range slices.SortedFunc(maps.Keys(c.Writes), Place.Compare) {
 		l.write(n, p, c.Deed)
 	}
-	if _, won := c.Writes[c.Settles]; !won && l.stories[c.Settles] != nil {
-		s := l.stories[c.Settles]
-		s.add(n, &event{take: Ours, knew: s.at(n.history).in, trusted: c.Curator})
-	}
 	if len(c.Writes) > 0 {
 		n.author = c.Author
 		n.deed = c.Deed
@@ -224,11 +217,7 @@ func (l *Ledger) write(n *node, p Place, deed Deed) {
 		was := before.value()
 		l.want(NoSideIsPicked, was == w.Saw, "%.12s replaced %q in %v, but its author saw %q", n.hash, was, p, w.Saw)
 	}
-	e := &event{write: &w, knew: before.in, trusted: deed.Curator}
-	if p == deed.Settles {
-		e.take = Value
-	}
-	s.add(n, e)
+	s.add(n, &event{write: &w, knew: before.in, trusted: deed.Curator})
 }
 
 // ValuesAt returns what the tables must hold at a commit.

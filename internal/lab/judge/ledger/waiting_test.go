@@ -52,18 +52,6 @@ func TestOnlyAnotherMembersAnswerWritesOverAHeldRow(t *testing.T) {
 	}
 }
 
-func TestAnAnswerToAFileKeepsABacklogWholeOnlyInItsOwnRow(t *testing.T) {
-	for settles, want := range map[Place]bool{{}: false, far: false, note: true, other: true} {
-		s := newTale(t)
-		s.set("refresh", "base", other, far)
-		s.set("ann", "refresh", note)
-		s.Add("bob", Commit{Parents: []string{"refresh"}, Deed: Deed{Writes: writes{note: {Value: "bob"}}, Settles: settles}})
-		if got := s.MayWaitWhole("bob", Branch{Splits: true}, "ann", "ann"); got != want {
-			t.Errorf("after an answer at %v, got %v", settles, got)
-		}
-	}
-}
-
 func TestARowWaitsWithAClashOnlyInATableThatItsBacklogAltered(t *testing.T) {
 	for _, c := range []struct {
 		anns   Place
