@@ -168,7 +168,7 @@ type CloneOptions struct {
 
 // Clone copies the database at url, which is s3://BUCKET/PREFIX, gs://, az:// or a folder, into dir, and opens it.
 // If it is cut short, the same call goes on from where it was. If the survey has moved away from url, the copy is made
-// all the same, and the error wraps ErrClosed.
+// all the same, and the error wraps ErrClosed. It is also made, with an error, from a restored folder that nobody has recovered.
 func Clone(ctx context.Context, url, dir string, o CloneOptions) (*DB, error) {
 	stored, err := dial.Address(ctx, url, o.Endpoint, Key{}, dir)
 	if err != nil {
@@ -178,7 +178,7 @@ func Clone(ctx context.Context, url, dir string, o CloneOptions) (*DB, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := hosts.RequireCurrentClone(r); err != nil {
+	if err := hosts.RequireCurrentClone(ctx, r); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
 	return opened(r, nil)

@@ -148,7 +148,7 @@ func Join(ctx context.Context, inv Invitation, dir string, o JoinOptions) (*DB, 
 	if err != nil || o.From != "" {
 		return db, err
 	}
-	if err := hosts.RequireCurrentClone(db.repo); err != nil {
+	if err := hosts.RequireCurrentClone(ctx, db.repo); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
 	return db, nil

@@ -23,11 +23,14 @@ func (l *Laptop) Fetch(ctx context.Context, name string) (history.Refs, error) {
 	return l.fetch(ctx, name, func(*remote.Client, *repo.Metadata) error { return nil })
 }
 
-// FetchNewest is Fetch for somebody who wants the survey as it now is. It fails if the laptop has yet to follow a move.
+// FetchNewest is Fetch for somebody who wants the survey as it now is. It fails at a former home, or a copy in the home's place.
 // A carrier's rows will go home with this laptop, so it takes their files along.
 func (l *Laptop) FetchNewest(ctx context.Context, name string) (history.Refs, error) {
 	return l.fetch(ctx, name, func(client *remote.Client, before *repo.Metadata) error {
-		if err := client.RequireCurrent(); err != nil || client.AtHome() {
+		if client.AtHome() {
+			return client.RequireOriginal(ctx)
+		}
+		if err := client.RequireCurrent(); err != nil {
 			return err
 		}
 		_, _ = ship.TakeAlong(ctx, client, before) // a sync or a push to the home tells of any that are left

@@ -46,7 +46,7 @@ func (client *Client) mayWriteToClosed() bool {
 func (client *Client) RequireOpen(ctx context.Context) error {
 	found, v := client.role.Load(), client.Current()
 	if found == nil || !found.isClosed() {
-		return client.requireOriginal(ctx)
+		return client.RequireOriginal(ctx)
 	}
 	if v.NamesItself() && found.home.Replaces(v.Home) {
 		if err := client.forward(ctx, v.Manifest, found.home); err != nil {

@@ -33,9 +33,9 @@ func (client *Client) isFolder() bool {
 	return client.Options.Address != "" && bucketIn(client.Options.Address) == ""
 }
 
-// requireOriginal refuses a home in a folder whose files have been copied, until somebody has recovered it. A backup drive
+// RequireOriginal refuses a home in a folder whose files have been copied, until somebody has recovered it. A backup drive
 // gets the home's path just by being plugged in.
-func (client *Client) requireOriginal(ctx context.Context) error {
+func (client *Client) RequireOriginal(ctx context.Context) error {
 	v := client.Current()
 	if !client.isFolder() || !client.AtHome() || !v.isUpgraded() || len(v.Home.Stamps) == 0 || client.mayWriteToClosed() {
 		return nil
@@ -44,7 +44,7 @@ func (client *Client) requireOriginal(ctx context.Context) error {
 	if len(stamps) == 0 || client.isSameStamp(stamps[0], v.Home.Stamps[0]) {
 		return err
 	}
-	restored := fmt.Errorf("%s takes no work yet, since its files are copies of the home's. If a backup has got the home's path, put the home back", client.Name)
+	restored := fmt.Errorf("%s takes no work yet, since its files are copies of the home's, and may lack the newest. If a backup has got the home's path, put the home back", client.Name)
 	return remedy.RecoverRewound.About(client.Name, restored, ". If it was restored from a backup, recover it from one laptop")
 }
 
@@ -53,7 +53,18 @@ func (client *Client) AdmitFiles(ctx context.Context) error {
 	if err := client.learnRole(ctx, false); err != nil {
 		return err
 	}
-	return client.requireOriginal(ctx)
+	return client.RequireOriginal(ctx)
+}
+
+// ReadOriginal is RequireOriginal for a client that has not read the manifest yet. It asks nothing of a bucket.
+func (client *Client) ReadOriginal(ctx context.Context) error {
+	if !client.isFolder() {
+		return nil
+	}
+	if _, err := client.ReadManifest(ctx); err != nil {
+		return err
+	}
+	return client.AdmitFiles(ctx)
 }
 
 const (

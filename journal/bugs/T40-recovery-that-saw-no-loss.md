@@ -6,7 +6,7 @@
 
 **Cause.** The log was told of a recovery only if the laptop knew of lost work, or the new home was no backup.
 
-**Fix.** It is also told when the marker's times show that the files are copies, and when a backup is named the home by force. A copy at the home's address that keeps its times is the same in every bit, so a laptop that saw no loss still can't tell.
+**Fix.** It is also told when the marker's times show that the files are copies, and when a backup is named the home by force. That left [T55](T55-recovery-of-a-copy-that-kept-its-times.md).
 
 **Test.** `date-differs-after-a-recovery-by-a-laptop-that-saw-no-loss` and `date-differs-after-a-restore-at-a-new-address`.
 

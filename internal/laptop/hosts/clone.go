@@ -55,8 +55,8 @@ func Clone(ctx context.Context, stored repo.Remote, dir, seed string, newcomer N
 	return r, nil
 }
 
-// RequireCurrentClone returns an error if a new copy was made from a former home.
-func RequireCurrentClone(r *repo.Repo) error {
+// RequireCurrentClone returns an error if a new copy was made from a former home, or from a copy in the home's place.
+func RequireCurrentClone(ctx context.Context, r *repo.Repo) error {
 	notes, err := r.Metadata()
 	if err != nil {
 		return err
@@ -64,6 +64,13 @@ func RequireCurrentClone(r *repo.Repo) error {
 	if address := remote.MovedTo(r, notes); address != "" {
 		return fmt.Errorf("%s %w, since the survey's home has moved to %s. The copy in %s has only the work from before the move: give its remote origin that address",
 			notes.Remotes[repo.Origin].URL, remote.ErrClosed, address, r.Dir)
+	}
+	host, err := dial.Host(ctx, r, repo.Origin, nil)
+	if err == nil {
+		err = host.ReadOriginal(ctx)
+	}
+	if err != nil {
+		return fmt.Errorf("the copy in %s is made, but %w", r.Dir, err)
 	}
 	return nil
 }

@@ -170,13 +170,13 @@ func (r *recovery) tidy(ctx context.Context, stranger *remote.Client, v *remote.
 }
 
 // voidUploads raises the floor over every upload so far. The host may have been restored to the very manifest that a
-// sleeping command last saw, and have lost what that had sent.
+// sleeping command last saw, and have lost what that had sent. It may lack landings that this laptop never saw, too.
 func (r *recovery) voidUploads(ctx context.Context) error {
 	_, err := r.laptop.Amend(ctx, func(v *remote.View, _ history.Refs) (*format.Manifest, error) {
 		if v.Outdated { // a swap would upgrade it
 			return nil, nil
 		}
-		next, err := r.laptop.Successor(ctx, v, &format.Record{})
+		next, err := r.laptop.Successor(ctx, v, r.laptop.RecoveryRecord(v))
 		if err != nil {
 			return nil, err
 		}
