@@ -36,6 +36,10 @@ func SideBranches(ctx context.Context, g *history.Graph, branches history.Refs, 
 
 // forgedBeside passes over what was made while names were trusted.
 func forgedBeside(ctx context.Context, g *history.Graph, inForce rules.Rules, main, head *history.Commit) (forged []*history.Commit, err error) {
+	onBranch, err := rules.Alone(ctx, g, head) // a laptop whose first commit is a merge lists its key only afterwards
+	if err != nil {
+		return nil, err
+	}
 	commits, err := g.Ancestry(main).Missing(head)
 	prover := members.NewProver(g)
 	for _, c := range commits {
@@ -48,7 +52,7 @@ func forgedBeside(ctx context.Context, g *history.Graph, inForce rules.Rules, ma
 			continue
 		}
 		byMain, errMain := prover.ProvesName(inForce.Members, c)
-		byBranch, err := prover.ProvesName(then.Members, c)
+		byBranch, err := prover.ProvesName(onBranch.Members, c)
 		if err := errors.Join(errMain, err); err != nil {
 			return nil, err
 		}
