@@ -17,12 +17,15 @@ const recoveredNote = "recovered keys"
 
 // secretsOf returns the keys of some groups that this laptop can open.
 func secretsOf(w *repo.Work, groups ...*sealed.Group) (sealed.Secrets, error) {
-	own, _ := w.Repo.SigningKey() // without one it opens none
-	if own == nil {
+	own, err := w.Repo.SigningKey()
+	if errors.Is(err, members.ErrDamagedKey) && len(groups) > 0 {
+		return nil, err
+	}
+	if own == nil { // without one it opens none
 		return sealed.Secrets{}, nil
 	}
 	var recovered []sealed.Copy
-	_, err := w.Metadata.Recall(recoveredNote, &recovered)
+	_, err = w.Metadata.Recall(recoveredNote, &recovered)
 	secrets := openedBy(own, groups...)
 	secrets.Unwrap(recovered, own)
 	return secrets, err

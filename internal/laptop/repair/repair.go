@@ -3,9 +3,11 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"tabletrail/internal/laptop"
+	"tabletrail/internal/members"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/upkeep"
 	"tabletrail/internal/repo"
@@ -37,6 +39,9 @@ func (v *Verification) set(found repo.Verified) {
 	v.Chunks = found.Chunks
 	v.Indexes = found.Indexes
 	v.Damage = found.Damage
+	if err := members.CheckUsersKey(); errors.Is(err, members.ErrDamagedKey) {
+		v.Damage = append(v.Damage, err)
+	}
 	v.Unreadable = found.Unreadable
 }
 

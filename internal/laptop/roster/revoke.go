@@ -26,6 +26,8 @@ const (
 	revokeMessage = "Revoke "
 )
 
+var errRevokedAlready = errors.New("nothing is left to revoke")
+
 // Revoke shuts out all of a person's laptops and invitations or, if the start of a key is given, that one laptop under every
 // name that it has.
 func Revoke(ctx context.Context, l *laptop.Laptop, person, key string) (revoked int, err error) {
@@ -55,10 +57,13 @@ func Revoke(ctx context.Context, l *laptop.Laptop, person, key string) (revoked 
 		}
 		rows = revoking(rows)
 		if revoked = len(rows); revoked == 0 {
-			return nil, "", fmt.Errorf("%s has no laptop or invitation that is not revoked", m.Address)
+			return nil, "", errRevokedAlready
 		}
 		return rows, message, nil
 	})
+	if errors.Is(err, errRevokedAlready) { // which may not have been sent yet
+		return 0, nil
+	}
 	return revoked, err
 }
 

@@ -11,15 +11,20 @@ import (
 	"tabletrail/internal/repo"
 )
 
+// joiningPushes is how often the row that lists a laptop races for main.
+const joiningPushes = 3
+
 // UseUpInvitation lists on the survey's home a laptop that has joined and has no work yet, so that its invitation admits no other.
-// If that fails, as with a key that can only read, the branch is left with nothing to send.
-func UseUpInvitation(ctx context.Context, l *laptop.Laptop) (err error) {
-	for range laptop.PushTries {
-		if err = pushJoining(ctx, l); !errors.Is(err, remote.ErrNotFastForward) {
-			break
+// If that fails, as with a key that can only read, the branch is left with nothing to send. But if main keeps moving, the row
+// is committed on the branch, and mustSync is set: a sync's queue takes it without a race.
+func UseUpInvitation(ctx context.Context, l *laptop.Laptop) (mustSync bool, err error) {
+	for range joiningPushes {
+		if err := pushJoining(ctx, l); !errors.Is(err, remote.ErrNotFastForward) {
+			return false, err
 		}
 	}
-	return err
+	err = l.Edit(ctx, func(w *repo.Work, who repo.Authorship) error { return w.Join(ctx, who) })
+	return err == nil, err
 }
 
 func pushJoining(ctx context.Context, l *laptop.Laptop) error {
