@@ -10,4 +10,4 @@ These options were weighed, and none of them was built:
 - A file that every writer looks for before it swaps would also stop laptops that never list the inbox. But it would cost each sync a request, and often a round trip.
 - A bound alone ends the silence, but the work is still not saved.
 
-A laptop lists the inbox only once it has met a rival. So writers that never meet each other, or that only push, see no guest. A link with a round trip over about 2 s may also miss its 6 s. At 3.5 s a tester saw it keep the others waiting in vain, so from 3 s on it no longer asks. All these end at the bound.
+A laptop lists the inbox only once it has met a rival. So writers that never meet each other, or that only push, see no guest. A link with a round trip over about 2 s may also miss its 6 s. At 3.5 s a tester saw it keep the others waiting in vain, so from 3 s on it no longer asks. All these end at the bound. Beside two busy colleagues, a side branch was saved after 60 s with a round trip of 2.5 s. With one of 4 s it exited 5 after 339 s, and said why.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tabletrail/internal/base/async"
+	"tabletrail/internal/base/progress"
 	"tabletrail/internal/remote/format"
 )
 
@@ -15,7 +16,7 @@ const (
 	// A writer asks once it has lost leastLosses swaps, and has tried for askAfter.
 	leastLosses = 3
 	askAfter    = 10 * time.Second
-	// longestRace is how long it may go on losing before it gives up.
+	// longestRace is how long it may go on losing or waiting before it gives up.
 	longestRace = 5 * time.Minute
 )
 
@@ -34,6 +35,36 @@ type race struct {
 	losses  int
 	// firstLostAt is when the first was lost, and askedAt when it last asked to be a guest.
 	firstLostAt, askedAt time.Time
+	// heldUpAt is when others first got in its way, and waiting tells the user of that.
+	heldUpAt time.Time
+	waiting  *progress.Task
+}
+
+// isOver notes that the request is held up, and reports whether it must give up.
+func (r *race) isOver(ctx context.Context) bool {
+	if r.waiting == nil {
+		r.heldUpAt = time.Now()
+		r.waiting = progress.Start(ctx, "waiting for other laptops, for up to five minutes", "", 0)
+	}
+	return time.Since(r.heldUpAt) > longestRace
+}
+
+func (r *race) end() {
+	if r.waiting != nil {
+		r.waiting.End()
+	}
+}
+
+// awaitSlowMerge returns the view on which to plan again after errNotNow.
+func (r *race) awaitSlowMerge(ctx context.Context) (*View, error) {
+	if r.isOver(ctx) {
+		return nil, BusyError("another laptop is still merging a large sync after five minutes, and nothing was saved: try again when it is done")
+	}
+	r.losses = 0
+	if err := async.Sleep(ctx, format.LanderLife/10); err != nil {
+		return nil, err
+	}
+	return r.client.awaitTurn(ctx)
 }
 
 // next returns the view on which to try again after a loss.
@@ -43,9 +74,9 @@ func (r *race) next(ctx context.Context) (*View, error) {
 	}
 	pause := r.client.Backoff(r.losses, 200*time.Millisecond, 8*time.Second)
 	r.losses++
-	switch lasted := time.Since(r.firstLostAt); {
-	case r.losses < leastLosses || lasted < askAfter:
-	case lasted > longestRace:
+	switch isOver := r.isOver(ctx); {
+	case r.losses < leastLosses || time.Since(r.firstLostAt) < askAfter:
+	case isOver:
 		return nil, BusyError("other laptops have won every swap for five minutes, and nothing was saved: try again when they are done")
 	case 2*r.client.RoundTrip() < format.LanderLife: // or it would only keep the others waiting
 		return r.awaitInvitation(ctx, pause)

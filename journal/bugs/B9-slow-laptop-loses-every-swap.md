@@ -8,6 +8,6 @@
 
 **Fix.** Such a writer asks to be a guest, and the others wait for its swap. [The decision](../guests.md) has the options.
 
-**Test.** `slow-laptop-loses-every-swap` ended in 21 to 29 s, in 8 runs of 8. The policy's script `guest.txt` shows the wait.
+**Test.** `slow-laptop-loses-every-swap` ended in 21 to 29 s, in 8 runs of 8. The policy's script `guest.txt` shows the wait. `storm-with-a-slow-writer-and-an-endless-merge.bench` has five busy laptops and I35's entry too.
 
 **Cost.** Others wait for up to 6 s for each guest's swap.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"tabletrail/internal/base/async"
@@ -16,7 +17,8 @@ import (
 
 // A large entry is merged beside the queue, in rounds. The first merges it against a fixed head, and each later one
 // catches up with what has landed meanwhile (follow.go). Once the rounds are short, or get no shorter, other entries and
-// pushes wait for one. So it is never starved, and they wait only for as long as the last round takes.
+// pushes wait for one. So it is never starved, and they wait only for as long as the last round takes. If that takes far longer than
+// the one before, they go on.
 
 // shortRound is one that the queue may wait for.
 const shortRound = time.Second
@@ -33,7 +35,12 @@ type largeMerge struct {
 	last    round
 	// holdsQueue is set once other work waits for its rounds.
 	holdsQueue bool
+	// isOverdue says that it has waited long enough for the one that is running.
+	isOverdue atomic.Bool
 }
+
+// isWaitedFor may be called on nil.
+func (l *largeMerge) isWaitedFor() bool { return l != nil && l.holdsQueue && !l.isOverdue.Load() }
 
 // A round has made a batch of the one entry, and has uploaded that.
 type round struct {
@@ -84,7 +91,7 @@ func (m *Merger) chooseLarge(queue format.Queue) *largeMerge {
 
 // isHeldUp reports whether small entries must wait for a large one's round.
 func (m *Merger) isHeldUp() bool {
-	return m.large != nil && m.large.holdsQueue && !m.isOnItsWay(m.large.entry.Request)
+	return m.large.isWaitedFor() && !m.isOnItsWay(m.large.entry.Request)
 }
 
 // stop may be called on nil.
@@ -99,12 +106,17 @@ func (l *largeMerge) stop() {
 func (l *largeMerge) startRound(ctx context.Context, host remote.Fetched, before history.Refs, queue *Merger) {
 	ctx, l.cancel = context.WithCancel(ctx)
 	last, holdsQueue := l.last.batch, l.holdsQueue
+	overdue := time.AfterFunc(mergePatience+2*l.last.took, func() {
+		l.isOverdue.Store(true)
+		async.Signal(queue.Wake)
+	})
 	play := func() (round, error) {
 		began := time.Now()
 		b, err := l.rehearse(ctx, host, before)
 		if b == nil && err == nil {
 			b, err = l.decide(ctx, host, before, last)
 		}
+		overdue.Stop()
 		if err != nil {
 			return round{}, err
 		}
@@ -127,6 +139,7 @@ func (l *largeMerge) endRound() error {
 	}
 	ended, err := async.Take(&l.running)
 	l.cancel()
+	l.isOverdue.Store(false)
 	gains := l.last.batch == nil || ended.took < l.last.took*2/3
 	l.holdsQueue = l.holdsQueue || ended.took < shortRound || !gains
 	l.last = ended
