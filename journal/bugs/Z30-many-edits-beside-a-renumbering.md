@@ -4,7 +4,7 @@ This stays open.
 
 **Found by** the tester of size and bad links, a model, as a part of [Z3](Z3-revert-of-a-renumbering.md).
 
-**How it shows.** Species are renumbered, and then a million of the counts that followed are corrected. The revert of the renumbering dies on a laptop of 4 GB, and changes nothing.
+**How it shows.** Species are renumbered, and then a million of the counts that followed are corrected. The revert of the renumbering dies on a laptop of 4 GB. So does the larger job of `replaced-rows-beside-a-renumbering-take-their-square.bench` with `TIMES=10`, which merges 640,000 such rows.
 
 **Cause.** Each row that one side moved and the other changed is held in memory, in three versions.
 

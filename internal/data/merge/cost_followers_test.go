@@ -15,11 +15,13 @@ func TestOneEditedChildHasNoOtherFollowerTracked(t *testing.T) {
 		"UPDATE species SET id = id + 1000, code = code + 1000",
 		"UPDATE species SET id = -id, code = -code; UPDATE species SET id = 1 - id, code = 1 - code",
 	}
-	const rows, mostForEach = 5000, 25
+	const mostForEach = 80 // a tracked row takes over 140
+	const rows = 2000      // more would be merged in the other direction, as a revert never is
 	for _, table := range tables {
 		for _, all := range renumberings {
 			story := line{species + table + counts, all, "UPDATE counts SET n = 1 WHERE sample <= 10"}
-			if n := allocationsToMerge(t, story, rows, "one", "all"); n > rows*mostForEach {
+			n := allocationsToMerge(t, story, rows, "one", "all")
+			if n > rows*mostForEach {
 				t.Errorf("%s; %s: %d allocations for each count", table, all, n/rows)
 			}
 		}

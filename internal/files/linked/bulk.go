@@ -36,6 +36,11 @@ func (s *sheet) playPlain(ctx context.Context, op, name string, values []value.V
 			return false, err
 		}
 	}
+	return s.writePlain(ctx, name, r, values, birth)
+}
+
+// writePlain is playPlain for an update or an insert, given the row that held has under that name.
+func (s *sheet) writePlain(ctx context.Context, name string, r *row, values []value.Value, birth table.Birth) (isPlain bool, err error) {
 	if s.Keyless() {
 		r.key = pack(pick(values, s.key))
 	}

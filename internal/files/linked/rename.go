@@ -16,7 +16,7 @@ func (j job) renames(whole sqlitefile.Whole) bool {
 	if !j.canAlter() || len(j.to.Columns) != len(s.Columns) {
 		return false
 	}
-	renamed := s.Schema.Clone()
+	renamed := s.Clone()
 	for i, c := range j.to.Columns {
 		if c.Name == s.Columns[i].Name {
 			continue
