@@ -139,7 +139,7 @@ func (ls Links) with(ctx context.Context, path string, use func(*linked.File) er
 		if f.Generation != known.Generation {
 			f.Distrust()
 		}
-		f.IsTouched = f.Generation != known.Generation || stampOf(path) != known.Stamp
+		f.IsTouched = f.IsTouched || f.Generation != known.Generation || stampOf(path) != known.Stamp
 		f.Recognize = files.RecognizeIn(ctx, ls.Repo, filepath.Dir(path))
 		return use(f)
 	})
