@@ -33,6 +33,8 @@ type side struct {
 	written map[writeSearch]map[string]bool
 	// restoredRows holds, for those that were asked about, the keys of the rows in which a restore changed them.
 	restoredRows map[*table.Column]map[string]bool
+	// writers holds, for those that were asked about, what writersOf returns.
+	writers map[*table.Column]*writers
 	// factsNumber is the book's number for the Facts, or -1.
 	factsNumber int
 }
@@ -46,6 +48,7 @@ type writeSearch struct {
 func (b *Book) side(work Work) (_ *side, err error) {
 	s := &side{Work: work, written: map[writeSearch]map[string]bool{}, factsNumber: -1}
 	s.restoredRows = map[*table.Column]map[string]bool{}
+	s.writers = map[*table.Column]*writers{}
 	if work.Heads != nil {
 		s.Commits, err = b.finder.Between(telling(), b.graph.Ancestry(work.Bases...), work.Known)
 	}
