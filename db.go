@@ -187,6 +187,9 @@ func Clone(ctx context.Context, url, dir string, o CloneOptions) (*DB, error) {
 // UpgradeNote says what opening the database has changed that its user must know, or is empty. It is among the News too.
 func (db *DB) UpgradeNote() string { return db.upgradeNote }
 
+// IsEarlierFormat reports whether the copy is still an earlier release's. Its next change, even a Fetch, converts it.
+func (db *DB) IsEarlierFormat() bool { return db.repo.IsEarlierFormat() }
+
 // Configure sets "user.name" and "user.email", which sign this copy's commits, and "files.cache", the megabytes of
 // fetched files that it keeps, all or nothing. An empty text removes a setting. While names are proved, a curator can't
 // take an address under which her laptop is not admitted.

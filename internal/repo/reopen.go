@@ -48,7 +48,10 @@ func (w *Work) ReopenMerge(ctx context.Context, who Authorship) (kept string, er
 	if w.Merge.IsZero() {
 		return "", nil
 	}
-	open, err := conflict.Reopen(ctx, w.Repo.Graph, w.Merge, w.factsBeforeMerge, who.Author)
+	modeFor := func(sources []Source, old conflict.Mode) (conflict.Mode, error) {
+		return w.chooseAgain(ctx, sources, old, who)
+	}
+	open, err := conflict.Reopen(ctx, w.Repo.Graph, w.Merge, w.factsBeforeMerge, who.Author, modeFor)
 	if open == nil {
 		return "", err
 	}
@@ -64,6 +67,21 @@ func (w *Work) ReopenMerge(ctx context.Context, who Authorship) (kept string, er
 	w.Merge, err = open.Save(ctx)
 	w.ChangeMetadata(func(n *Metadata) error { return n.keepDecisions(nil) })
 	return kept, err
+}
+
+// chooseAgain returns the mode in which an older merge is made again. One that somebody chose, and that is no review yet,
+// gets the mode and the facts that it would have if it began today.
+func (w *Work) chooseAgain(ctx context.Context, sources []Source, old conflict.Mode, who Authorship) (conflict.Mode, error) {
+	isShared := func(f history.Field) bool { return f.Tag == history.TagPulled || f.Tag == history.TagReviewed }
+	if old == conflict.Review || slices.ContainsFunc(w.Facts, isShared) || w.isUpstream(sources[0].Name) {
+		return old, nil
+	}
+	mode, facts, err := w.termsOfChoice(ctx, sources, who)
+	if mode == conflict.Review {
+		w.Facts = history.Fields{{Tag: history.TagReviewed}}
+	}
+	w.Facts = w.Facts.With(facts...)
+	return mode, err
 }
 
 // keepOnBranch commits the working set on a new branch, first without its edits by hand. So its last commit shows just

@@ -27,9 +27,12 @@ import (
 // ErrOlderFormat is for an open merge that must be reopened before it can be used.
 var ErrOlderFormat = errors.New("the open merge is an earlier release's, and is reopened once the database can be written to")
 
+// A ModeChooser returns the mode that a merge of some sources has today, given the one that it had.
+type ModeChooser func(sources []Source, old Mode) (Mode, error)
+
 // Reopen merges again what an open merge of an older format had merged. It returns nothing for one of this format.
 // facts are those of the working set before that merge, and author is who began it.
-func Reopen(ctx context.Context, g *history.Graph, h chunk.Hash, facts history.Fields, author string) (*Open, error) {
+func Reopen(ctx context.Context, g *history.Graph, h chunk.Hash, facts history.Fields, author string, modeFor ModeChooser) (*Open, error) {
 	old, err := loadHeader(g, h)
 	if err != nil || old.Format == format {
 		return nil, err
@@ -40,22 +43,65 @@ func Reopen(ctx context.Context, g *history.Graph, h chunk.Hash, facts history.F
 	}
 	var o *Open
 	if len(old.Parents) > 0 {
-		o, err = old.mergeAgain(ctx, g)
+		o, err = old.mergeAgain(ctx, g, modeFor)
 	} else {
 		o, err = old.applyAgain(ctx, g, facts, author)
 	}
-	for gave := err == nil; gave; {
-		if o, gave, err = o.afterOldAnswers(ctx, answers); err != nil {
-			return nil, err
-		}
+	if err != nil {
+		return nil, err
 	}
-	return o, err
+	return o.afterAllThatFit(ctx, answers)
+}
+
+// ComesOutOtherwise reports whether a merge that somebody made would have other tables today, or would ask what it has no answer to.
+func ComesOutOtherwise(ctx context.Context, g *history.Graph, c *history.Commit) (bool, error) {
+	old := header{Parents: c.Parents}
+	for _, parent := range c.Parents[1:] {
+		old.Sources = append(old.Sources, storedSource{Head: parent})
+	}
+	answers := oldAnswers{}
+	for r, err := range record.Resolutions(g, c) {
+		if err != nil {
+			return false, err
+		}
+		r.Values[record.SourceColumn] = value.Text("") // the commit doesn't keep its parents' names
+		answers.add(r)
+	}
+	o, err := old.mergeAgain(ctx, g, func([]Source, Mode) (Mode, error) { return modeOf(c), nil })
+	if err == nil {
+		o, err = o.afterAllThatFit(ctx, answers)
+	}
+	if err != nil || o.Count() > 0 {
+		return err == nil, err
+	}
+	made, err := g.Snapshot(ctx, c)
+	if err != nil {
+		return false, err
+	}
+	return DifferVisibly(ctx, o.checked, made)
+}
+
+func modeOf(c *history.Commit) Mode {
+	if c.IsReview() {
+		return Review
+	}
+	return Plain
+}
+
+func (o *Open) afterAllThatFit(ctx context.Context, answers oldAnswers) (_ *Open, err error) {
+	for gave := true; gave && err == nil; {
+		o, gave, err = o.afterOldAnswers(ctx, answers)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return o, nil
 }
 
 // Tables returns the working set as of the last Refresh.
 func (o *Open) Tables() table.Snapshot { return o.checked }
 
-func (h header) mergeAgain(ctx context.Context, g *history.Graph) (*Open, error) {
+func (h header) mergeAgain(ctx context.Context, g *history.Graph, modeFor ModeChooser) (*Open, error) {
 	var main *history.Commit
 	ours, err := g.Load(h.Parents[0])
 	if !h.Main.IsZero() && err == nil {
@@ -65,6 +111,9 @@ func (h header) mergeAgain(ctx context.Context, g *history.Graph) (*Open, error)
 	for i := 0; i < len(sources) && err == nil; i++ {
 		sources[i].Name = h.Sources[i].Name
 		sources[i].Commit, err = g.Load(cmp.Or(h.Sources[i].Head, h.Sources[i].Theirs.Commit))
+	}
+	if err == nil {
+		h.Mode, err = modeFor(sources, h.Mode)
 	}
 	if err != nil {
 		return nil, err
@@ -121,13 +170,7 @@ func (h header) oldAnswers(env *table.Env) (oldAnswers, error) {
 		if err != nil {
 			return nil, err
 		}
-		a := Answer{Take: rowops.TextOf(r.Get("take"))}
-		if a.Take == record.ByValue {
-			a = Answer{Value: r.Get("result")}
-		}
-		if a.Take != record.ByEdit && !r.Void {
-			answers[questionShown(r.Values)] = append(answers[questionShown(r.Values)], a)
-		}
+		answers.add(r)
 	}
 	if !h.Previewed {
 		return answers, nil
@@ -140,6 +183,37 @@ func (h header) oldAnswers(env *table.Env) (oldAnswers, error) {
 		}
 	}
 	return answers, stored.Err()
+}
+
+func (all oldAnswers) add(r record.Resolution) {
+	question := questionShown(r.Values)
+	a := Answer{Take: rowops.TextOf(r.Get("take"))}
+	switch {
+	case a.Take == record.ByEdit || r.Void:
+		return
+	case a.Take == record.ByValue:
+		a = Answer{Value: r.Get("result")}
+	case a.Take == TakeBoth && r.Absent[Base]: // it may have been to cells, and then has their row under its new key
+		row := questionOfRow(r.Values)
+		all[row] = append(all[row], Answer{Take: TakeBoth, Value: r.Get("theirs")})
+	}
+	all[question] = append(all[question], a)
+}
+
+// questionOfRow names all conflicts over the cells of a row by its source, table and key, given the values of one.
+func questionOfRow(values []value.Value) string {
+	return fmt.Sprintf("row %q", values[:record.TableColumn+2])
+}
+
+// keyAmong returns the key of a row that is given as JSON, as an answer gives one.
+func keyAmong(l *table.Layout, row value.Value) value.Value {
+	var cells map[string]json.RawMessage
+	_ = json.Unmarshal(row.Bytes(), &cells) // the key of a row that can't be read is refused
+	var key [][]byte
+	for _, i := range l.KeyColumns {
+		key = append(key, cells[l.Columns[i].Name])
+	}
+	return value.Text("[" + string(bytes.Join(key, []byte(","))) + "]")
 }
 
 // questionShown names a conflict row by its source, place, kind and sides, given its values.
@@ -196,6 +270,10 @@ func (all oldAnswers) take(c *record.Conflict, row Row) (_ Answer, ok bool) {
 			all[question] = answers[1:]
 			return answers[0], true
 		}
+	}
+	if parting := all[questionOfRow(row.Values)]; len(parting) > 0 && parting[0].parts(c) {
+		all[questionOfRow(row.Values)] = parting[1:]
+		return Answer{Take: TakeBoth, Value: keyAmong(c.Table, parting[0].Value)}, true
 	}
 	return Answer{}, false
 }

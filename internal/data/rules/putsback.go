@@ -58,7 +58,7 @@ func IsSoundSplit(ctx context.Context, g *history.Graph, first *history.Commit) 
 	if err != nil || tip.Author != first.Author {
 		return false, err
 	}
-	m, err := mergerOf(ctx, g, holding.Bases)
+	m, err := MergerOf(ctx, g, holding.Bases)
 	if err != nil {
 		return false, err
 	}

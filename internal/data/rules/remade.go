@@ -38,8 +38,8 @@ func ComesOutAlike(ctx context.Context, g *history.Graph, c *history.Commit, add
 	return err == nil && result.Data.Hash() == c.Snapshot, err
 }
 
-// mergerOf merges some commits, and takes the earlier side wherever they clash.
-func mergerOf(ctx context.Context, g *history.Graph, commits []chunk.Hash) (m *merge.Merger, err error) {
+// MergerOf merges some commits, and takes the earlier side wherever they clash.
+func MergerOf(ctx context.Context, g *history.Graph, commits []chunk.Hash) (m *merge.Merger, err error) {
 	for _, hash := range commits {
 		c, err := g.Load(hash)
 		switch {

@@ -274,7 +274,7 @@ func Reopen(ctx context.Context, g *history.Graph, c *history.Commit) (table.Del
 	if err != nil {
 		return table.Delta{}, nil, err
 	}
-	m, err := mergerOf(ctx, g, c.Parents)
+	m, err := MergerOf(ctx, g, c.Parents)
 	if err != nil {
 		return table.Delta{}, nil, err
 	}

@@ -41,6 +41,9 @@ func (a *auditor) take(ctx context.Context, arrival repo.Arrival) error {
 	} else if err := a.listEarlier(ctx, arrival.Commits); err != nil {
 		return err
 	}
+	if err := a.listUnproved(ctx, arrival.Commits); err != nil {
+		return err
+	}
 	if err := a.findPassed(ctx, arrival); err != nil {
 		return err
 	}

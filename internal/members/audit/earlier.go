@@ -2,10 +2,14 @@ package audit
 
 import (
 	"context"
+	"errors"
+	"slices"
 
+	"tabletrail/internal/data/conflict"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
 	"tabletrail/internal/data/rules"
+	"tabletrail/internal/data/split"
 	"tabletrail/internal/members"
 	"tabletrail/internal/storage/chunk"
 )
@@ -72,6 +76,49 @@ func (a *auditor) listEarlier(ctx context.Context, commits []*history.Commit) er
 		}
 	}
 	return nil
+}
+
+// listUnproved lists the earlier merges that people made, and the earlier splits, which no proof of names makes again.
+func (a *auditor) listUnproved(ctx context.Context, commits []*history.Commit) (err error) {
+	for _, c := range commits {
+		var differs bool
+		switch {
+		case !a.remerges || !c.HasEarlierRules() || slices.Contains(a.earlier, c.Hash):
+		case c.Holding() != nil:
+			differs, err = a.wouldHoldMore(ctx, c, commits)
+		case len(c.Parents) > 1 && !c.IsLanders() && !rules.IsRejoining(c) && !c.TurnsDown():
+			differs, err = conflict.ComesOutOtherwise(ctx, a.graph, c)
+		}
+		if err != nil {
+			return err
+		}
+		if differs {
+			a.earlier = append(a.earlier, c.Hash)
+		}
+	}
+	return nil
+}
+
+// wouldHoldMore reports whether a split has let changes land that would wait today. It arrived among some commits.
+func (a *auditor) wouldHoldMore(ctx context.Context, first *history.Commit, commits []*history.Commit) (bool, error) {
+	holding := first.Holding()
+	if holding.Waits || len(holding.Bases) == 0 {
+		return false, nil
+	}
+	met := holding.Bases
+	for _, c := range slices.Backward(commits) {
+		if i := slices.Index(c.Parents, first.Hash); i > 0 && c.IsLanders() {
+			met = c.Parents[:i]
+		}
+	}
+	tip, errTip := a.graph.Load(holding.Tip)
+	m, err := rules.MergerOf(ctx, a.graph, met)
+	if err := errors.Join(errTip, err); err != nil {
+		return false, err
+	}
+	splitter := split.Splitter{Graph: a.graph, Rules: a.trusted}
+	today, err := splitter.Split(ctx, m, tip)
+	return today.Rows > holding.Rows, err
 }
 
 // gate returns one for the arrival's commits, which knows those that main had before its first stamped commit.
