@@ -42,7 +42,7 @@ func (r *rescue) withDeletedWork(ctx context.Context, l *table.Layout, row rowop
 	if !mayMove {
 		r.leaveTargets(&kept, values)
 	}
-	kept.Data = l.Recode(row.Data, kept.values)
+	kept.Data = l.Recode(kept.Data, kept.values)
 	if !mayMove || l.Keyless() {
 		return kept, nil
 	}
@@ -87,6 +87,9 @@ func (r *rescue) mergeEnding(ctx context.Context, kept *keptRow, endings []endin
 	rows[r.deleter], err = r.rowInPresentTerms(ctx, before, l, kept.Row)
 	if err := errors.Join(errBase, err); err != nil || rows[r.deleter].Data == nil || rows[r.deleter].Equal(rows[Base]) {
 		return err
+	}
+	if removed := rows[r.deleter].ID(); rows[Base].Data != nil && rows[Base].ID() == kept.ID() && kept.ID().IsPartOf(removed) {
+		kept.Data = table.WithID(kept.Key, kept.Data, rowops.JoinIDs(kept.ID(), removed)) // it has become one with a twin
 	}
 	cell := counts.Cell{Table: l, Moved: !bytes.Equal(rows[Ours].Key, rows[Theirs].Key)}
 	if rows[Base].Data == nil {
@@ -249,12 +252,21 @@ func (r *rescue) restoreWork(ctx context.Context, p *placement, keepers rowops.R
 		}
 	}
 	restored := rowops.Row{Key: now.Key, Data: l.Recode(now.Data, values)}.Under(kept.Key)
+	restored = p.withBirthsOf(restored, kept.ID())
 	if restored.Equal(now) {
 		return now, nil, nil
 	}
 	r.rescued = true
 	placed, err := r.placeAlone(ctx, []*placement{{table: l, Change: rowops.Change{Was: now, Now: restored}}}, typesFrom(nil))
 	return restored, placed, err
+}
+
+// withBirthsOf returns a placed row with those of a kept one that it lacks, unless it was parted from them.
+func (p *placement) withBirthsOf(row rowops.Row, kept table.RowID) rowops.Row {
+	if !p.parted && row.ID().IsPartOf(kept) {
+		row.Data = table.WithID(row.Key, row.Data, rowops.JoinIDs(row.ID(), kept))
+	}
+	return row
 }
 
 // askAbout gives cell i of a kept row a conflict row, unless it has had one, and returns what the cell holds meanwhile.
