@@ -44,13 +44,27 @@ func (r *rowMerger) clashCopiesIn(ctx context.Context, archive *tablePlan, mover
 	if len(rows) == 0 || err != nil {
 		return err
 	}
+	isChild := r.isChildTable(archive.Layout)
 	copies, err := r.findCopies(ctx, archive, mover, rows)
 	for n := 0; n < len(copies) && err == nil; n++ {
-		if len(copies[n].rows) > 0 {
+		if len(copies[n].rows) > 0 && (len(cells[n]) > 0 || !isChild) {
 			err = r.clashMove(rows[n], cells[n], copies[n], archive, mover)
 		}
 	}
 	return err
+}
+
+// isChildTable reports whether another table refers to this one, other than by a column that it has copied. Such a table
+// may take over a cell, but none of its rows is a deleted parent.
+func (r *rowMerger) isChildTable(other *table.Layout) bool {
+	isOwn := func(i int) bool {
+		at := r.plan.Layout.Position(other.Columns[i].Name)
+		return at < 0 || r.plan.Layout.InKey(at)
+	}
+	return slices.ContainsFunc(r.merged.Catalog().Links(), func(link *table.Link) bool {
+		isToThis := link.Broken == nil && link.Child.ID == other.ID && link.Target.ID == r.plan.Layout.ID
+		return isToThis && slices.ContainsFunc(link.ChildColumns, isOwn)
+	})
 }
 
 // clashMove makes the tangle of one row. An answer changes the archive only if the copy is certain.
