@@ -38,7 +38,7 @@ func (im *importer) noteTakenCodes(ctx context.Context) error {
 			mu.Lock()
 			defer mu.Unlock()
 			for at, i := range s.places {
-				if err == nil && s.spoils(i, &cells[at]) {
+				if err == nil && s.spoils(i, &cells[at]) && !f.past.last.hadAsText(im.table.Columns[i]) {
 					g := s.guesses[i]
 					g.takesCodes, err = im.wasDownloaded(cells, i)
 					s.guesses[i] = g
@@ -47,6 +47,11 @@ func (im *importer) noteTakenCodes(ctx context.Context) error {
 			return err
 		}
 	})
+}
+
+// hadAsText reports whether a download kept a column's codes, under a type that may since have been taken back.
+func (d *download) hadAsText(column table.Column) bool {
+	return slices.ContainsFunc(d.Schema.Columns, func(c table.Column) bool { return c.ID == column.ID && c.Type.Kind == value.KindText })
 }
 
 // wasDownloaded reports whether the last download had a row's value in one column.

@@ -30,6 +30,12 @@ func (s Spec) Follow(env *table.Env, from, to *table.Catalog) (Spec, error) {
 	return followed, followed.keepsNarrowing(to, s.narrowing(from))
 }
 
+// WithFirstNames returns a spec for one catalog that also leaves out the names which its left-out tables had in an earlier one.
+func (s Spec) WithFirstNames(first, now *table.Catalog) Spec {
+	s.Dropped = seq.Distinct(slices.Concat(s.Dropped, renamed(s.Without, now, table.LaterNames(now, first))))
+	return s
+}
+
 // keepsNarrowing returns an error if a condition that used to narrow its table would now choose rows by itself.
 func (s Spec) keepsNarrowing(catalog *table.Catalog, narrowed []bool) error {
 	for i, narrows := range s.narrowing(catalog) {
