@@ -32,15 +32,16 @@ func (im *importer) askAddedAgain(ctx context.Context, d *draft) error {
 	imports = slices.DeleteFunc(imports, func(i repo.Import) bool {
 		return len(i.Sample) == 0 || len(i.Sample) > len(d.madeUpKeys) || len(i.Sample) == 1 && im.wasAnotherFile(i)
 	})
-	if len(imports) == 0 {
-		return nil
-	}
-	added, err := d.readAdded()
-	if err != nil {
-		return err
-	}
+	added := map[string][]addedRow{}
 	for _, i := range slices.Backward(imports) {
-		rows, err := im.repeatedRows(ctx, d, i, added)
+		columns := d.comparedColumns(i)
+		name := fmt.Sprint(columns)
+		if added[name] == nil {
+			if added[name], err = d.readAdded(columns); err != nil {
+				return err
+			}
+		}
+		rows, err := im.repeatedRows(ctx, d, i, added[name])
 		if err != nil {
 			return err
 		}
@@ -51,6 +52,17 @@ func (im *importer) askAddedAgain(ctx context.Context, d *draft) error {
 		}
 	}
 	return nil
+}
+
+// comparedColumns returns those in which an import's commit has its file's values. Unless they are most of the columns,
+// they would say too little, and all are compared.
+func (d *draft) comparedColumns(i repo.Import) []int {
+	all := d.contentColumns()
+	kept := slices.DeleteFunc(slices.Clone(all), func(column int) bool { return slices.Contains(i.Rewritten, d.layout.Columns[column].ID) })
+	if 2*len(kept) > len(all) {
+		return kept
+	}
+	return all
 }
 
 // repeatedRows is describeRepeated for an import's rows as they are now, or else as they came in.
@@ -111,8 +123,7 @@ func (a addedRow) compare(b addedRow) int {
 }
 
 // readAdded returns them all, sorted.
-func (d *draft) readAdded() (added []addedRow, err error) {
-	columns := d.contentColumns()
+func (d *draft) readAdded(columns []int) (added []addedRow, err error) {
 	for p, err := range d.pairs(d.base, false) {
 		if err == nil && p.madeUp {
 			var row []value.Value
@@ -138,7 +149,7 @@ func (d *draft) describeRepeated(i repo.Import, among tree.Tree, added []addedRo
 			return nil, err
 		}
 		if row != nil {
-			sampled := addedRow{d.hashOfValues(row, d.contentColumns()), place}
+			sampled := addedRow{d.hashOfValues(row, d.comparedColumns(i)), place}
 			for _, shift := range d.shiftsOf(sampled, added, len(i.Sample), seen[sampled.hash]) {
 				byShift[shift] = append(byShift[shift], origin.Describe(d.layout, row))
 				if len(byShift[shift]) > len(most) {

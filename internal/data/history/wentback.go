@@ -22,6 +22,17 @@ func (c *Commit) Reverted() chunk.Hash {
 	return chunk.Hash{}
 }
 
+// RevertedAmong returns the commits that some others, which are given oldest first, leave reverted.
+func RevertedAmong(commits []*Commit) map[chunk.Hash]bool {
+	reverted := map[chunk.Hash]bool{}
+	for _, c := range slices.Backward(commits) {
+		if !reverted[c.Hash] && !c.Reverted().IsZero() {
+			reverted[c.Reverted()] = true
+		}
+	}
+	return reverted
+}
+
 // MayRevive reports whether a commit may have brought back a row that was deleted. That takes a revert, a restore or a decision.
 func (c *Commit) MayRevive() bool {
 	wentBack := func(f Field) bool { return f.Tag == TagWentBack || f.Tag == TagCommitActs }

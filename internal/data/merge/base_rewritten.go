@@ -135,7 +135,7 @@ func (m *Merger) markRedoneBy(ctx context.Context, side Side, src *source, undon
 	}
 	var doubts []bases.Doubt
 	if side == Ours {
-		doubts, err = dispute.RewrittenIn(ctx, m.graph, c, parent, m.editor.Clone(), m.heads())
+		doubts, err = dispute.RewrittenIn(ctx, m.graph, c, parent, m.editor.Clone(), m.graph.Ancestry(c), m.heads())
 	} else {
 		doubts, err = dispute.Rewritten(ctx, m.graph, c, src.theirs.Commit, parent)
 	}

@@ -218,12 +218,22 @@ func (l *Layout) collation(i int) Collation {
 	return l.Columns[i].Collate
 }
 
+// Refers reports whether column i is part of a foreign key.
+func (l *Layout) Refers(i int) bool {
+	return slices.ContainsFunc(l.ForeignKeys, func(fk ForeignKey) bool { return slices.Contains(fk.Columns, l.Columns[i].Name) })
+}
+
+// MayBeAmount reports whether column i is a REAL or a DECIMAL that is in neither the key nor a reference.
+func (l *Layout) MayBeAmount(i int) bool {
+	kind := l.Columns[i].Type.Kind
+	return (kind == value.KindReal || kind == value.KindDecimal) && !l.InKey(i) && !l.Refers(i)
+}
+
 // MayCount reports whether column i is a COUNTER, or an INTEGER that is in neither the key nor a reference.
 func (l *Layout) MayCount(i int) bool {
 	column := l.Columns[i]
-	refers := func(fk ForeignKey) bool { return slices.Contains(fk.Columns, column.Name) }
 	if column.Type.Kind == value.KindInteger {
-		return !l.InKey(i) && !slices.ContainsFunc(l.ForeignKeys, refers)
+		return !l.InKey(i) && !l.Refers(i)
 	}
 	return column.Type.Kind == value.KindCounter
 }

@@ -60,6 +60,7 @@ func confirmColumn(ctx context.Context, c countColumn, noted tree.Tree, before, 
 		return err
 	}
 	var setKeys [][]byte
+	gone := map[string]bool{}
 	amounts := noted.Cursor()
 	for amounts.Next() {
 		key := amounts.Key()
@@ -71,17 +72,46 @@ func confirmColumn(ctx context.Context, c countColumn, noted tree.Tree, before, 
 			amount = setMark
 			setKeys = append(setKeys, rekeyed) // if an answer gave the table its new key, the amount is under the old one
 		}
+		if !formerID.Is(id) && formerID.First != "" {
+			gone[string(key)] = true
+		}
 		if err := cmp.Or(errWas, errNow, errKey, ctx.Err(), keep(kept, key, amount, now, id)); err != nil {
 			return err
 		}
 	}
-	for _, key := range setKeys {
+	moved, err := keysTakenBy(ctx, gone, c.table, before, after)
+	if err != nil {
+		return err
+	}
+	for _, key := range append(setKeys, moved...) {
 		now, id, err := newer.readWithID(key)
 		if err := cmp.Or(err, keep(kept, key, setMark, now, id)); err != nil {
 			return err
 		}
 	}
 	return amounts.Err()
+}
+
+// keysTakenBy returns the keys that the rows which have left some others have in a later version, where l is their table.
+func keysTakenBy(ctx context.Context, gone map[string]bool, l *table.Layout, before, after table.Snapshot) (keys [][]byte, err error) {
+	if len(gone) == 0 {
+		return nil, nil
+	}
+	delta, err := table.Diff(ctx, before, after)
+	for _, t := range delta.Tables {
+		if t.From == nil || t.To == nil || t.To.ID != l.ID {
+			continue
+		}
+		for c, err := range table.DiffByID(t.Rows) {
+			if err != nil {
+				return nil, err
+			}
+			if c.Old != nil && c.New != nil && gone[string(c.OldKey)] {
+				keys = append(keys, slices.Clone(c.NewKey))
+			}
+		}
+	}
+	return keys, err
 }
 
 // keep puts an amount in a commit's tree, unless its count is gone.

@@ -5,6 +5,7 @@
 // still stand. Whatever else changed it, known to this package or not, leaves a difference, and then the side has set it.
 //
 // Additions to an INTEGER are recorded too. They only make equal numbers clash, and allow the answer add.
+// Of those to a REAL or a DECIMAL a commit records only the cell, in which equal numbers clash if both sides added.
 //
 // An addition no longer stands if a later commit of that side left it out: by holding its row back, by rejecting or
 // reverting it, or by taking the other side of a conflict. If the base has the addition, nothing accounts for its loss, and so that sets

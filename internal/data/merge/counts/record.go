@@ -55,7 +55,7 @@ func (r *Recorder) Note(env *table.Env, fields history.Fields, l *table.Layout, 
 	return amounts.Put(key, binary.AppendVarint(nil, amountIn(earlier)+amount))
 }
 
-// NoteStart is Note for an addition that found no number to add to: a NULL, or no row. That sets the count.
+// NoteStart is Note for an addition that found no whole number: a NULL, a REAL, a DECIMAL or no row. That sets the count.
 func (r *Recorder) NoteStart(env *table.Env, fields history.Fields, l *table.Layout, i int, key []byte) error {
 	return r.amountsOf(env, fields, l, i).Put(key, setMark)
 }

@@ -31,10 +31,10 @@ type side struct {
 	gained, lost span
 	// written holds, for the columns that were asked about, what writtenRows returns.
 	written map[writeSearch]map[string]bool
-	// restoredRows holds, for those that were asked about, the keys of the rows in which a restore changed them.
-	restoredRows map[*table.Column]map[string]bool
 	// writers holds, for those that were asked about, what writersOf returns.
 	writers map[*table.Column]*writers
+	// restoredRows holds, for those that were asked about, the keys of the rows in which a restore or a revert changed them.
+	restoredRows map[returnSearch]map[string]bool
 	// factsNumber is the book's number for the Facts, or -1.
 	factsNumber int
 }
@@ -45,10 +45,16 @@ type writeSearch struct {
 	withSplits bool
 }
 
+// A returnSearch is a column whose rows are sought that a restore, or else a revert, has changed.
+type returnSearch struct {
+	column   *table.Column
+	byRevert bool
+}
+
 func (b *Book) side(work Work) (_ *side, err error) {
 	s := &side{Work: work, written: map[writeSearch]map[string]bool{}, factsNumber: -1}
-	s.restoredRows = map[*table.Column]map[string]bool{}
 	s.writers = map[*table.Column]*writers{}
+	s.restoredRows = map[returnSearch]map[string]bool{}
 	if work.Heads != nil {
 		s.Commits, err = b.finder.Between(telling(), b.graph.Ancestry(work.Bases...), work.Known)
 	}
@@ -150,15 +156,15 @@ func (s *side) wrote(ctx context.Context, toMerged *rowops.Converters, cell Cell
 	return written == nil || slices.ContainsFunc(cell.Rows[:], wrote), nil
 }
 
-// restored reports whether a restore has changed a cell on this side.
-func (s *side) restored(ctx context.Context, toMerged *rowops.Converters, cell Cell) (bool, error) {
+// wentBack reports whether a restore, or else a revert, has changed a cell on this side.
+func (s *side) wentBack(ctx context.Context, toMerged *rowops.Converters, cell Cell, byRevert bool) (bool, error) {
 	g := s.gained.book.graph
-	column := &cell.Table.Columns[cell.Column]
-	if s.restoredRows[column] == nil {
+	search := returnSearch{&cell.Table.Columns[cell.Column], byRevert}
+	if s.restoredRows[search] == nil {
 		keys := map[string]bool{}
 		work, err := g.WorkIn(s.Commits)
 		for _, c := range work {
-			if c.Fields.WentBack() && c.Reverted().IsZero() && err == nil {
+			if c.Fields.WentBack() && c.Reverted().IsZero() != byRevert && err == nil {
 				err = addWritten(ctx, keys, g, c, toMerged, cell)
 			}
 		}
@@ -168,9 +174,9 @@ func (s *side) restored(ctx context.Context, toMerged *rowops.Converters, cell C
 		if err != nil {
 			return false, err
 		}
-		s.restoredRows[column] = keys
+		s.restoredRows[search] = keys
 	}
-	keys := s.restoredRows[column]
+	keys := s.restoredRows[search]
 	return slices.ContainsFunc(cell.Rows[:], func(row *table.Row) bool { return row != nil && (keys[string(row.Key())] || keys[row.ID().First]) }), nil
 }
 

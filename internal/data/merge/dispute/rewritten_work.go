@@ -117,13 +117,9 @@ func (s *rewriteSearch) findWork(filter history.Filter) (work []*history.Commit,
 // withoutReverted returns the edits among some commits, which are given oldest first, but for those that are reverted.
 // A revert or a restore is no edit: it only brings back what somebody else wrote.
 func withoutReverted(commits []*history.Commit) (edits []*history.Commit) {
-	reverted := map[chunk.Hash]bool{}
+	reverted := history.RevertedAmong(commits)
 	for _, c := range slices.Backward(commits) {
-		switch {
-		case reverted[c.Hash]:
-		case c.Fields.WentBack():
-			reverted[c.Reverted()] = true
-		case len(c.Parents) == 1 && c.Holding() == nil:
+		if !reverted[c.Hash] && !c.Fields.WentBack() && len(c.Parents) == 1 && c.Holding() == nil {
 			edits = append(edits, c)
 		}
 	}

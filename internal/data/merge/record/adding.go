@@ -17,6 +17,7 @@ const (
 	AddedUp                   // theirs is what the source's change makes of ours
 	Included                  // ours was typed with their change in sight
 	Restored                  // one side restored the count, perhaps from the other
+	Reverted                  // one side reverted what the other may have taken off by hand
 	addingCount
 )
 
@@ -35,5 +36,6 @@ func (a Adding) WhyNot() string {
 		AddedUp:     "theirs is the count with both changes already",
 		Included:    "ours was typed while the count had their change in it",
 		Restored:    "one side restored the count from another commit, which may have had the other side's change",
+		Reverted:    "one side reverted a change that the other may have undone by hand",
 	}[a]
 }

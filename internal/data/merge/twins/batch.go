@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/storage/tree"
@@ -17,13 +18,15 @@ import (
 // mostRows bounds the new rows of one batch that are held, besides the sampled ones. Any twin among them stops the merge.
 const mostRows = 100_000
 
-// A batch is what one commit did to a table into which it imported.
+// A batch is what one commit did to a table into which it imported, or to which it may have brought rows back.
 type batch struct {
 	commit  *history.Commit
 	layout  *table.Layout
 	imports []history.Import
 	// unkeyed says that some import made up keys.
 	unkeyed bool
+	// undone is set if the batch is the way back from that commit to this one.
+	undone *history.Commit
 
 	// The rest is filled in by read. edited has the keys of all the rows that it wrote, and rows are those that it added.
 	edited map[string]bool
@@ -43,8 +46,16 @@ type row struct {
 	hash uint64
 }
 
+// MayBringRows reports whether a commit may have added a file's rows.
+func MayBringRows(c *history.Commit) bool { return c.Fields.HasImports() || c.Fields.WentBack() }
+
+// Bringing passes the commits of which MayBringRows is true.
+func Bringing() history.Filter {
+	return history.Tagged(history.TagImport, history.TagFileAct, history.TagWentBack)
+}
+
 func (x *Index) batchesOf(c *history.Commit) (batches []*batch, err error) {
-	if known, ok := x.batches[c.Hash]; ok || !c.Fields.HasImports() {
+	if known, ok := x.batches[c.Hash]; ok || !MayBringRows(c) {
 		return known, nil
 	}
 	imports, err := c.Fields.Imports()
@@ -63,12 +74,20 @@ func (x *Index) batchesOf(c *history.Commit) (batches []*batch, err error) {
 				b.unkeyed = b.unkeyed || i.Unkeyed
 			}
 		}
-		if b.imports != nil {
+		if b.imports == nil {
+			b.unkeyed = mayBringBack(c, l)
+		}
+		if b.imports != nil || b.unkeyed {
 			batches = append(batches, b)
 		}
 	}
 	x.batches[c.Hash] = batches
 	return batches, nil
+}
+
+// mayBringBack reports whether a commit may have brought deleted rows with made-up keys back to a table.
+func mayBringBack(c *history.Commit, l *table.Layout) bool {
+	return c.Fields.WentBack() && len(c.Parents) == 1 && rowops.HasMadeUpKey(l)
 }
 
 func (b *batch) isInTableOf(other *batch) bool {
@@ -85,7 +104,7 @@ func (b *batch) read(ctx context.Context, g *history.Graph) error {
 	if b.edited != nil {
 		return nil
 	}
-	delta, err := g.OwnDelta(ctx, b.commit)
+	delta, err := b.delta(ctx, g)
 	if err != nil {
 		return err
 	}
@@ -97,6 +116,13 @@ func (b *batch) read(ctx context.Context, g *history.Graph) error {
 		}
 	}
 	return nil
+}
+
+func (b *batch) delta(ctx context.Context, g *history.Graph) (table.Delta, error) {
+	if b.undone != nil {
+		return g.Delta(ctx, b.undone, b.commit)
+	}
+	return g.OwnDelta(ctx, b.commit)
 }
 
 // findStamps fills in stamped. A clock that stamps the first few rows may tick once meanwhile, and a UUID is never the same.
@@ -177,7 +203,7 @@ func (b *batch) hashRow(key []byte, stored *table.Row, without []table.ID) *row 
 			r.keyParts = append(r.keyParts, hash)
 		case !v.IsNull() && !isMadeUp && !slices.Contains(without, l.Columns[i].ID):
 			r.values = append(r.values, hash)
-			if b.unkeyed || !isReference(l, i) {
+			if b.unkeyed || !l.Refers(i) {
 				r.hash += hash
 			}
 		}
@@ -195,10 +221,4 @@ func hashValue(v value.Value) uint64 {
 func (b *batch) isDefault(i int, v value.Value) bool {
 	c := &b.layout.Columns[i]
 	return c.HasLateDefault() && (!b.unkeyed || b.stamped[i]) || bytes.Equal(value.AppendCell(nil, v), c.Fill)
-}
-
-func isReference(l *table.Layout, column int) bool {
-	return slices.ContainsFunc(l.ForeignKeys, func(fk table.ForeignKey) bool {
-		return slices.ContainsFunc(fk.Columns, func(name string) bool { return l.Position(name) == column })
-	})
 }

@@ -12,12 +12,12 @@ import (
 const mostPairs = 100_000_000
 
 // compare returns the twins of two batches of one table.
-func (x *Index) compare(ctx context.Context, a, b *batch) ([]Twin, error) {
+func (x *Index) compare(ctx context.Context, a, b *batch) (Pair, error) {
 	if a.unkeyed != b.unkeyed {
-		return nil, nil
+		return Pair{}, nil
 	}
 	if err := errors.Join(a.read(ctx, x.graph), b.read(ctx, x.graph)); err != nil {
-		return nil, err
+		return Pair{}, err
 	}
 	found := map[*row]bool{}
 	switch {
@@ -27,16 +27,17 @@ func (x *Index) compare(ctx context.Context, a, b *batch) ([]Twin, error) {
 	case a.mayShareExport(b) || a.hasSampleOf(b) || b.hasSampleOf(a):
 		findAlike(a.rowsLackedBy(b), b.rowsLackedBy(a), found)
 	}
-	return append(a.twins(found), b.twins(found)...), nil
+	return Pair{a.copyOf(found), b.copyOf(found)}, nil
 }
 
-func (b *batch) twins(found map[*row]bool) (twins []Twin) {
+func (b *batch) copyOf(found map[*row]bool) Copy {
+	c := Copy{Commit: b.commit, Table: b.layout}
 	for i := 0; i < len(b.rows) && len(found) > 0; i++ {
 		if found[b.rows[i]] {
-			twins = append(twins, Twin{b.layout, b.rows[i].key})
+			c.Keys = append(c.Keys, b.rows[i].key)
 		}
 	}
-	return twins
+	return c
 }
 
 func (b *batch) mayShareExport(other *batch) bool {

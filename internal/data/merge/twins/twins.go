@@ -1,7 +1,8 @@
 // Package twins finds the rows that both sides of a merge may have taken from one file, under different keys.
 //
 // A file's new rows get their keys on the laptop that imports it. So if two laptops import one file, or two saves of it,
-// nothing but the rows' cells says that they are the same. The merge makes such rows clash.
+// nothing but the rows' cells says that they are the same. The merge makes such rows clash. The same goes for a file that
+// one laptop imports again, while a revert or a restore brings its deleted rows back.
 package twins
 
 import (
@@ -10,6 +11,7 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
 )
@@ -39,7 +41,7 @@ func NewIndex(g *history.Graph) *Index {
 // Add enters commits of our side. It passes over those that it has.
 func (x *Index) Add(commits []*history.Commit) error {
 	for _, c := range commits {
-		if !c.Fields.HasImports() || x.added[c.Hash] {
+		if !MayBringRows(c) || x.added[c.Hash] {
 			continue
 		}
 		batches, err := x.batchesOf(c)
@@ -52,41 +54,57 @@ func (x *Index) Add(commits []*history.Commit) error {
 	return nil
 }
 
-// A Twin is a row that one side added, and that the other may have under another key.
-type Twin struct {
-	Table *table.Layout
-	Key   []byte
+// A Copy is the rows that one commit added to a table, and that another commit may have added under other keys.
+type Copy struct {
+	Commit *history.Commit
+	Table  *table.Layout
+	Keys   [][]byte
 }
 
-// Find returns the twins, of both sides, between our commits and those that only theirs has.
-func (x *Index) Find(ctx context.Context, theirs *history.Commit, brought []*history.Commit) (twins []Twin, err error) {
+// A Pair is two copies of one file's rows.
+type Pair struct{ Ours, Theirs Copy }
+
+// Find returns the pairs between our commits and those that only theirs has.
+func (x *Index) Find(ctx context.Context, theirs *history.Commit, brought []*history.Commit) (pairs []Pair, err error) {
 	for _, c := range brought {
 		batches, err := x.batchesOf(c)
 		if err != nil {
 			return nil, err
 		}
 		for _, b := range batches {
-			found, err := x.twinsOf(ctx, b, theirs)
-			if err != nil {
+			if pairs, err = x.appendPairs(ctx, pairs, b, theirs); err != nil {
 				return nil, err
 			}
-			twins = append(twins, found...)
 		}
 	}
-	return twins, nil
+	return pairs, nil
 }
 
-func (x *Index) twinsOf(ctx context.Context, b *batch, theirs *history.Commit) (twins []Twin, err error) {
+// FindUndoing is Find for a revert that has yet to be made, and that goes from a commit back to its parent.
+func (x *Index) FindUndoing(ctx context.Context, c, parent *history.Commit) (pairs []Pair, err error) {
+	catalog, err := x.graph.Catalog(parent)
+	if err != nil {
+		return nil, err
+	}
+	for _, l := range catalog.Tables {
+		if rowops.HasMadeUpKey(l) && err == nil {
+			pairs, err = x.appendPairs(ctx, pairs, &batch{commit: parent, undone: c, layout: l, unkeyed: true}, parent)
+		}
+	}
+	return pairs, err
+}
+
+func (x *Index) appendPairs(ctx context.Context, pairs []Pair, b *batch, theirs *history.Commit) ([]Pair, error) {
 	related, err := x.relatedTo(ctx, b)
 	if err != nil {
 		return nil, err
 	}
 	for _, ours := range related {
-		rows, err := x.compare(ctx, ours, b)
+		pair, err := x.compare(ctx, ours, b)
 		if err != nil {
 			return nil, err
 		}
-		if len(rows) == 0 {
+		if len(pair.Ours.Keys) == 0 {
 			continue
 		}
 		isShared, err := x.graph.IsAncestor(ours.commit, theirs) // the index may go back further than this merge's base
@@ -94,10 +112,10 @@ func (x *Index) twinsOf(ctx context.Context, b *batch, theirs *history.Commit) (
 			return nil, err
 		}
 		if !isShared {
-			twins = append(twins, rows...)
+			pairs = append(pairs, pair)
 		}
 	}
-	return twins, nil
+	return pairs, nil
 }
 
 // relatedTo returns our batches of the same table that share a sampled row with b, or may share its export.
