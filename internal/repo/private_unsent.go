@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
+	"tabletrail/internal/storage/chunk"
 )
 
 // ErrPlainValues means that work was not sent, since it has plain values of a column that has become private.
@@ -20,30 +22,48 @@ type baredError struct {
 	column string
 }
 
-// RequireNoPlainValues refuses to send tip if a commit that can still be taken back has new plain values in a column which the
-// survey's main has made private. The error wraps ErrPlainValues.
+// RequireNoPlainValues refuses to send tip if a commit that can be taken back without loss has new plain values in a column
+// which the survey's main, or this laptop's, has made private. The error wraps ErrPlainValues.
 func (w *Work) RequireNoPlainValues(ctx context.Context, tip *history.Commit) error {
+	if w.Metadata.Unsent.Newest.IsZero() {
+		return nil
+	}
+	shared, err := w.Metadata.RemoteBranches(Survey)
+	for _, main := range slices.Compact([]chunk.Hash{shared[MainBranch], w.Branches[MainBranch]}) {
+		if err == nil && !main.IsZero() && main != tip.Hash {
+			err = w.requireUnsentPrivateAsIn(ctx, main, tip)
+		}
+	}
+	return err
+}
+
+// requireUnsentPrivateAsIn is RequireNoPlainValues for one head of main.
+func (w *Work) requireUnsentPrivateAsIn(ctx context.Context, head chunk.Hash, tip *history.Commit) error {
 	g := w.Repo.Graph
-	home, err := w.RemoteHead(Survey, MainBranch)
-	if home == nil || w.Metadata.Unsent.Newest.IsZero() {
+	main, err := g.Load(head)
+	if err != nil {
 		return err
 	}
-	atHome, err := g.Catalog(home)
-	if err != nil || !atHome.Uses(value.KindPrivate) {
+	catalog, err := g.Catalog(main)
+	if err != nil || !catalog.Uses(value.KindPrivate) {
 		return err
 	}
-	commits, err := w.unsentLacking(atHome, tip)
+	commits, err := w.unsentLacking(catalog, tip)
+	past := g.Ancestry(main)
 	for _, c := range commits {
 		var bared baredError
-		if err := w.requireCommitPrivateAsIn(ctx, home, c); !errors.As(err, &bared) {
+		if err := w.requireCommitPrivateAsIn(ctx, main, c); !errors.As(err, &bared) {
 			if err != nil {
 				return err
 			}
 			continue
 		}
-		if stuck, err := w.hasNewKeySince(c, tip); err != nil {
+		isPast, errPast := past.Contains(c)
+		canUndo, errUndo := w.canUndoWithoutLoss(c, tip)
+		if err := errors.Join(errPast, errUndo); err != nil {
 			return err
-		} else if !stuck {
+		}
+		if canUndo && !isPast {
 			return fmt.Errorf("%w: %s has been made private, and anybody could read its values in %s. "+
 				"Undo that commit and any later ones, which keeps their changes. Then make the column private here too, with ALTER TABLE, and commit again",
 				ErrPlainValues, bared.column, describeCommit(c))
@@ -94,19 +114,74 @@ func (w *Work) requireCommitPrivateAsIn(ctx context.Context, version, c *history
 	return then.requirePrivateAsIn(ctx, version.Hash, false, parents)
 }
 
-// hasNewKeySince reports whether Undo could never get from tip to an earlier commit, since a key of a group lies between.
-func (w *Work) hasNewKeySince(earlier, tip *history.Commit) (bool, error) {
-	for c := tip; c.Height > earlier.Height; {
-		parent, err := w.Repo.Graph.Load(c.FirstParent())
-		if err != nil {
-			return false, err
+// canUndoWithoutLoss reports whether Undo can take back all from tip to an earlier commit, and keep every change. No merge or
+// key of a group may lie between, and no branch that would have to be deleted may have work of its own.
+func (w *Work) canUndoWithoutLoss(earlier, tip *history.Commit) (bool, error) {
+	g := w.Repo.Graph
+	line := map[chunk.Hash]bool{}
+	c, err := w.underAnsweredMerge(earlier, tip)
+	if err != nil {
+		return false, err
+	}
+	for !line[earlier.Hash] {
+		if len(c.Parents) != 1 {
+			return false, nil
 		}
-		if err := w.requireNoNewKey(undoStep{commit: c, parent: parent}); errors.Is(err, ErrCannotUndo) {
-			return true, nil
+		parent, err := g.Load(c.FirstParent())
+		if err == nil {
+			err = w.requireNoNewKey(undoStep{commit: c, parent: parent})
+		}
+		if errors.Is(err, ErrCannotUndo) {
+			return false, nil
 		} else if err != nil {
 			return false, err
 		}
+		line[c.Hash] = true
 		c = parent
 	}
-	return false, nil
+	return w.hasNoBranchBeyond(earlier, line)
+}
+
+// hasNoBranchBeyond reports whether each branch that has an earlier commit ends in a line of commits.
+func (w *Work) hasNoBranchBeyond(earlier *history.Commit, line map[chunk.Hash]bool) (bool, error) {
+	g := w.Repo.Graph
+	for _, hash := range w.Branches {
+		head, err := g.Load(hash)
+		if err == nil {
+			head, err = w.underAnsweredMerge(earlier, head)
+		}
+		if err != nil {
+			return false, err
+		}
+		if has, err := g.IsAncestor(earlier, head); err != nil || has && !line[head.Hash] {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// underAnsweredMerge returns head, unless that is a merge which can be dropped and made again: it has nothing but answers, and a
+// branch or the survey's main keeps its source. Then it returns the one parent that has an earlier commit.
+func (w *Work) underAnsweredMerge(earlier, head *history.Commit) (*history.Commit, error) {
+	if len(head.Parents) != 2 || len(head.Fields.Tagged(history.TagOnlyAnswered)) == 0 {
+		return head, nil
+	}
+	g := w.Repo.Graph
+	parents, errParents := g.LoadAll(head.Parents)
+	home, errHome := w.RemoteHead(Survey, MainBranch)
+	if err := errors.Join(errParents, errHome); err != nil || home == nil {
+		return head, err
+	}
+	own, source := parents[0], parents[1]
+	inOwn, errOwn := g.IsAncestor(earlier, own)
+	inSource, errSource := g.IsAncestor(earlier, source)
+	isShared, errShared := g.IsAncestor(source, home)
+	isKept := isShared || slices.Contains(slices.Collect(maps.Values(w.Branches)), source.Hash)
+	if err := errors.Join(errOwn, errSource, errShared); err != nil || !isKept || inOwn == inSource {
+		return head, err
+	}
+	if inOwn {
+		return own, nil
+	}
+	return source, nil
 }
