@@ -11,14 +11,21 @@ import (
 )
 
 // A curator who merges a side branch is asked about the breaches that she knows of, and her merge lists those. A colleague
-// may have locked or approved more meanwhile. She has not accepted a breach of that, so it waits.
+// may have locked, approved or revoked more meanwhile. She has not accepted a breach of that, so it waits.
 
 const consentDigestSize = 8
 
 // ConsentTo returns the field by which a review accepts no breaches of a source but these.
 func ConsentTo(source *history.Commit, known []Breach) history.Field {
 	f := history.Field{Tag: history.TagConsent, Bytes: slices.Clone(source.Hash[:])}
+	listed := map[chunk.Hash]bool{}
 	for _, b := range known {
+		for _, commit := range b.doubted {
+			if !listed[commit] {
+				f.Bytes = append(f.Bytes, commit[:consentDigestSize]...)
+			}
+			listed[commit] = true
+		}
 		if len(b.Keys) == 0 {
 			f.Bytes = append(f.Bytes, b.digest("")...)
 		}
@@ -55,6 +62,9 @@ func readConsent(f history.Field, commits []*history.Commit) (_ consent, sourceA
 }
 
 func (given consent) covers(b Breach) bool {
+	if slices.ContainsFunc(b.doubted, func(commit chunk.Hash) bool { return !given[string(commit[:consentDigestSize])] }) {
+		return false
+	}
 	isNew := func(key string) bool { return !given[b.digest(key)] }
 	return !isNew("") || len(b.Keys) > 0 && !slices.ContainsFunc(b.Keys, isNew)
 }

@@ -40,6 +40,8 @@ func (r Rules) WithNamesAt(ctx context.Context, g *history.Graph, main *history.
 type nameCheck struct {
 	// doubt says why all of it waits. It is empty if it need not.
 	doubt string
+	// doubted are the commits that can't pass for their authors'.
+	doubted []chunk.Hash
 	// passed are the commits that no other rule holds. They only list a laptop's key, which is for anybody to do who has
 	// an invitation.
 	passed map[chunk.Hash]bool
@@ -79,7 +81,7 @@ func (r Rules) proveNames(ctx context.Context, g *history.Graph, check *nameChec
 	for _, c := range commits {
 		check.passed[c.Hash] = gate.LetsJoin(c) || check.onMain[c.Hash] && members.IsJoining(c)
 	}
-	check.doubt, err = r.firstDoubt(ctx, g, gate, judged)
+	check.doubt, check.doubted, err = r.doubts(ctx, g, gate, judged)
 	return err
 }
 
@@ -120,24 +122,29 @@ func (r Rules) takenByMain(g *history.Graph, commits []*history.Commit) (map[chu
 	return taken, err
 }
 
-func (r Rules) firstDoubt(ctx context.Context, g *history.Graph, gate *members.Gate, commits []*history.Commit) (string, error) {
+// doubts returns what is wrong with the first of the commits that are in doubt, and all of those.
+func (r Rules) doubts(ctx context.Context, g *history.Graph, gate *members.Gate, commits []*history.Commit) (first string, doubted []chunk.Hash, _ error) {
 	vouched, err := r.Vouched(g, gate, commits)
 	if err != nil {
-		return "", err
+		return "", nil, err
 	}
 	for _, c := range commits {
 		if vouched[c.Hash] || g.Signatures.HasDerived(c.Hash) {
 			continue
 		}
 		if len(c.Parents) == 0 {
-			return "has the history of another survey", nil
+			return cmp.Or(first, "has the history of another survey"), append(doubted, c.Hash), nil
 		}
 		doubt, err := doubtOf(ctx, g, gate, c)
-		if doubt != "" || err != nil {
-			return "has " + doubt, err
+		if err != nil && first == "" {
+			return "", nil, err
+		}
+		if doubt != "" || err != nil { // the backlog waits anyway, so a commit that can't be judged is only one more doubt
+			first = cmp.Or(first, "has "+doubt)
+			doubted = append(doubted, c.Hash)
 		}
 	}
-	return "", nil
+	return first, doubted, nil
 }
 
 // doubtOf is Gate.Doubt, but passes the commits that say nothing of their own. Anybody may have made those, as whoever
@@ -193,6 +200,7 @@ func (check nameCheck) breaches(delta table.Delta) (all []Breach) {
 	for _, b := range changes {
 		b.Rule = Names
 		b.Reason = check.doubt
+		b.doubted = check.doubted
 		if l := cmp.Or(b.To, b.From); l != nil && l.IsKeys() {
 			b.Reason += ", and it changes the members"
 		}
