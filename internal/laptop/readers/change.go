@@ -90,11 +90,11 @@ func Remove(ctx context.Context, l *laptop.Laptop, group, person string) error {
 			return fmt.Errorf("there is no group of readers called %s", group)
 		}
 		address := members.Address(person)
-		if at := slices.IndexFunc(g.Spares, func(h sealed.Holder) bool { return h.Key.Short() == address && !g.HasLeft(h) }); at >= 0 {
+		if at := spareAt(g, address); at >= 0 {
 			return c.revokeSpare(ctx, g.Spares[at])
 		}
 		if !slices.Contains(g.Readers, address) {
-			return fmt.Errorf("%s is no reader of %s", address, g.Name)
+			return c.requireReaderAtHome(ctx, g.Name, address)
 		}
 		g.RemoveReader(address)
 		if err := g.Renew(c.own); err != nil {
@@ -102,6 +102,27 @@ func Remove(ctx context.Context, l *laptop.Laptop, group, person string) error {
 		}
 		return c.commit(ctx, fmt.Sprintf("Remove %s from the readers of %s", address, g.Name))
 	})
+}
+
+// requireReaderAtHome is for somebody who is no reader here. If only that removal has yet to be sent, repeating it is no mistake.
+func (c *change) requireReaderAtHome(ctx context.Context, group, address string) error {
+	shared, err := c.work.Metadata.RemoteBranches(repo.Survey)
+	if err != nil {
+		return err
+	}
+	home, err := versionOf(charterAt(ctx, c.work, shared[repo.MainBranch]))
+	if err != nil {
+		return err
+	}
+	if g := home.groups.Named(group); g == nil || !slices.Contains(g.Readers, address) && spareAt(g, address) < 0 {
+		return fmt.Errorf("%s is no reader of %s", address, group)
+	}
+	return nil
+}
+
+// spareAt returns the place of the valid spare that has some key, or -1.
+func spareAt(g *sealed.Group, key string) int {
+	return slices.IndexFunc(g.Spares, func(h sealed.Holder) bool { return h.Key.Short() == key && !g.HasLeft(h) })
 }
 
 // revokeSpare ends a spare for every group, since it could also admit a laptop as a curator's.
