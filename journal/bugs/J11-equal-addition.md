@@ -10,4 +10,4 @@ A copy by `ogr2ogr` has neither the log nor the list of what was replaced. So in
 
 **Test.** `counter-loses-an-equal-addition`, `copy-by-ogr2ogr-loses-an-equal-addition`, and `TestNoAdditionIsLostUnasked`, which is seeded.
 
-**Cost.** One needless question for each refreshed count that QGIS or a data frame writes back, and one more log entry for each count that is set. In a copy by `ogr2ogr`, each count that was written back unchanged is asked about, and all are if there were some thousands.
+**Cost.** One needless question for each refreshed count that QGIS or a data frame writes back, and one more log entry for each count that is set. In a copy by `ogr2ogr`, each count that was written back unchanged is asked about.

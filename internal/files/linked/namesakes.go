@@ -1,6 +1,7 @@
 package linked
 
 import (
+	"maps"
 	"slices"
 
 	"tabletrail/internal/data/merge/rowops"
@@ -30,6 +31,42 @@ func (r *refresher) notePassedNames(jobs []job) {
 			}
 		}
 	}
+}
+
+// A nameOwner is a column of a table.
+type nameOwner struct {
+	Table  table.ID `json:"table"`
+	Column table.ID `json:"column"`
+}
+
+func fullName(l *table.Layout, c table.Column) string { return table.Fold(l.Name + "." + c.Name) }
+
+// noteFormerNames keeps the names that are given up, and lists the columns that take one from an earlier refresh.
+func (r *refresher) noteFormerNames(jobs []job) {
+	former := map[string]nameOwner{}
+	maps.Copy(former, r.FormerNames)
+	for _, j := range jobs {
+		if j.from == nil || j.from.layer.FeatureID != "" {
+			continue
+		}
+		for _, c := range j.from.Columns {
+			former[fullName(j.from.Layout, c)] = nameOwner{j.from.ID, c.ID}
+		}
+	}
+	for _, j := range jobs {
+		if j.to.Layout == nil {
+			continue
+		}
+		for _, c := range j.to.Columns {
+			name := fullName(j.to.Layout, c)
+			owner, wasUsed := r.FormerNames[name]
+			if wasUsed && owner != (nameOwner{j.to.ID, c.ID}) && !slices.Contains(r.next.PassedNames, c.ID) {
+				r.next.PassedNames = append(r.next.PassedNames, c.ID)
+			}
+			delete(former, name)
+		}
+	}
+	r.next.FormerNames = former
 }
 
 // underPassedNames returns those of a change's columns that have such a name. A deletion counts only if the table's has passed.
