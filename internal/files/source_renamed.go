@@ -42,18 +42,17 @@ func (f *feed) fedLast(heading string, column table.ID) bool {
 	return slices.ContainsFunc(names, func(name string) bool { return f.past.headings[name] == column })
 }
 
-// beforeTakeover returns the rows as they were before a heading took its column over, while the base may still have answers
-// of that time which no download has shown under it.
-func (im *importer) beforeTakeover(at int) (_ tree.Tree, isOpen bool) {
+// beforeTakeover returns the rows as they were before a heading took its column over, and then before each later download.
+// It returns none unless the base may still have answers of that time which no download has shown under it.
+func (im *importer) beforeTakeover(at int) (versions []tree.Tree) {
 	f := im.feed
 	if slices.Contains(im.takenOver(), at) {
-		return f.rows, true
+		return []tree.Tree{f.rows}
 	}
 	if f.past == nil || im.sheet.places[at] < 0 {
-		return f.rows, false
+		return nil
 	}
 	column := im.table.Columns[im.sheet.places[at]].ID
-	rows := f.rows
 	for n, d := range slices.Backward(f.past.downloads) {
 		question, isFed := d.Questions[column]
 		if !isFed {
@@ -62,9 +61,10 @@ func (im *importer) beforeTakeover(at int) (_ tree.Tree, isOpen bool) {
 		if question != f.headings[at] || !slices.Contains(d.Unseen, column) {
 			break
 		}
-		rows, isOpen = im.work.Repo.Env.Trees.Open(f.earlier[n]), true
+		versions = append(versions, im.work.Repo.Env.Trees.Open(f.earlier[n]))
 	}
-	return rows, isOpen
+	slices.Reverse(versions)
+	return versions
 }
 
 // spareOldAnswers takes out of the base the answers that such a heading lacks, so that they stay as the office's work does. It
@@ -72,12 +72,12 @@ func (im *importer) beforeTakeover(at int) (_ tree.Tree, isOpen bool) {
 func (im *importer) spareOldAnswers(ctx context.Context, d *draft) (hadAny bool, err error) {
 	f, j := im.feed, im.feed.source
 	for at, i := range d.places {
-		before, isOpen := im.beforeTakeover(at)
-		if !isOpen {
+		versions := im.beforeTakeover(at)
+		if len(versions) == 0 {
 			continue
 		}
 		name, column := qualified(f.name, f.headings[at]), d.layout.Columns[i].ID
-		rest, old, err := d.withoutLacked(ctx, im.base.rows, before, i)
+		rest, old, err := d.withoutLacked(ctx, im.base.rows, versions, i)
 		if err != nil {
 			return false, err
 		}
@@ -118,13 +118,13 @@ func (f *feed) noteTakeover(column table.ID, old oldAnswers) (hasRepeated bool) 
 }
 
 // withoutLacked returns a base without the old answers that the draft lacks in one column.
-func (d *draft) withoutLacked(ctx context.Context, base, before tree.Tree, column int) (_ tree.Tree, old oldAnswers, err error) {
+func (d *draft) withoutLacked(ctx context.Context, base tree.Tree, versions []tree.Tree, column int) (_ tree.Tree, old oldAnswers, err error) {
 	rest := base.Edit()
 	for p, err := range d.pairs(base, true) {
 		if err != nil {
 			return base, old, err
 		}
-		first, firstErr := origin.Row(d.layout, before, p.key)
+		first, firstErr := origin.Row(d.layout, versions[0], p.key)
 		was, wasErr := origin.Decode(d.layout, p.key, p.old)
 		is, isErr := origin.Row(d.layout, d.rows, p.key)
 		switch err = cmp.Or(firstErr, wasErr, isErr); {
@@ -133,6 +133,10 @@ func (d *draft) withoutLacked(ctx context.Context, base, before tree.Tree, colum
 		case is != nil && p.line == 0:
 			old.unseen++
 		case is == nil || is[column].IsNull():
+			var isOld bool
+			if isOld, err = d.hasInAll(versions[1:], p.key, column, was[column]); !isOld {
+				break
+			}
 			old.lacked++
 			was[column] = value.Value{}
 			err = rest.Put(p.key, d.layout.Recode(p.old, was))
@@ -145,6 +149,17 @@ func (d *draft) withoutLacked(ctx context.Context, base, before tree.Tree, colum
 	}
 	base, err = rest.Flush(ctx)
 	return base, old, err
+}
+
+// hasInAll reports whether a cell has one answer in all of some versions of the rows.
+func (d *draft) hasInAll(versions []tree.Tree, key []byte, column int, answer value.Value) (bool, error) {
+	for _, rows := range versions {
+		row, err := origin.Row(d.layout, rows, key)
+		if err != nil || row == nil || !row[column].Equal(answer) {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // mayBeElsewhere reports whether a row that has gone may only have another place, since its submission is still there.
