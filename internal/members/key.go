@@ -50,7 +50,11 @@ func UsersKey() (ed25519.PrivateKey, error) {
 	kept := keptKey{Secret: NewSecret()}
 	kept.Public = publicOf(must.Get(kept.Secret.Key()))
 	fresh := kept
-	if err := userdir.ReadOrMake(keyFile, &kept); err != nil {
+	err := userdir.ReadOrMake(keyFile, &kept)
+	if errors.Is(err, userdir.ErrDamaged) {
+		return nil, errDamagedKey()
+	}
+	if err != nil {
 		return nil, fmt.Errorf("this laptop has no signing key: %w", err)
 	}
 	if key, err := kept.Secret.Key(); err == nil && kept.Public == fresh.Public && kept.Secret != fresh.Secret { // the file has none
@@ -64,7 +68,7 @@ func UsersKey() (ed25519.PrivateKey, error) {
 func CheckUsersKey() error {
 	var kept keptKey
 	found, err := userdir.Read(keyFile, &kept)
-	if found {
+	if found || errors.Is(err, userdir.ErrDamaged) {
 		_, err = kept.key()
 	}
 	return err
@@ -73,10 +77,14 @@ func CheckUsersKey() error {
 func (k keptKey) key() (ed25519.PrivateKey, error) {
 	key, err := k.Secret.Key()
 	if err != nil || k.Public != "" && k.Public != publicOf(key) {
-		path, _ := userdir.Path(keyFile) // it has just been read
-		return nil, fmt.Errorf("%w: put %s back from a backup, or delete it and ask a curator for a new invitation", ErrDamagedKey, path)
+		return nil, errDamagedKey()
 	}
 	return key, nil
+}
+
+func errDamagedKey() error {
+	path, _ := userdir.Path(keyFile) // it has just been read
+	return fmt.Errorf("%w: put %s back from a backup, or delete it and ask a curator for a new invitation", ErrDamagedKey, path)
 }
 
 func publicOf(key ed25519.PrivateKey) string { return hex.EncodeToString(key[ed25519.SeedSize:]) }

@@ -15,6 +15,9 @@ import (
 	"tabletrail/internal/base/disk"
 )
 
+// ErrDamaged means that a file can't be understood.
+var ErrDamaged = errors.New("is damaged")
+
 // Path returns where the file with a name is kept.
 func Path(name string) (string, error) {
 	dir, err := folder()
@@ -35,7 +38,7 @@ func Read(name string, v any) (found bool, err error) {
 		return false, nil
 	}
 	if err == nil && json.Unmarshal(data, v) != nil {
-		err = fmt.Errorf("%s is damaged", path)
+		err = fmt.Errorf("%s %w", path, ErrDamaged)
 	}
 	return err == nil, err
 }

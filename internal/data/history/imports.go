@@ -10,13 +10,14 @@ import (
 
 // The tags of the fields about files.
 const (
-	TagImport       Tag = 17 // a file was imported into a table
-	TagImportUndone Tag = 18 // a revert or a restore took an import back
-	TagDownload     Tag = 94 // what was new in a download of a source; package files reads it
-	TagGuessed      Tag = 95 // the types that an import guessed for a table's columns
-	TagLinked       Tag = 96 // which edits of a linked file's table it took in; package linked reads it
-	TagSave         Tag = 97 // an export came back
-	TagSavedEdits   Tag = 98 // only in a working set: the edits that it came with
+	TagImport       Tag = 17  // a file was imported into a table
+	TagImportUndone Tag = 18  // a revert or a restore took an import back
+	TagDownload     Tag = 94  // what was new in a download of a source; package files reads it
+	TagGuessed      Tag = 95  // the types that an import guessed for a table's columns
+	TagLinked       Tag = 96  // which edits of a linked file's table it took in; package linked reads it
+	TagSave         Tag = 97  // an export came back
+	TagSavedEdits   Tag = 98  // only in a working set: the edits that it came with
+	TagOwnFile      Tag = 118 // the name of its laptop's own linked file, whose edits clashed
 )
 
 // MostSampled is how many rows an Import's Sample names.

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"tabletrail/internal/base/seq"
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/files/linked"
 	"tabletrail/internal/laptop/committing"
 	"tabletrail/internal/repo"
@@ -105,6 +106,9 @@ func (ls Links) take(ctx context.Context, w *repo.Work, path string) (report *Re
 			return fmt.Errorf("they were made on the branch %s: switch to that, or import the file", f.Branch)
 		}
 		outcome, err := edits.Take(ctx, w, filepath.Base(path), who)
+		if outcome.Conflicts > 0 {
+			w.Facts = w.Facts.WithOnce(history.Field{Tag: history.TagOwnFile, Bytes: []byte(filepath.Base(path))})
+		}
 		if err == nil {
 			err = w.RequireNothingBared(ctx, who) // or the file would stop every sync
 		}

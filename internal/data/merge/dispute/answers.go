@@ -324,7 +324,7 @@ func (m Merge) answersOf(c *history.Commit, catalog *table.Catalog) (answers, er
 		if err != nil {
 			return nil, err
 		}
-		if !p.turnsDown() && !p.IsOwnEdit() {
+		if !p.turnsDown() && !p.isOnlyAnEdit() {
 			all.add(p, converters)
 		}
 	}

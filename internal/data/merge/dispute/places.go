@@ -22,9 +22,15 @@ type Place struct {
 }
 
 // IsOwnEdit reports whether an answer only settled a linked file's edit of a cell or a row. That judges nobody's commit,
-// and so it merges and waits like any edit.
+// and so it can wait like any edit.
 func (p Place) IsOwnEdit() bool {
 	return len(p.Commit.Parents) == 1 && len(p.Commit.Fields.Tagged(history.TagLinked)) > 0 && len(p.Keys) > 0 && !p.Answer.IsOverTangle()
+}
+
+// isOnlyAnEdit is IsOwnEdit for the laptop's own file. An answer about a copy of it decides about somebody else's values.
+func (p Place) isOnlyAnEdit() bool {
+	isSource := func(f history.Field) bool { return string(f.Bytes) == rowops.TextOf(p.Answer.Get("source")) }
+	return p.IsOwnEdit() && slices.ContainsFunc(p.Commit.Fields.Tagged(history.TagOwnFile), isSource)
 }
 
 // Places yields where some commits decided: at each conflict row that they settled, and in each row that this reached.
