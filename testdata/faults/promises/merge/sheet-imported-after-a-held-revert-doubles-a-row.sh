@@ -1,0 +1,14 @@
+#!/usr/bin/env bash
+# A140. Bob has corrected a row of Ann's sheet, so that row of her revert waits. She then imports the sheet again.
+# Right: keeping his correction leaves each row once. Control: she syncs only after her second import.
+. "$(dirname "$0")/lib.sh"
+start "$SURVEY; CREATE TABLE birds (id INTEGER PRIMARY KEY, site TEXT REFERENCES sites, day DATE, species TEXT, n INTEGER)" ann bob
+{ echo site,day,species,n; for i in $(seq 20); do echo "A,2026-05-04,sp$i,$i"; done; } >sheet.csv
+enters() { must on "$1" import birds "$PWD/sheet.csv"; must on "$1" commit -m sheet; }
+enters ann; hears ann bob
+save bob "UPDATE birds SET n = 99 WHERE species = 'sp1'"
+must on ann revert HEAD
+if triggered; then exits 3 on ann sync; fi
+enters ann; run on ann sync
+answers ours
+want "the rows" "$(ask office "SELECT count(*) FROM birds")" 20
