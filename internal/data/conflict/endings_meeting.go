@@ -12,6 +12,7 @@ import (
 	"tabletrail/internal/data/merge/counts"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
 )
 
 // A meeting is the base that the tables before a deletion share with some other work, and what merges their cells. It
@@ -83,15 +84,12 @@ func (r *rescue) holdsOf(ctx context.Context, commits []*history.Commit, l *tabl
 	for _, second := range commits {
 		putBack, errBack := r.rowInCommit(ctx, second.Parents[0], l, row)
 		held, errHeld := r.rowInCommit(ctx, second.Hash, l, row)
-		backlog, errBacklog := r.holdsBehind(second)
-		inner, err := r.holdsOf(ctx, backlog, l, row, endings)
+		backlog, errBacklog := r.backlogBehind(second)
+		inner, err := r.holdsOf(ctx, backlog.holds, l, row, endings)
 		if err := errors.Join(errBack, errHeld, errBacklog, err); err != nil {
 			return nil, err
 		}
-		endsRow := slices.ContainsFunc(endings, func(e ending) bool {
-			hold := cmp.Or(e.Hold, e.Again)
-			return hold != nil && hold.Hash == second.Hash
-		})
+		endsRow := slices.ContainsFunc(endings, func(e ending) bool { return cmp.Or(e.Hold, e.Again) != nil && backlog.has[e.After.Hash] })
 		if endsRow || !held.Equal(putBack) || len(inner) > 0 {
 			slices.Reverse(inner)
 			holds = append(holds, append([]*history.Commit{second}, slices.Concat(inner...)...))
@@ -100,16 +98,26 @@ func (r *rescue) holdsOf(ctx context.Context, commits []*history.Commit, l *tabl
 	return holds, nil
 }
 
-// holdsBehind returns the commits in a split's backlog that write held rows again.
-func (r *rescue) holdsBehind(second *history.Commit) ([]*history.Commit, error) {
+// A heldBacklog has the commits that were split. The holds are those of them that write held rows again.
+type heldBacklog struct {
+	has   map[chunk.Hash]bool
+	holds []*history.Commit
+}
+
+func (r *rescue) backlogBehind(second *history.Commit) (heldBacklog, error) {
 	if known, ok := r.past.behind[second.Hash]; ok {
 		return known, nil
 	}
-	backlog, err := r.graph.BacklogOf(second.Holding())
-	if err == nil {
-		r.past.behind[second.Hash] = waitingAmong(backlog)
+	commits, err := r.graph.BacklogOf(second.Holding())
+	if err != nil {
+		return heldBacklog{}, err
 	}
-	return r.past.behind[second.Hash], err
+	has := map[chunk.Hash]bool{}
+	for _, c := range commits {
+		has[c.Hash] = true
+	}
+	r.past.behind[second.Hash] = heldBacklog{has, waitingAmong(commits)}
+	return r.past.behind[second.Hash], nil
 }
 
 func waitingAmong(commits []*history.Commit) []*history.Commit {

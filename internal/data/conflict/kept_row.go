@@ -33,6 +33,9 @@ type keptRow struct {
 func (r *rescue) withDeletedWork(ctx context.Context, l *table.Layout, row rowops.Row, endings []ending, mayMove bool) (keptRow, error) {
 	values, err := rowops.Decode(l, row.Key, row.Data)
 	kept := keptRow{Row: row, table: l, values: slices.Clone(values), clashes: map[int]*record.Conflict{}}
+	if err == nil {
+		endings, err = r.withEchoes(ctx, l, row, endings)
+	}
 	for n := 0; n < len(endings) && err == nil; n++ {
 		err = r.mergeEnding(ctx, &kept, endings[:n+1])
 	}
@@ -124,11 +127,28 @@ func (r *rescue) mergeCells(ctx context.Context, kept *keptRow, last ending, met
 			continue
 		}
 		cell.Column = i
-		if err := r.mergeCell(ctx, kept, met, cell, guarded); err != nil {
+		if clash := kept.clashes[i]; clash != nil && clash.Adding != record.NoCount {
+			r.joinClash(clash, cell)
+		} else if err := r.mergeCell(ctx, kept, met, cell, guarded); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// joinClash gives the deleter's side of a count that clashes already what one more deletion removed. The two may have
+// parted from the keeper at different numbers, so the clash loses its base.
+func (r *rescue) joinClash(clash *record.Conflict, cell counts.Cell) {
+	base, removed := cell.Rows[Base].Column(cell.Column), cell.Rows[r.deleter].Column(cell.Column)
+	if removed.Equal(base) {
+		return
+	}
+	if sum, fits := counts.Sum([3]value.Value{base, cellsOf(clash)[r.deleter], removed}); fits {
+		removed = sum
+	}
+	clash.Sides[Base].Data = rowops.EncodeCell(rowops.Unknown())
+	clash.Sides[r.deleter].Data = rowops.EncodeCell(removed)
+	clash.Adding = record.NoOneBase
 }
 
 // undoneValues returns the values from which a revert or a file has changed a row. Those are no news to the keeper. For a

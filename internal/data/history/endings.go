@@ -25,7 +25,16 @@ func (e Ending) Is(other Ending) bool {
 
 // EndingsIn returns the endings that may be among some commits, which another side lacks, or in the held work behind
 // them. A split or a rejection ends nothing, since it is nobody's edit. Nor does a merge, unless it was edited by hand.
-func (g *Graph) EndingsIn(commits []*Commit, other *Ancestry) (endings []Ending, err error) {
+func (g *Graph) EndingsIn(commits []*Commit, other *Ancestry) ([]Ending, error) {
+	return g.stepsIn(commits, other, func(c *Commit) bool { return len(c.Parents) < 2 || c.MayBeEditedMerge() })
+}
+
+// MergesIn is EndingsIn for the merges, each of which may have passed an ending on from one parent to the others.
+func (g *Graph) MergesIn(commits []*Commit, other *Ancestry) ([]Ending, error) {
+	return g.stepsIn(commits, other, func(c *Commit) bool { return len(c.Parents) > 1 })
+}
+
+func (g *Graph) stepsIn(commits []*Commit, other *Ancestry, wanted func(*Commit) bool) (endings []Ending, err error) {
 	for _, c := range commits {
 		work, err := g.WorkIn([]*Commit{c})
 		if err != nil {
@@ -33,6 +42,9 @@ func (g *Graph) EndingsIn(commits []*Commit, other *Ancestry) (endings []Ending,
 		}
 		isVoid := c.WaitsForReview() && slices.ContainsFunc(commits, c.isTakenOutBy)
 		for _, edit := range work {
+			if !wanted(edit) {
+				continue
+			}
 			own, err := g.endingsOf(edit, c, other)
 			if err != nil {
 				return nil, err
@@ -51,7 +63,7 @@ func (c *Commit) isTakenOutBy(other *Commit) bool {
 // endingsOf is EndingsIn for one edit, and the commit that brings it. That is the edit itself, or one that waits for review.
 func (g *Graph) endingsOf(edit, bringer *Commit, other *Ancestry) (endings []Ending, err error) {
 	shared, err := other.Contains(edit)
-	if err != nil || edit.TurnsDown() || len(edit.Parents) > 1 && !edit.MayBeEditedMerge() || shared && !bringer.WaitsForReview() {
+	if err != nil || edit.TurnsDown() || shared && !bringer.WaitsForReview() {
 		return nil, err
 	}
 	parents, err := g.LoadAll(edit.Parents)
@@ -118,7 +130,7 @@ func (g *Graph) LastEndings(all []Ending) (last []Ending, err error) {
 		last = slices.DeleteFunc(last, e.Is)
 		var beside []Ending
 		for _, earlier := range last {
-			behind, err := g.IsAncestor(cmp.Or(earlier.Again, earlier.After), cmp.Or(e.Again, e.After))
+			behind, err := g.IsAncestor(earlier.takesEffectFor(e), e.After)
 			if err != nil {
 				return nil, err
 			}
@@ -131,6 +143,16 @@ func (g *Graph) LastEndings(all []Ending) (last []Ending, err error) {
 		}
 	}
 	return last, nil
+}
+
+// takesEffectFor returns the commit from which an ending holds for a later one. If it waits for review, and the other doesn't
+// wait with it, that is the commit which writes the held rows again.
+func (e Ending) takesEffectFor(later Ending) *Commit {
+	own, other := cmp.Or(e.Hold, e.Again), cmp.Or(later.Hold, later.Again)
+	if own == nil || other != nil && own.Hash == other.Hash {
+		return e.After
+	}
+	return own
 }
 
 // DropsIn returns the last endings of a table or a column among some commits, which another side lacks. has reports

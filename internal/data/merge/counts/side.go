@@ -35,6 +35,8 @@ type side struct {
 	writers map[*table.Column]*writers
 	// restoredRows holds, for those that were asked about, the keys of the rows in which a restore or a revert changed them.
 	restoredRows map[returnSearch]map[string]bool
+	// revivedRows has the rows that its answers brought back. It is nil until one is asked about.
+	revivedRows map[tableRow]bool
 	// factsNumber is the book's number for the Facts, or -1.
 	factsNumber int
 }

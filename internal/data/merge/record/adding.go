@@ -18,6 +18,7 @@ const (
 	Included                  // ours was typed with their change in sight
 	Restored                  // one side restored the count, perhaps from the other
 	Reverted                  // one side reverted what the other may have taken off by hand
+	BroughtBack               // an answer on one side brought the row back, perhaps with the other side's change
 	addingCount
 )
 
@@ -37,5 +38,6 @@ func (a Adding) WhyNot() string {
 		Included:    "ours was typed while the count had their change in it",
 		Restored:    "one side restored the count from another commit, which may have had the other side's change",
 		Reverted:    "one side reverted a change that the other may have undone by hand",
+		BroughtBack: "an answer brought the row back, and its count may have had the other side's change",
 	}[a]
 }

@@ -239,3 +239,26 @@ want: SELECT {ours}, {theirs} FROM trail_conflicts => 9,5
 do: UPDATE trail_conflicts SET take = '{theirs}'
 done:
 want: SELECT * FROM t => 1,weir,5
+
+== a count that came back with a typed number is not added up
+main: CREATE TABLE sites (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO sites VALUES (1, 10)
+cy: UPDATE sites SET n = 20
+ours: DELETE FROM sites
+ours merges cy: UPDATE trail_conflicts SET take = 'theirs'
+theirs: UPDATE sites SET n = n + 3
+conflicts: cell,sites,[1],n
+do: UPDATE trail_conflicts SET take = 'add'
+want: SELECT count(*) FROM trail_conflicts => 1
+
+== a kept row lacks an edit that was taken back beside its deletion
+main: CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT, n COUNTER); INSERT INTO sites VALUES (1, 'weir', 10)
+cy: UPDATE sites SET name = 'slip'
+theirs marks cy:
+cy: UPDATE sites SET name = 'weir'
+ours: DELETE FROM sites
+ours merges cy:
+theirs: UPDATE sites SET n = n + 5
+conflicts: delete,sites,[1],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM sites => 1,weir,15
