@@ -2,7 +2,7 @@
 
 Every change of the manifest but a sync of `main` goes through `Client.Amend`: pushes, tags, side branches, cleanup and recovery. Each plans its record anew from the manifest that it replaces, so nobody else can make its swap.
 
-The rule is in that one place. After three losses and 10 s, the writer posts an empty file in the inbox. The next sync that swaps, and has listed the inbox, names it as the lander with a mark that gives it 6 s. All others already wait for a lander. Its swap clears the name. After five minutes of losses it gives up, and says why.
+The rule is in that one place. After 10 s of losses, the writer posts an empty file in the inbox. The next sync that swaps, and has listed the inbox, names it as the lander with a mark that gives it 6 s, or five of its round trips up to 30 s. All others already wait for a lander. Its swap clears the name. After five minutes of losses it gives up, and says why.
 
 These options were weighed, and none of them was built:
 
@@ -10,4 +10,4 @@ These options were weighed, and none of them was built:
 - A file that every writer looks for before it swaps would also stop laptops that never list the inbox. But it would cost each sync a request, and often a round trip.
 - A bound alone ends the silence, but the work is still not saved.
 
-A laptop lists the inbox only once it has met a rival. So writers that never meet each other, or that only push, see no guest. A link with a round trip over about 2 s may also miss its 6 s. At 3.5 s a tester saw it keep the others waiting in vain, so from 3 s on it no longer asks. All these end at the bound. Beside two busy colleagues, a side branch was saved after 60 s with a round trip of 2.5 s. With one of 4 s it exited 5 after 339 s, and said why.
+A laptop lists the inbox only once it has met a rival, which is [B54](bugs/B54-slow-sync-beside-one-quick-laptop.md). At first every guest got 6 s. Beside two busy colleagues, a side branch was then saved after 60 s with a round trip of 2.5 s, and exited 5 after 339 s with one of 4 s. [B53](bugs/B53-slow-curator-saved-nothing.md) ended that limit. From a round trip of 15 s on a writer doesn't ask, since it would keep the others waiting in vain.

@@ -28,3 +28,7 @@ One guess is left. A laptop that has used an address since before homes were nam
 ## The cost
 
 Each address that is new to the survey takes one command, as when the home's folder is renamed. A usual sync makes no more requests. A person who names a backup with `--also` still makes a second home.
+
+## A second remote at an unnamed address
+
+Beside a remote for the home, a sync by such a remote that has nothing to send exits 0 and leaves the tables alone. It looks just like a visit to a stick that was copied from the home, which must not move them. That breaks no promise: it says `only read` and how to name the address, never `saved` or `up to date`, and its JSON has `up_to_date` false. `sync-at-an-unnamed-address-beside-the-home` checks that.

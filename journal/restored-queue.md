@@ -11,4 +11,4 @@ The backup had a saved sync in its queue. The first laptop to sync merged that e
 | Empty the queue in the recovery | Not built. It may hold the only copy of saved work. |
 | Decide the laptop's own lost `main` before the rest of the queue | Kept. The old entry is then found to be there already. |
 
-`forks/queue-in-the-backup-makes-a-fork.sh` shows it. A lost `main` can still become a fork if it is a large entry, which waits for the older ones, or if another laptop merges the queue first. Nothing is lost then, but it may need a review.
+`forks/queue-in-the-backup-makes-a-fork.sh` shows it. A lost `main` can still become a fork if it is a large entry, which waits for the older ones, or if another laptop merges the queue first. [It then still goes back](bugs/I45-remade-merge-made-the-lost-main-wait.md), if that merge came to the same tables.

@@ -13,9 +13,10 @@ import (
 // has seen that names it as the lander, and all others then wait for its one swap.
 
 const (
-	// A writer asks once it has lost leastLosses swaps, and has tried for askAfter.
-	leastLosses = 3
-	askAfter    = 10 * time.Second
+	// askAfter is how long a writer goes on losing before it asks.
+	askAfter = 10 * time.Second
+	// guestsTrips are the round trips in which a guest hears that it is one, checks its uploads and swaps.
+	guestsTrips = 5
 	// longestRace is how long it may go on losing or waiting before it gives up.
 	longestRace = 5 * time.Minute
 )
@@ -75,10 +76,10 @@ func (r *race) next(ctx context.Context) (*View, error) {
 	pause := r.client.Backoff(r.losses, 200*time.Millisecond, 8*time.Second)
 	r.losses++
 	switch isOver := r.isOver(ctx); {
-	case r.losses < leastLosses || time.Since(r.firstLostAt) < askAfter:
+	case time.Since(r.firstLostAt) < askAfter:
 	case isOver:
 		return nil, BusyError("other laptops have won every swap for five minutes, and nothing was saved: try again when they are done")
-	case 2*r.client.RoundTrip() < format.LanderLife: // or it would only keep the others waiting
+	case 2*r.client.RoundTrip() < format.LongestGuestLife: // or it would only keep the others waiting
 		return r.awaitInvitation(ctx, pause)
 	}
 	if err := async.Sleep(ctx, pause); err != nil {
@@ -94,6 +95,7 @@ func (r *race) awaitInvitation(ctx context.Context, pause time.Duration) (v *Vie
 		if time.Since(r.askedAt) > format.RenewEvery {
 			r.askedAt = time.Now()
 			offer := format.Offer{Generation: v.Generation, Laptop: r.request, Guest: true}
+			offer.Extra = format.ExtraFor(guestsTrips * r.client.RoundTrip())
 			if err := r.client.Bucket.Put(ctx, offer.Name(v.Inbox.Folder), nil); err != nil {
 				return nil, err
 			}

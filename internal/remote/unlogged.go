@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tabletrail/internal/bucket"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/remote/transfer"
 )
@@ -23,6 +24,12 @@ const (
 	// keptBytes bounds the uploads that stay in memory, to be sent again.
 	keptBytes = 4 << 20
 )
+
+// An Uploader is a bucket that writes files of its own, on which a swap may depend.
+type Uploader interface {
+	// ConfirmUploads makes sure that the host still has those that have not been seen for some time.
+	ConfirmUploads(ctx context.Context, age time.Duration) error
+}
 
 // An upload is a file that the host had at some time.
 type upload struct {
@@ -95,6 +102,9 @@ func (client *Client) confirmUploads(ctx context.Context, age time.Duration) err
 	began := time.Now()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(MostRequests)
+	if own, ok := bucket.As[Uploader](client.Bucket); ok {
+		group.Go(func() error { return own.ConfirmUploads(ctx, age) })
+	}
 	for _, f := range stale {
 		group.Go(func() error { return client.confirmUpload(ctx, f) })
 	}

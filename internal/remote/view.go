@@ -69,7 +69,7 @@ const (
 
 // HasLander reports whether a lander is named whose last swap was recent.
 func (v *View) HasLander() bool {
-	return v.Lander.ID != format.ID{} && v.Now().Sub(time.Unix(v.Lander.Time, 0)) <= format.LanderLife
+	return v.Lander.ID != format.ID{} && v.Now().Sub(time.Unix(v.Lander.Time, 0)) <= format.LanderLife+v.Lander.Extra
 }
 
 // ReadManifest reads the manifest, and returns a view that is at least as new as any swap that ended before the call.

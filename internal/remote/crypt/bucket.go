@@ -44,6 +44,7 @@ type Bucket struct {
 	writing *hostKey
 	// proposed is a new key for the manifest. The laptop keeps it only once a swap has stored that.
 	proposed *grant
+	unlogged map[keyID]sentKey
 }
 
 // host is what a command knows of its host.
@@ -87,7 +88,15 @@ func Peek(inner bucket.Bucket, r *repo.Repo, invited Invited) *Bucket {
 }
 
 func newBucket(inner bucket.Bucket, r *repo.Repo) *Bucket {
-	return &Bucket{inner: inner, repo: r, random: rand.Reader, turn: semaphore.NewWeighted(1), lacked: map[keyID]error{}, sent: map[keyID]bool{}}
+	return &Bucket{
+		inner:    inner,
+		repo:     r,
+		random:   rand.Reader,
+		turn:     semaphore.NewWeighted(1),
+		lacked:   map[keyID]error{},
+		sent:     map[keyID]bool{},
+		unlogged: map[keyID]sentKey{},
+	}
 }
 
 // Unwrap returns the bucket that has the files as they are stored.

@@ -144,7 +144,7 @@ func (b *Bucket) supply(ctx context.Context, key hostKey) error {
 	if g == nil {
 		return fmt.Errorf("%w: its copy of %s is gone. Check the survey's home, which brings that back", ErrNoKey, key.id().fileName())
 	}
-	err = b.inner.Put(ctx, key.id().fileName(), g.file)
+	err = b.sendKey(ctx, key.id(), g.file)
 	b.sent[key.id()] = err == nil
 	return err
 }

@@ -132,7 +132,7 @@ func (b *Bucket) propose(ctx context.Context, last *grant, guest signature.Key) 
 	}
 	g, err := b.newGrant(next.survey, next.wish)
 	if err == nil {
-		err = b.inner.Put(ctx, g.key.id().fileName(), g.file)
+		err = b.sendKey(ctx, g.key.id(), g.file)
 	}
 	if err != nil {
 		return nil, err

@@ -20,6 +20,8 @@ const (
 	PoorLink = 600 * time.Millisecond
 	// LanderLife is the age, by the host's clock, at which a lander's last swap shows that it has gone.
 	LanderLife = 6 * time.Second
+	// LongestGuestLife is the most that a guest on a slow link gets in its place.
+	LongestGuestLife = 30 * time.Second
 
 	// TicketLife is the age, by that clock, from which landers pass a ticket over. That is never proof that it can't land.
 	TicketLife = 10 * time.Second
@@ -83,6 +85,18 @@ type Offer struct {
 	Laptop     ID
 	// Guest is set if it asks only for the time to make one swap. Laptop is then its request.
 	Guest bool
+	// Extra is the guest's Lander.Extra.
+	Extra time.Duration
+}
+
+// ExtraFor returns Lander.Extra for a guest that needs so much time.
+func ExtraFor(need time.Duration) time.Duration {
+	return max(min(need, LongestGuestLife)-LanderLife, 0).Truncate(time.Second)
+}
+
+// readExtra is ExtraFor for stored seconds.
+func readExtra(seconds byte) time.Duration {
+	return ExtraFor(LanderLife + time.Duration(seconds)*time.Second)
 }
 
 // Name returns the offer's name in a folder of the inbox.
@@ -91,16 +105,23 @@ func (o Offer) Name(folder uint64) string {
 	if o.Guest {
 		kind = "guest"
 	}
-	return fmt.Sprintf("%s%s-%d-%s", InboxPrefix(folder), kind, o.Generation, o.Laptop)
+	name := fmt.Sprintf("%s%s-%d-%s", InboxPrefix(folder), kind, o.Generation, o.Laptop)
+	if o.Guest && o.Extra > 0 {
+		name += fmt.Sprintf("-%d", o.Extra/time.Second)
+	}
+	return name
 }
 
 // ParseOffer reads a file's name, and reports whether it is an offer's.
 func ParseOffer(name string) (o Offer, ok bool) {
 	folder, parts := splitPosted(name)
-	if len(parts) != 3 {
+	if len(parts) < 3 {
 		return o, false
 	}
 	o = Offer{Generation: parseNumber(parts[1]), Laptop: ParseID(parts[2]), Guest: parts[0] == "guest"}
+	if len(parts) > 3 {
+		o.Extra = readExtra(byte(parseNumber(parts[3])))
+	}
 	return o, o.Name(folder) == name
 }
 

@@ -37,6 +37,8 @@ type ManifestSeen struct {
 	Merges, Leaving bool
 	// Guest is set if it has only been given the time for one swap of its own.
 	Guest bool
+	// Extra is how much longer than another lander it may take.
+	Extra time.Duration
 	// RoundTrip is about how long a small request takes on an idle link.
 	RoundTrip time.Duration
 

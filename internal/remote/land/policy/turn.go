@@ -22,7 +22,7 @@ func (s *State) leads() bool { return s.host.Lander == s.config.Me }
 
 // anotherIsNamed reports whether the manifest names another laptop, whose last swap was recent.
 func (s *State) anotherIsNamed() bool {
-	return s.host.Lander != format.ID{} && !s.leads() && s.now.Sub(s.host.LanderAt) <= format.LanderLife
+	return s.host.Lander != format.ID{} && !s.leads() && s.now.Sub(s.host.LanderAt) <= format.LanderLife+s.host.Extra
 }
 
 // patience is how long a lander may go without a swap, while work waits, before it counts as stalled.
@@ -30,7 +30,7 @@ func (s *State) anotherIsNamed() bool {
 func (s *State) patience() time.Duration {
 	usual := 1500*time.Millisecond + 4*s.host.RoundTrip
 	if s.host.Guest {
-		return max(usual, format.LanderLife)
+		return max(usual, format.LanderLife+s.host.Extra)
 	}
 	return usual
 }
@@ -54,7 +54,7 @@ func (s *State) anotherLeads() bool {
 	if s.ticket.firstAt.IsZero() {
 		return true
 	}
-	if s.isPassedOver() {
+	if s.isPassedOver() && !s.host.Guest {
 		return false
 	}
 	silence := s.silence(s.ticket.firstAt)
