@@ -6,5 +6,3 @@
 - **Fix.** It is judged as a move, as in [Y77](Y77-kept-visit-got-a-moved-bird.md), and gets a conflict row for its cell.
 - **Tests.** `kept-visit-gets-a-new-bird-that-was-set-null` and `kept-visit-asks-about-each-hidden-move`.
 - **Cost.** One more question for each such child.
-
-If Ben had not heard of the approval and the visit has older birds, the rule holds only those. Turning it down then leaves his new bird without a visit, and doesn't ask. That is A134, which `kept-visit-leaves-a-new-bird-without-it` shows.

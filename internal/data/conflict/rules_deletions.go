@@ -98,10 +98,10 @@ func (o *Open) restoreRefused(ctx context.Context, rest, head *history.Commit) e
 	r.keeper = Ours
 	r.deleter = Theirs
 	rows, err := r.refusedRows(ctx, whole[0])
-	if len(rows.held) == 0 || err != nil {
-		return err
+	if err == nil {
+		err = r.keepParents(ctx, &rows)
 	}
-	if err := r.keepParents(ctx, &rows); err != nil {
+	if len(rows.held) == 0 || err != nil {
 		return err
 	}
 	if err := r.deleteAgain(ctx, rows); err != nil {
@@ -128,6 +128,8 @@ func (o *Open) restoreRefused(ctx context.Context, rest, head *history.Commit) e
 type refusedRows struct {
 	// held are those whose deletion a rule holds. children went with a parent, and orphans lost their reference to one.
 	held, children, orphans []*placement
+	// heldOrphans are those whose loss of a reference a rule holds.
+	heldOrphans []*placement
 	// unwanted were deleted for their own sake.
 	unwanted []*placement
 	// losesWrites says that a new row or an edit is taken out too. One of the unwanted may have been moved there.
@@ -171,6 +173,9 @@ func (r *rescue) enterRefused(ctx context.Context, rows *refusedRows, whole endi
 		rows.orphans = append(rows.orphans, p)
 	case change.New != nil:
 		rows.losesWrites = true
+		if p.Now.Data != nil && r.mayHaveTaken(p.table, p.Now) {
+			rows.heldOrphans = append(rows.heldOrphans, p)
+		}
 	case p.Now.Data == nil:
 	case isHeld:
 		rows.held = append(rows.held, p)
@@ -185,7 +190,7 @@ func (r *rescue) enterRefused(ctx context.Context, rows *refusedRows, whole endi
 	return err
 }
 
-// keepParents counts the ancestors of the held rows as held. It is their deletion that is turned down.
+// keepParents counts the ancestors of the held rows and the held orphans as held. It is their deletion that is turned down.
 func (r *rescue) keepParents(ctx context.Context, rows *refusedRows) (err error) {
 	type place struct {
 		table table.ID
@@ -196,11 +201,13 @@ func (r *rescue) keepParents(ctx context.Context, rows *refusedRows) (err error)
 		others[place{p.table.ID, string(p.Now.Key)}] = p
 	}
 	rows.keepsParents = map[table.ID]bool{}
-	for i := 0; i < len(rows.held) && len(others) > 0 && err == nil; i++ {
-		_, err = r.redirected(rows.held[i].table, rows.held[i].Now, func(to reference) ([]value.Value, error) {
+	staying := slices.Concat(rows.held, rows.heldOrphans)
+	for i := 0; i < len(staying) && len(others) > 0 && err == nil; i++ {
+		_, err = r.redirected(staying[i].table, staying[i].Now, func(to reference) ([]value.Value, error) {
 			key, err := r.opened.parentOf(ctx, to)
 			if at := (place{to.link.Target.ID, string(key)}); others[at] != nil {
 				rows.held = append(rows.held, others[at])
+				staying = append(staying, others[at])
 				rows.keepsParents[at.table] = true
 				delete(others, at)
 			}
