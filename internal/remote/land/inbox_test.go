@@ -137,3 +137,23 @@ func TestAnOfferEndsOnceALanderHasWantedNone(t *testing.T) {
 		}
 	}
 }
+
+// After the host's clock has gone back, the offer of a guest who has left stays live for as long.
+func TestAGuestIsInvitedOnceForEachOffer(t *testing.T) {
+	in := newInbox(nil)
+	v := &remote.View{Manifest: &format.Manifest{}}
+	offer := format.Offer{Generation: 19, Laptop: format.ID{1}, Guest: true}
+	for range 2 {
+		in.takeOffer(offer, -time.Hour)
+		if got := in.guest(v); got != offer {
+			t.Fatalf("got %+v, want %+v", got, offer)
+		}
+		in.noteInvited(offer.Laptop)
+		in.unwatch()
+		in.takeOffer(offer, -time.Hour)
+		if got := in.guest(v); got.Guest {
+			t.Fatalf("%+v is invited again", got)
+		}
+		offer.Generation++
+	}
+}
