@@ -38,11 +38,27 @@ In two more the model asked too much. In 704575 it wanted a value that was writt
 In 708461 it called a row a bystander in which each side had drawn its own UUID. [A74](bugs/A74-child-of-a-keyless-time-stayed-gone.md) and [A75](bugs/A75-copy-under-a-passing-key-doubled-a-row.md) were real.
 In 721249 it wanted a child back whose parent had been restored without it, and deleted again. In 730459 it took a column of the sites for that of the samples.
 
-Four seeds still fail. In each the tables look right, and the model has been given no excuse.
+## A sweep of 28,000 seeds
+
+That sweep gave 25 different stories that failed, and four older seeds still did. We judged each by what its people did and were shown. Fifteen were faults of the product: A150 to A158 in [bugs](bugs). In twelve the model was wrong, and was corrected.
+
+| seeds | what the model had wanted |
+| --- | --- |
+| 3103552, 3107380 | A value back with its row, though somebody had dropped its column. |
+| 3114459 | A value back that a reload had replaced, by deleting its row in one commit and making it again in the next. |
+| 3115364 | A sample to stay deleted, though its author's next commit deleted the site, and the foreign key has no action. |
+| 3202284 | Samples to stay deleted that went with the row which had replaced their site, in that same commit. |
+| 3200353, 3202231, 3202756, 3203500, 733802 | A child back that somebody had also deleted under another parent, though nobody overruled that. |
+| 733229 | A row to be a bystander, though a rebuild had copied it in the commit that typed it. |
+| 740355 | An addition to stay gone, because somebody who never had it typed an equal number and took that back. |
+
+Two excuses were narrowed. A kept original may now lack only the values that were never committed under its ID. And a UUID ties only the rows that both sides show with different ones.
+
+We also wrote an excuse for 3107504, and took it out again. The manual promises that a site whose deletion is turned down has its earlier corrections, so that is A158.
+
+In two stories the tables look right, but we found no narrow correction of the model. They still fail, as do those of A156 and A158.
 
 | seed | what the model wants |
 | --- | --- |
 | 708873 | `base` brings a site back, and a renumbering that had waited then merges cleanly. The model takes that answer to have overruled the waiting key too. |
-| 733229 | A site is typed, and copied by a rebuild in the same commit. The model doesn't know it for a copy, and calls it a bystander of the tangle that shows it. |
-| 733802 | Each side deletes a sample with another parent, and only one deletion is overruled. The model wants the sample back. |
-| 740355 | Ann types the number that a colleague's addition gave, and restores the old one. The model takes that to have removed his addition, which comes back with its row. |
+| 3119156 | A curator turns down a branch's change to the sites, and then takes its whole tables in place of ours, as a conflict row shows. The model takes that side still to have the change. |

@@ -35,6 +35,8 @@ type ending struct {
 	cleared bool
 	// refilled has the IDs of the tables in which it did not, since the children that went later are a query's copies.
 	refilled map[table.ID]bool
+	// accepted says that it is the review which let a deletion land.
+	accepted bool
 	// orphaned says that the row only lost a parent. Then before has it without that, and after is nil.
 	orphaned bool
 	// beside is for an ending that no commit records, and has those that are recorded. Then before is the keeper, and after is nil.
@@ -56,7 +58,43 @@ func (r *rescue) deletionsOf(ctx context.Context, l *table.Layout, row rowops.Ro
 	if err != nil {
 		return nil, err
 	}
-	return r.lastOf(ctx, endings.deleted, row.ID())
+	last, err := r.lastOf(ctx, endings.deleted, row.ID())
+	if err != nil {
+		return nil, err
+	}
+	return r.withAcceptances(ctx, l, row, last)
+}
+
+// withAcceptances adds to a row's deletions the reviews that accepted them. Those removed what had landed meanwhile.
+func (r *rescue) withAcceptances(ctx context.Context, l *table.Layout, row rowops.Row, endings []ending) ([]ending, error) {
+	if !slices.ContainsFunc(endings, func(e ending) bool { return e.Again != nil }) {
+		return endings, nil
+	}
+	reviews, err := r.graph.Ancestry(r.past.heads[r.deleter.Other()]...).MissingOf(history.Deciding(), r.past.heads[r.deleter]...)
+	for _, review := range reviews {
+		accepts := func(e ending) bool { return e.Again != nil && slices.Index(review.Parents, e.Again.Hash) > 0 }
+		if !slices.ContainsFunc(endings, accepts) {
+			continue
+		}
+		shared, err := r.graph.Load(review.Parents[0])
+		if err != nil {
+			return nil, err
+		}
+		step, err := r.readEndings(ctx, []history.Ending{{Before: shared, After: review}})
+		if err != nil {
+			return nil, err
+		}
+		had, errHad := r.rowThen(ctx, step[0].before, l, row)
+		left, err := r.rowThen(ctx, step[0].after, l, row)
+		if err := errors.Join(errHad, err); err != nil {
+			return nil, err
+		}
+		if had.Data != nil && left.Data == nil {
+			step[0].accepted = true
+			endings = append(endings, step[0])
+		}
+	}
+	return endings, err
 }
 
 // lastOf returns those of a row's endings that stand.

@@ -87,7 +87,7 @@ func (r *rescue) mergeEnding(ctx context.Context, kept *keptRow, endings []endin
 	var errBase error
 	rows[r.deleter.Other()] = rowops.Row{Key: kept.Key, Data: l.Recode(kept.Data, kept.values)}
 	rows[Base], errBase = r.rowInPresentTerms(ctx, met.base, l, kept.Row)
-	rows[r.deleter], err = r.rowInPresentTerms(ctx, before, l, kept.Row)
+	rows[r.deleter], err = r.rowSpelledLike(ctx, before, l, kept.Row, rows[Base])
 	if err := errors.Join(errBase, err); err != nil || rows[r.deleter].Data == nil || rows[r.deleter].Equal(rows[Base]) {
 		return err
 	}
@@ -166,18 +166,27 @@ func (r *rescue) undoneValues(ctx context.Context, l *table.Layout, row rowops.R
 
 // rowInPresentTerms returns a version's row with the references that its parents have by now, as far as they can be told.
 func (r *rescue) rowInPresentTerms(ctx context.Context, from *versionReader, l *table.Layout, sought rowops.Row) (rowops.Row, error) {
+	return r.rowSpelledLike(ctx, from, l, sought, rowops.Row{})
+}
+
+// rowSpelledLike is that too. A reference which it changes is spelled as in another row, if that names the same parent.
+func (r *rescue) rowSpelledLike(ctx context.Context, from *versionReader, l *table.Layout, sought, like rowops.Row) (rowops.Row, error) {
 	row, err := r.rowThen(ctx, from, l, sought)
 	if row.Data == nil || err != nil {
 		return row, err
 	}
-	own, err := rowops.Decode(l, sought.Key, sought.Data)
-	if err != nil {
+	own, errOwn := rowops.Decode(l, sought.Key, sought.Data)
+	spelled, err := rowops.Decode(l, like.Key, like.Data)
+	if err := errors.Join(errOwn, err); err != nil {
 		return row, err
 	}
 	return r.redirected(l, row, func(to reference) ([]value.Value, error) {
 		now, err := r.parentNow(ctx, from, to)
 		if errors.Is(err, errInTheWay) { // its values would name another parent
 			return rowops.Pick(own, to.link.ChildColumns), nil
+		}
+		if now != nil && spelled != nil && to.link.AsParent(now) == to.link.AsParent(rowops.Pick(spelled, to.link.ChildColumns)) {
+			now = rowops.Pick(spelled, to.link.ChildColumns)
 		}
 		return now, err
 	})

@@ -36,9 +36,9 @@ type Answer struct {
 	Copies []string
 	// Tangled says that the product chose which rows to show together. That is no reason for any of them to change.
 	Tangled bool
-	// Originals has the row of a delete conflict, if the side that was taken lacks the copy that a query has since made of it.
-	// Whoever deleted that copy deleted another row, and is not overruled.
-	Originals []string
+	// OnlyInCopies is for a delete conflict whose taken side lacks the copy that a query has since made of the row. It has the
+	// values that were never committed under that side's ID. Whoever deleted the copy deleted another row, and is not overruled.
+	OnlyInCopies []Fact
 	// Declines has the rows that a tangle showed only for the side that was not taken, and that the base lacks.
 	Declines []string
 	// Unheard has the rows in which a side has work that the other had not seen, though the events don't show that. A file follows

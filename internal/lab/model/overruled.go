@@ -48,11 +48,32 @@ func (m *Model) unreturned(at Viewpoint, got Version, answers []Answer, says map
 			return e.bit&latest.no != 0 && (m.Said(e.past, f, false) || slices.ContainsFunc(m.placesEnded(e, f), isLeft))
 		}
 		drops := func(a Answer) bool { return m.mayDrop(a, f) || m.dropsAsShown(a, f) }
-		if !slices.ContainsFunc(m.events, stands) && !slices.ContainsFunc(answers, drops) && !m.wasAnsweredAway(at.Seen, f) {
+		if !slices.ContainsFunc(m.events, stands) && !slices.ContainsFunc(answers, drops) && !m.isGoneAnyway(at.Seen, got, f, latest.no) {
 			faults = append(faults, Fault{Harm: Unreturned, Fact: f, by: latest.no})
 		}
 	}
 	return faults
+}
+
+// isGoneAnyway reports whether something besides some deletions has ended a value.
+func (m *Model) isGoneAnyway(seen Events, got Version, f Fact, deletions Events) bool {
+	return m.lacksColumn(seen, got, f) || m.wasMadeAgain(seen, f, deletions) || m.wasAnsweredAway(seen, f)
+}
+
+// lacksColumn reports whether somebody has dropped a value's column, and a version lacks that. It is for the one rule to say
+// whether it may.
+func (m *Model) lacksColumn(seen Events, got Version, f Fact) bool {
+	if m.TableOf == nil || !m.wasDropped(seen, f.Column) {
+		return false
+	}
+	return !m.hasCell(got, m.TableOf(f.Row), Definition+f.Column)
+}
+
+// wasMadeAgain reports whether somebody who had all of a row's deletions has then put it in again without a value, as a reload does.
+func (m *Model) wasMadeAgain(seen Events, f Fact, deletions Events) bool {
+	return slices.ContainsFunc(m.events, func(e event) bool {
+		return e.bit&seen != 0 && e.kind == Edit && deletions&^m.shownTo(e, f.Row) == 0 && m.plainAll(e.says)[m.plain(exists(f.Row))]
+	})
 }
 
 // wasAnsweredAway reports whether an earlier answer about a value's cell showed it, and chose another. That decision has said
@@ -85,7 +106,7 @@ func (m *Model) mayDrop(a Answer, f Fact) bool {
 	if f.Column == Titled && m.isOneOf(a.Rows, f.Row) {
 		return !slices.ContainsFunc(a.Took, func(side Version) bool { return m.Has(side, f) })
 	}
-	isOfCopy := m.isOneOf(a.Copies, f.Row) || m.isOneOf(a.Originals, f.Row)
+	isOfCopy := m.isOneOf(a.Copies, f.Row) || m.isAmong(a.OnlyInCopies, f)
 	tookBase := a.Column == "" && len(a.Took) == 0 && !a.Both
 	return a.Column == f.Column && m.isOneOf(a.Rows, f.Row) || tookBase && m.Tangle(a.Rows)[f.Row] || isOfCopy
 }
@@ -100,7 +121,62 @@ func (m *Model) dropsAsShown(a Answer, f Fact) bool {
 // copy's original, which comes back as a tangle showed it, whatever was written in the copy since.
 func (m *Model) givesBack(a Answer, f Fault) bool {
 	isOriginals := a.Tangled && m.isOneOf(a.Copies, f.Fact.Row) && slices.Contains(a.Chosen, f.Fact.Value)
-	return isOriginals || m.endedWithItsPlace(f.Fact, f.by) && m.tookPlaceOf(a, f)
+	accepting := m.acceptances(a, f)
+	f.by &^= m.neverHadAddition(f.Fact) | accepting
+	return isOriginals || accepting != 0 && f.by == 0 || m.endedWithItsPlace(f.Fact, f.by) && m.tookPlaceOf(a, f)
+}
+
+// acceptances returns the decisions that ended a fault's fact only by letting the deletion of a row stand, if an answer now
+// keeps that row. It is the fact's own, or one above it.
+func (m *Model) acceptances(a Answer, f Fault) (decisions Events) {
+	for _, e := range m.events {
+		accepts := func(old Answer) bool {
+			return old.Column == "" && !old.TurnsDown && m.wentWithKept(e, a, f.Fact.Row, old.Rows)
+		}
+		if e.bit&f.by != 0 && slices.ContainsFunc(e.answers, accepts) {
+			decisions |= e.bit
+		}
+	}
+	return decisions
+}
+
+// wentWithKept reports whether an answer keeps a row or one above it, about whose deletion a decision was asked.
+func (m *Model) wentWithKept(decision event, a Answer, row string, asked []string) bool {
+	says := m.plainAll(decision.says)
+	for _, e := range m.events {
+		for f := range m.plainAll(e.says) {
+			isAccepted := e.bit&decision.past != 0 && f.Column == Name && m.deletes(e, f.Row) && !says[f]
+			if isAccepted && m.tookRow(a, f.Row) && m.heads(f.Row, a.Rows...) && m.heads(f.Row, asked...) && m.heads(f.Row, row) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// heads reports whether a row is one of some, or has ever been the parent or the grandparent of one.
+func (m *Model) heads(row string, rows ...string) bool {
+	for f := range m.records(^Events(0)) {
+		if f.Column == Parent && m.Same(f.Value, row) && m.isAtOrAbove(f.Row, rows) {
+			return true
+		}
+	}
+	return m.isOneOf(rows, row)
+}
+
+// neverHadAddition returns the events that left an added sighting's row, and had not heard of the addition. They can only
+// have removed a typed number that equals it.
+func (m *Model) neverHadAddition(f Fact) (events Events) {
+	first := slices.IndexFunc(m.events, func(e event) bool { return m.plainAll(e.says)[f] })
+	if f.Column != Count || !m.added[f.Value] || first < 0 {
+		return 0
+	}
+	for _, e := range m.events {
+		if e.past&m.events[first].bit == 0 && len(m.placesEnded(e, f)) == 0 {
+			events |= e.bit
+		}
+	}
+	return events
 }
 
 // tookPlaceOf reports whether an answer took a side that has something which went in one event with a fault's fact: its
@@ -133,7 +209,7 @@ func (m *Model) wasDeletedForItself(a Answer, f Fault) bool {
 		for _, child := range slices.Concat(cascade.Cascaded, cascade.Forced) {
 			leftParent := func(e event) bool {
 				_, touched := m.plainAll(e.says)[m.plain(exists(child.Value))]
-				return e.bit&f.by != 0 && e.kind == Edit && !touched && len(e.Cascaded) == 0
+				return e.bit&f.by != 0 && e.kind == Edit && !touched && len(e.Cascaded) == 0 && !m.clearsWay(e, cascade, child)
 			}
 			if cascade.bit&f.by != 0 && m.Same(child.Row, f.Fact.Row) && slices.ContainsFunc(m.events, leftParent) {
 				return true
@@ -141,6 +217,17 @@ func (m *Model) wasDeletedForItself(a Answer, f Fault) bool {
 		}
 	}
 	return false
+}
+
+// clearsWay reports whether a child had to go before its parent, and an event or the very next edit has deleted that.
+func (m *Model) clearsWay(first, cascade event, child Child) bool {
+	deletesNext := func(e event) bool { return e.past == first.past|first.bit && m.deletes(e, child.Value) }
+	return slices.Contains(cascade.Forced, child) && (first.bit == cascade.bit || slices.ContainsFunc(m.events, deletesNext))
+}
+
+func (m *Model) deletes(e event, row string) bool {
+	stays, touched := m.plainAll(e.says)[m.plain(exists(row))]
+	return e.kind == Edit && touched && !stays
 }
 
 // isAtOrAbove reports whether a row is one of some, or has ever been the parent of one.

@@ -90,12 +90,30 @@ func (m *Model) bereaved(at Viewpoint, got Version, answers []Answer, says map[F
 			isKept := m.hasRow(got, cascaded.Table) && says[m.plain(exists(child.Value))]
 			isLost := isKept && !isDecided && latest == (words{no: e.bit}) && !m.hasCell(got, child.Row, Parent)
 			stands := m.wasDeletedAgain(at.Seen, e, m.plain(exists(child.Value)), m.plain(child))
+			stands = stands || m.staysDeletedBeside(at.Seen, e, child, got)
 			if isLost && !stands && !m.isAskedAbout(answers, child) && m.mustComeBack(answers, child) {
 				faults = append(faults, Fault{Harm: Halved, Fact: child, by: e.bit})
 			}
 		}
 	}
 	return faults
+}
+
+// staysDeletedBeside reports whether another edit than a cascade has deleted a child under another parent, and no answer has
+// overruled that: it left that parent, or that is still gone.
+func (m *Model) staysDeletedBeside(seen Events, cascade event, child Fact, got Version) bool {
+	for _, e := range m.events {
+		if e.bit&seen&^cascade.bit == 0 || !m.deletes(e, child.Row) {
+			continue
+		}
+		for f := range m.plainAll(e.says) {
+			isOther := f.Column == Parent && m.Same(f.Row, child.Row) && !m.Same(f.Value, child.Value)
+			if isOther && (!m.deletes(e, f.Value) || !m.hasRow(got, f.Value)) {
+				return !m.hasRow(got, child.Row)
+			}
+		}
+	}
+	return false
 }
 
 func (m *Model) hasCell(v Version, row, column string) bool {

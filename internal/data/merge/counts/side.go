@@ -9,6 +9,7 @@ import (
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
 )
 
@@ -29,6 +30,8 @@ type Work struct {
 type side struct {
 	Work
 	gained, lost span
+	// withHeld is the Commits and the held work that they write again, once that is needed.
+	withHeld []*history.Commit
 	// written holds, for the columns that were asked about, what writtenRows returns.
 	written map[writeSearch]map[string]bool
 	// writers holds, for those that were asked about, what writersOf returns.
@@ -94,9 +97,24 @@ func (s *side) added(cell cellHistory) (tally, error) {
 
 // has reports whether a test holds for any of the side's commits, or for the held work that they write again.
 func (s *side) has(test func(*history.Commit) bool) bool {
-	return slices.ContainsFunc(s.Commits, func(c *history.Commit) bool {
-		return test(c) || c.WaitsForReview() && slices.ContainsFunc(s.gained.book.backlogs[c.Hash], test)
-	})
+	if s.withHeld == nil {
+		s.addWithHeld(s.Commits, map[chunk.Hash]bool{})
+	}
+	return slices.ContainsFunc(s.withHeld, test)
+}
+
+// addWithHeld lists some commits and the work that they write again, however often that has been held.
+func (s *side) addWithHeld(commits []*history.Commit, listed map[chunk.Hash]bool) {
+	for _, c := range commits {
+		if listed[c.Hash] {
+			continue
+		}
+		listed[c.Hash] = true
+		s.withHeld = append(s.withHeld, c)
+		if c.WaitsForReview() {
+			s.addWithHeld(s.gained.book.backlogs[c.Hash], listed)
+		}
+	}
 }
 
 // addsTo reports whether any of the side's work has additions to a cell's column.

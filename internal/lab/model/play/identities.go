@@ -44,6 +44,17 @@ func (w *world) noteBirths(committed tables) {
 	}
 }
 
+// noteCopiedAtOnce is given the tables at the start of a commit's edits, and those before and after one that copies rows.
+func (w *world) noteCopiedAtOnce(start, before, after tables) {
+	for first, t := range after.byStem {
+		for name, id := range t.ids {
+			if start.table(first).ids[name] == "" && id != before.table(first).ids[name] {
+				w.copiedAtOnce = append(w.copiedAtOnce, name)
+			}
+		}
+	}
+}
+
 // checkIDs demands that each row has an ID that it was born with. The rows of an older release have only their keys.
 func (w *world) checkIDs(got tables, where string) {
 	for _, t := range got.byStem {
@@ -58,7 +69,8 @@ func (w *world) checkIDs(got tables, where string) {
 
 // wasCopied reports whether a row has been born more than once.
 func (w *world) wasCopied(name string) bool {
-	return slices.ContainsFunc(w.born[name], func(id tabletrail.Identity) bool { return !id.Is(w.born[name][0]) })
+	isLater := func(id tabletrail.Identity) bool { return !id.Is(w.born[name][0]) }
+	return slices.ContainsFunc(w.born[name], isLater) || len(w.born[name]) > 0 && slices.Contains(w.copiedAtOnce, name)
 }
 
 func (w *world) wasBornAs(name string, id tabletrail.Identity) bool {

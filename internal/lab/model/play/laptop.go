@@ -91,6 +91,7 @@ func (l *laptop) run(edits string, now tables) tables {
 			verb := strings.Fields(edit)[0]
 			l.trace(verb, was, now)
 			if slices.Contains(copyingVerbs, verb) {
+				l.noteCopiedAtOnce(first, was, now)
 				was = tables{}
 			}
 			l.noteMade(was, now)

@@ -2,6 +2,7 @@ package play
 
 import (
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -27,14 +28,14 @@ func (d desk) meaning(c tabletrail.Conflict, take string) model.Answer {
 	case "ours":
 		answer.Took = []model.Version{d.ours.Version, d.now.Version}
 		answer.Declines = declined(c, tabletrail.Ours)
-		answer.Originals = d.originals(c, answer.Rows, d.ours)
+		answer.OnlyInCopies = d.onlyInCopies(c, answer.Rows, d.ours)
 		answer.Removes = removed(c, tabletrail.Ours)
 		answer.Chosen = valuesShown(c.Sides[tabletrail.Ours].Text())
 	case "theirs":
 		d.joinInDroppedTable(c)
 		answer.Took = theirs
 		answer.Declines = declined(c, tabletrail.Theirs)
-		answer.Originals = d.originals(c, answer.Rows, d.theirs(c)...)
+		answer.OnlyInCopies = d.onlyInCopies(c, answer.Rows, d.theirs(c)...)
 		answer.Removes = removed(c, tabletrail.Theirs)
 		answer.Chosen = valuesShown(c.Sides[tabletrail.Theirs].Text())
 	case "base":
@@ -63,18 +64,33 @@ func (d desk) copies(c tabletrail.Conflict, rows []string) []string {
 	return slices.DeleteFunc(slices.Clone(rows), func(row string) bool { return c.Kind != "tangle" || !d.wasCopied(row) })
 }
 
-// originals returns those rows of a delete conflict that some sides have with an older ID than their newest.
-func (d desk) originals(c tabletrail.Conflict, rows []string, sides ...tables) (found []string) {
+// onlyInCopies is for those rows of a delete conflict that some sides have with an older ID than their newest. It returns
+// the facts that no commit has had under that ID.
+func (d desk) onlyInCopies(c tabletrail.Conflict, rows []string, sides ...tables) (facts []model.Fact) {
 	for _, row := range rows {
-		isOlder := func(side tables) bool {
+		for _, side := range sides {
 			id, births := side.table(stem(c.Table)).ids[row], d.born[row]
-			return id != "" && !id.Is(births[len(births)-1])
-		}
-		if c.Kind == "delete" && d.wasCopied(row) && slices.ContainsFunc(sides, isOlder) {
-			found = append(found, row)
+			if c.Kind == "delete" && d.wasCopied(row) && id != "" && !id.Is(births[len(births)-1]) {
+				facts = append(facts, d.neverUnder(row, id)...)
+			}
 		}
 	}
-	return found
+	return facts
+}
+
+// neverUnder returns the facts that a row has had in commits, but never with some ID.
+func (w *world) neverUnder(row string, id tabletrail.Identity) []model.Fact {
+	under := map[model.Fact]bool{}
+	for _, version := range w.versions {
+		own := version.table(tableOf(row)).ids[row]
+		for f := range model.Changes(model.Version{}, version.Version) {
+			if f.Row == row {
+				under[f] = under[f] || own != "" && own.Is(id)
+			}
+		}
+	}
+	maps.DeleteFunc(under, func(_ model.Fact, was bool) bool { return was })
+	return slices.Collect(maps.Keys(under))
 }
 
 func versionsOf(sides []tables) (versions []model.Version) {
@@ -145,18 +161,25 @@ func removed(c tabletrail.Conflict, taken tabletrail.Side) []string {
 	return namesIn(c.Sides[tabletrail.Ours].Text() + c.Sides[tabletrail.Theirs].Text())
 }
 
-var shownUUID = regexp.MustCompile(`\{[^{}]*"` + model.MadeUp + `":"[^{}]*\}`)
+var shownUUID = regexp.MustCompile(`\{[^{}]*"` + model.MadeUp + `":"([^"]*)[^{}]*\}`)
 
-// givenUUIDs returns the rows that a conflict shows with a UUID, if each side has drawn its own since the base.
-func givenUUIDs(c tabletrail.Conflict) []string {
-	var rows [3][]string
+// givenUUIDs returns the rows that both sides of a conflict show with different UUIDs, and the base with none.
+func givenUUIDs(c tabletrail.Conflict) (rows []string) {
+	var uuids [3]map[string]string
 	for side, shown := range c.Sides {
-		rows[side] = namesIn(strings.Join(shownUUID.FindAllString(shown.Text(), -1), " "))
+		uuids[side] = map[string]string{}
+		for _, match := range shownUUID.FindAllStringSubmatch(shown.Text(), -1) {
+			for _, row := range namesIn(match[0]) {
+				uuids[side][row] = match[1]
+			}
+		}
 	}
-	if len(rows[tabletrail.Base]) > 0 || len(rows[tabletrail.Ours]) == 0 || len(rows[tabletrail.Theirs]) == 0 {
-		return nil
+	for row, ours := range uuids[tabletrail.Ours] {
+		if theirs := uuids[tabletrail.Theirs][row]; theirs != "" && theirs != ours && uuids[tabletrail.Base][row] == "" {
+			rows = append(rows, row)
+		}
 	}
-	return slices.Concat(rows[:]...)
+	return rows
 }
 
 // declined returns the new rows that a tangle shows for one side alone, if the other is taken.

@@ -75,6 +75,8 @@ type world struct {
 	// made has the rows that the present step has made, and born the IDs that such steps have given to each name.
 	made []string
 	born map[string][]tabletrail.Identity
+	// copiedAtOnce has the rows that a query gave another ID before their first commit.
+	copiedAtOnce []string
 	// files has the file that each person uses.
 	files map[string]*file
 
