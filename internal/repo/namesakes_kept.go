@@ -43,11 +43,32 @@ func (w *Work) replacesKept(copied, kept table.Table) (bool, error) {
 		}
 		hasOthers, errHas := hasOtherValue(copied, i, copied.Columns[i].Type, given[i])
 		hadOthers, err := hasOtherValue(kept, at, copied.Columns[i].Type, given[i])
-		if err := errors.Join(errHas, err); hadOthers && !hasOthers || err != nil {
+		if err := errors.Join(errHas, err); err != nil {
+			return false, err
+		}
+		if hasOthers || !hadOthers {
+			continue
+		}
+		if isFiltered, err := originalsHave(copied, kept, at, given[i]); !isFiltered || err != nil {
 			return false, err
 		}
 	}
 	return true, nil
+}
+
+// originalsHave reports whether a kept table has a row under each key of its copy, with one value in a column.
+func originalsHave(copied, kept table.Table, column int, v value.Value) (bool, error) {
+	cursor := copied.Rows.Cursor()
+	for cursor.Next() {
+		cells, found, err := kept.Rows.Get(cursor.Key())
+		if !found || err != nil {
+			return false, err
+		}
+		if row, err := rowops.Decode(kept.Layout, cursor.Key(), cells); err != nil || !row[column].Equal(v) {
+			return false, err
+		}
+	}
+	return true, cursor.Err()
 }
 
 // hasOtherValue reports whether a column, read as some type, holds anything but NULL and one value.

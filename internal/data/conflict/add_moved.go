@@ -111,7 +111,7 @@ func (o *Open) askAboutMovedCounts(ctx context.Context, c *record.Conflict, chos
 	l := o.currentTable(c.Table)
 	cell, errCell := movedCell(c)
 	taken, errTaken := o.rowAt(l, p.Now.Key)
-	several, err := o.hasSeveralAuthors(c)
+	several, err := o.hasSeveralAuthors(ctx, c)
 	if err := errors.Join(errCell, errTaken, err); !several || err != nil {
 		return err
 	}
@@ -143,17 +143,48 @@ func (o *Open) askAboutMovedCounts(ctx context.Context, c *record.Conflict, chos
 }
 
 // hasSeveralAuthors reports whether more than one person may have edited our side of a row since the base.
-func (o *Open) hasSeveralAuthors(c *record.Conflict) (bool, error) {
+func (o *Open) hasSeveralAuthors(ctx context.Context, c *record.Conflict) (bool, error) {
 	past, err := o.pastsAgainst(c.Source)
 	if err != nil {
 		return false, err
 	}
 	theirs := o.graph.Ancestry(past.heads[Theirs]...)
-	editing, err := theirs.EditingRowsSince([][]byte{c.Sides[Base].Key, c.Sides[Ours].Key}, past.heads[Ours]...)
-	if err != nil {
+	bases, errBases := o.graph.Ancestry(past.heads[Ours]...).Bases(past.heads[Theirs]...)
+	moves, err := theirs.MissingOf(history.Moving(), past.heads[Ours]...)
+	if err := errors.Join(errBases, err); err != nil {
 		return false, err
 	}
-	edits, err := theirs.MissingOf(editing, past.heads[Ours]...)
-	edits = slices.DeleteFunc(edits, func(e *history.Commit) bool { return len(e.Parents) > 1 && !e.MayBeEditedMerge() })
-	return slices.ContainsFunc(edits, func(e *history.Commit) bool { return e.Author != edits[0].Author }), err
+	keys := [][]byte{c.Sides[Base].Key, c.Sides[Ours].Key} // these have followed any parent
+	keys, err = o.appendKeysAfter(ctx, keys, c, slices.Concat(bases, past.heads[Ours]))
+	for known := 0; known < len(keys) && err == nil; {
+		known = len(keys)
+		editing, errEditing := theirs.EditingRowsSince(keys, past.heads[Ours]...)
+		edits, errEdits := theirs.MissingOf(editing, past.heads[Ours]...)
+		if err := errors.Join(errEditing, errEdits); err != nil {
+			return false, err
+		}
+		edits = slices.DeleteFunc(edits, func(e *history.Commit) bool { return len(e.Parents) > 1 && !e.MayBeEditedMerge() })
+		if slices.ContainsFunc(edits, func(e *history.Commit) bool { return e.Author != edits[0].Author }) {
+			return true, nil
+		}
+		edits = slices.DeleteFunc(edits, func(e *history.Commit) bool { return !slices.Contains(moves, e) })
+		if len(edits) > 1 {
+			keys, err = o.appendKeysAfter(ctx, keys, c, edits)
+		}
+	}
+	return false, err
+}
+
+// appendKeysAfter adds any other keys under which some commits have our side of a row.
+func (o *Open) appendKeysAfter(ctx context.Context, keys [][]byte, c *record.Conflict, commits []*history.Commit) ([][]byte, error) {
+	for _, commit := range commits {
+		row, err := o.rowInCommit(ctx, commit.Hash, o.currentTable(c.Table), c.Sides[Ours])
+		if err != nil {
+			return nil, err
+		}
+		if row.Data != nil && !slices.ContainsFunc(keys, func(key []byte) bool { return bytes.Equal(key, row.Key) }) {
+			keys = append(keys, row.Key)
+		}
+	}
+	return keys, nil
 }

@@ -96,9 +96,15 @@ func (r *rescue) askAboutKey(kept keptRow, stands rowops.Row) (asks bool, err er
 		return r.refusal != nil, err // a refusal comes to a child twice
 	}
 	values := slices.Clone(kept.values)
+	shared, err := rowops.Decode(l, stands.Key, stands.Data)
+	if err != nil {
+		return false, err
+	}
 	for i, clash := range kept.clashes {
+		shared[i] = rowops.DecodeCell(clash.Sides[Base].Data)
 		values[i] = rowops.DecodeCell(clash.Sides[Theirs].Data)
 	}
+	base := rowops.Row{Key: stands.Key, Data: l.Recode(stands.Data, shared)}
 	theirs := rowops.Row{Key: stands.Key, Data: l.Recode(stands.Data, values)}.Under(kept.otherKey)
-	return true, r.askAboutRow(record.Member{Table: l, Sides: [3]rowops.Row{Base: stands, Ours: stands, Theirs: theirs}}, stands.Key)
+	return true, r.askAboutRow(record.Member{Table: l, Sides: [3]rowops.Row{Base: base, Ours: stands, Theirs: theirs}}, stands.Key)
 }

@@ -47,15 +47,26 @@ func (r *rowMerger) clashCopiesIn(ctx context.Context, archive *tablePlan, mover
 	isChild := r.isChildTable(archive.Layout)
 	copies, err := r.findCopies(ctx, archive, mover, rows)
 	for n := 0; n < len(copies) && err == nil; n++ {
-		if len(copies[n].rows) > 0 && (len(cells[n]) > 0 || !isChild) {
+		if isChild && len(cells[n]) == 0 {
+			copies[n] = copies[n].amongChildren()
+		}
+		if len(copies[n].rows) > 0 {
 			err = r.clashMove(rows[n], cells[n], copies[n], archive, mover)
 		}
 	}
 	return err
 }
 
-// isChildTable reports whether another table refers to this one, other than by a column that it has copied. Such a table
-// may take over a cell, but none of its rows is a deleted parent.
+// amongChildren returns those that count in a child table, whose rows may resemble a deleted parent by chance.
+func (c rowCopies) amongChildren() rowCopies {
+	if !c.isCertain || !c.isWhole {
+		return rowCopies{}
+	}
+	c.isCertain = c.isAtOnce
+	return c
+}
+
+// isChildTable reports whether another table refers to this one, other than by a column that it has copied.
 func (r *rowMerger) isChildTable(other *table.Layout) bool {
 	isOwn := func(i int) bool {
 		at := r.plan.Layout.Position(other.Columns[i].Name)

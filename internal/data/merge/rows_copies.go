@@ -22,15 +22,19 @@ type rowCopies struct {
 	rows []rowops.Row
 	// isCertain says that there is one, which has all the row's values, and in which nobody has written since.
 	isCertain bool
+	// isWhole says that they equal the row in every column, even a made-up key.
+	isWhole bool
 	// isMove says that it is no backup: the commit which made it also changed the row, or all that it copied has been deleted.
 	isMove bool
+	// isAtOnce says that the first of those holds.
+	isAtOnce bool
 }
 
 // A pastRow is a row as a commit found it or left it.
 type pastRow struct {
 	rowops.Row
 	commit *history.Commit
-	// isDeleted says that the commit deleted it.
+	// isDeleted says that the commit deleted it, and that no later one has brought it back.
 	isDeleted bool
 }
 
@@ -79,6 +83,7 @@ func (r *rowMerger) findCopies(ctx context.Context, archive *tablePlan, mover Si
 			sought[n] = nil
 			if len(others[text]) == 0 {
 				copies[n], own[text] = work.choose(own[text], s.isExact, commit, backups)
+				copies[n].isWhole = s.covers(r.plan.Layout)
 			}
 		}
 	}
@@ -89,8 +94,11 @@ func (r *rowMerger) findCopies(ctx context.Context, archive *tablePlan, mover Si
 func (r *rowMerger) backupsIn(work *archiving, copies map[string][]rowops.Row, columns []int) (map[*history.Commit]bool, error) {
 	left := maps.Clone(copies)
 	for _, versions := range work.changed {
-		if last := versions[len(versions)-1]; last.isDeleted {
-			text, err := textOf(r.plan.Layout, last.Row, columns)
+		if !versions[len(versions)-1].isDeleted {
+			continue
+		}
+		for _, version := range versions {
+			text, err := textOf(r.plan.Layout, version.Row, columns)
 			if err != nil {
 				return nil, err
 			}
@@ -124,7 +132,8 @@ func (a *archiving) choose(alike []rowops.Row, isExact bool, change *history.Com
 	if !isExact || made.commit == nil || a.parents[string(first.Key)] || !a.isRepeat(first, made.Row) || slices.ContainsFunc(alike, differs) {
 		return rowCopies{rows: alike}, nil
 	}
-	return rowCopies{rows: alike[:1], isCertain: true, isMove: made.commit == change || !backups[made.commit]}, alike[1:]
+	isAtOnce := made.commit == change
+	return rowCopies{rows: alike[:1], isCertain: true, isMove: isAtOnce || !backups[made.commit], isAtOnce: isAtOnce}, alike[1:]
 }
 
 // isRepeat reports whether two rows of the archive have the same values.
@@ -146,12 +155,7 @@ func (r *rowMerger) readArchiving(ctx context.Context, archive *tablePlan, mover
 	commits = slices.DeleteFunc(slices.Clone(commits), func(c *history.Commit) bool { return len(c.Parents) != 1 })
 	work := &archiving{layout: archive.Layout, changed: map[string][]pastRow{}, inserted: map[string]pastRow{}, parents: map[string]bool{}}
 	for _, c := range commits {
-		err := r.eachChange(ctx, c, r.plan.Layout, func(change table.RowChange) {
-			if change.Old != nil {
-				first := table.IDOf(change.OldKey, change.Old).First
-				work.changed[first] = append(work.changed[first], pastRow{cloneRow(change.OldKey, change.Old), c, change.New == nil})
-			}
-		})
+		err := r.eachChange(ctx, c, r.plan.Layout, func(change table.RowChange) { work.noteChange(c, change) })
 		if err == nil && c.Fields.Marks(history.TagReadFrom, archive.Sides[mover].ID) {
 			err = r.eachChange(ctx, c, archive.Layout, func(change table.RowChange) {
 				if change.Old == nil {
@@ -169,6 +173,17 @@ func (r *rowMerger) readArchiving(ctx context.Context, archive *tablePlan, mover
 		}
 	}
 	return work, err
+}
+
+// noteChange records what a commit did to a row of the original.
+func (a *archiving) noteChange(c *history.Commit, change table.RowChange) {
+	id := change.ID()
+	versions := a.changed[id.First]
+	if change.Old != nil {
+		a.changed[id.First] = append(versions, pastRow{cloneRow(change.OldKey, change.Old), c, change.New == nil})
+	} else if last := len(versions) - 1; last >= 0 && versions[last].Is(id) {
+		versions[last].isDeleted = false
+	}
 }
 
 // findParents notes the copies under which some commits have written children, other than by copying them at the same time.
@@ -261,6 +276,8 @@ type search struct {
 	columns []int
 	isExact bool
 }
+
+func (s search) covers(l *table.Layout) bool { return len(s.columns) == len(l.Columns) }
 
 // searchesFor returns the ways to look for copies in an archive, the best first. There are none if it lacks most of the
 // columns, or has only the key.

@@ -20,7 +20,7 @@ func (r *rowMerger) findAlteredCopies(
 	ctx context.Context, archive *tablePlan, mover Side, work *archiving, searches []search, sought [][]pastRow, copies []rowCopies,
 ) error {
 	isDeleted := func(versions []pastRow) bool { return len(versions) > 0 && versions[len(versions)-1].isDeleted }
-	if len(searches) == 0 || !slices.ContainsFunc(sought, isDeleted) {
+	if len(searches) == 0 || !slices.ContainsFunc(sought, isDeleted) || !searches[0].covers(r.plan.Layout) && work.isTooFull() {
 		return nil
 	}
 	altered, err := r.alteredRows(ctx, archive, mover, work, searches)
@@ -48,6 +48,20 @@ func (r *rowMerger) findAlteredCopies(
 		}
 	}
 	return nil
+}
+
+// isTooFull reports whether the archive has got more rows than the original has lost. If it also lacks columns, it holds
+// totals or the like.
+func (a *archiving) isTooFull() bool {
+	n := 0
+	for _, versions := range a.changed {
+		for _, version := range versions {
+			if version.isDeleted {
+				n++
+			}
+		}
+	}
+	return n < len(a.inserted)
 }
 
 // narrowTo takes some rows for the possible copies, if they are the first or fewer.

@@ -11,6 +11,7 @@ import (
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/tree"
 )
 
 // A new row whose writer had not heard of a column gets one of its defaults. If nothing says which, the row is a tangle. Its
@@ -31,12 +32,19 @@ func (r *rowMerger) clashDoubtedDefaults(ctx context.Context, adder Side) error 
 	if err := errors.Join(errOthers, err); err != nil {
 		return err
 	}
+	keys, err := r.keysOfRowsBeyond(ctx, others)
+	if err != nil {
+		return err
+	}
 	for c, err := range table.DiffByID(changes) {
 		if err != nil {
 			return err
 		}
 		if c.Old != nil {
 			continue
+		}
+		if key, found := keys[c.ID()]; found { // it may have followed a parent
+			c.NewKey = key
 		}
 		_, isTaken, errTaken := others.Get(c.NewKey)
 		isNew, err := r.bore(adder.Other(), c.ID().Birth)
@@ -50,6 +58,24 @@ func (r *rowMerger) clashDoubtedDefaults(ctx context.Context, adder Side) error 
 	return nil
 }
 
+// keysOfRowsBeyond returns the keys of the merged rows that are not among some others.
+func (r *rowMerger) keysOfRowsBeyond(ctx context.Context, others tree.Tree) (map[table.RowID][]byte, error) {
+	merged, err := r.rows.Tree(ctx)
+	if err != nil {
+		return nil, err
+	}
+	keys := map[table.RowID][]byte{}
+	for c, err := range table.DiffByID(tree.Diff(others, merged)) {
+		if err != nil {
+			return nil, err
+		}
+		if c.Old == nil {
+			keys[c.ID()] = bytes.Clone(c.NewKey)
+		}
+	}
+	return keys, nil
+}
+
 // clashDefaults makes the tangle of one row, which was merged with the present defaults of some columns. isTaken says
 // that the adder has a row under its key.
 func (r *rowMerger) clashDefaults(row rowops.Row, columns []int, adder Side, isTaken bool) error {
@@ -57,15 +83,15 @@ func (r *rowMerger) clashDefaults(row rowops.Row, columns []int, adder Side, isT
 	for _, err := range r.found.All(record.RowPlace(l.Name, row.Key)) {
 		return err // it waits already
 	}
-	if isTaken && !slices.ContainsFunc(columns, l.InKey) {
-		return nil // the two are one row, which has the adder's value
-	}
 	var err error
 	if row.Data, err = r.rows.Get(row.Key); err != nil {
 		return err
 	}
-	if isTaken || row.Data == nil { // it has been joined with what may be another row, or has followed a parent
-		return r.giveUpOn(r.plan)
+	if isTaken || row.Data == nil { // it has met one of the adder's rows, here or under its parent's new key
+		if slices.ContainsFunc(columns, l.InKey) {
+			return r.giveUpOn(r.plan) // that may be another row
+		}
+		return nil
 	}
 	row.Data = slices.Clone(row.Data)
 	first, err := withFirstDefaults(l, row, columns)
@@ -102,13 +128,17 @@ func withFirstDefaults(l *table.Layout, row rowops.Row, columns []int) (rowops.R
 	return first, err
 }
 
-// cameAfterDefault reports whether a side gave a column its present default before it had the base's rows of a birth.
+// cameAfterDefault reports whether a side gave a column its present default before it had the rows of a birth.
 func (s *step) cameAfterDefault(side Side, l *table.Layout, column *table.Column, birth table.Birth) (bool, error) {
 	commits, err := s.commitsOf(side, history.Reshaping())
 	if err == nil {
 		commits, err = s.graph.WorkIn(commits)
 	}
 	if len(s.bases) == 0 || birth == 0 || err != nil {
+		return false, err
+	}
+	bearing, err := s.commitsOf(side, history.Bearing(birth))
+	if err != nil {
 		return false, err
 	}
 	isAsNow := func(c table.Column) bool { return c.ID == column.ID && bytes.Equal(c.Fill, column.Fill) }
@@ -120,7 +150,7 @@ func (s *step) cameAfterDefault(side Side, l *table.Layout, column *table.Column
 		if then := history.RefTo(l).In(catalog); then == nil || !slices.ContainsFunc(then.Columns, isAsNow) {
 			continue
 		}
-		unheard, err := s.graph.Ancestry(c).MissingOf(history.Bearing(birth), s.bases...)
+		unheard, err := s.graph.Ancestry(c).MissingOf(history.Bearing(birth), slices.Concat(s.bases, bearing)...)
 		if err != nil {
 			return false, err
 		}
@@ -129,4 +159,24 @@ func (s *step) cameAfterDefault(side Side, l *table.Layout, column *table.Column
 		}
 	}
 	return false, nil
+}
+
+// everDeleted returns the rows that a side's commits have deleted from a table.
+func (s *step) everDeleted(ctx context.Context, side Side, l *table.Layout) (map[table.RowID]bool, error) {
+	commits, err := s.commitsOf(side, history.Editing(history.RefTo(l)))
+	if err == nil {
+		commits, err = s.graph.WorkIn(commits)
+	}
+	deleted := map[table.RowID]bool{}
+	for _, c := range commits {
+		if len(c.Parents) != 1 || !c.MayDelete() || err != nil {
+			continue
+		}
+		err = s.eachChange(ctx, c, l, func(change table.RowChange) {
+			if change.New == nil {
+				deleted[change.ID()] = true
+			}
+		})
+	}
+	return deleted, err
 }

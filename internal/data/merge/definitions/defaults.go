@@ -19,13 +19,13 @@ const (
 	stands firstDefault = iota
 	// withdrawn says that it was NULL, that the column has no default now, or that no commit since the base had it.
 	withdrawn
-	// doubted says that no row has it any more. It may have been a slip, or that of a season which is over. A new row is
-	// merged as if it were withdrawn, and then clashes.
+	// doubted says that no row from before the present default has it any more. It may have been a slip, or that of a
+	// season which is over. A new row is merged as if it were withdrawn, and then clashes.
 	doubted
 )
 
 // judgeDefault returns what a side has made of the first default of a column of its table.
-func (in Input) judgeDefault(side Side, t table.Table, i int) (firstDefault, error) {
+func (in Input) judgeDefault(ctx context.Context, side Side, t table.Table, i int) (firstDefault, error) {
 	c := &t.Columns[i]
 	if len(c.Backfill) == 0 || c.HasLateDefault() {
 		return stands, nil
@@ -38,11 +38,32 @@ func (in Input) judgeDefault(side Side, t table.Table, i int) (firstDefault, err
 	if !slices.ContainsFunc(former, hadIt) || err != nil {
 		return withdrawn, err
 	}
+	return in.judgeByRows(ctx, side, t, i)
+}
+
+// judgeByRows is judgeDefault for one that was not withdrawn. A row that came late or came back says nothing, since it
+// may have that value from an answer about itself alone.
+func (in Input) judgeByRows(ctx context.Context, side Side, t table.Table, i int) (firstDefault, error) {
+	c := &t.Columns[i]
+	deleted, err := in.EverDeleted(ctx, side, t.Layout)
+	if err != nil {
+		return stands, err
+	}
+	cameLate := map[uint32]bool{}
 	cursor := t.Rows.Cursor()
 	for cursor.Next() {
-		if row, err := rowops.Decode(t.Layout, cursor.Key(), cursor.Value()); err != nil || row[i].Equal(c.Backfilled()) {
+		row, err := rowops.Decode(t.Layout, cursor.Key(), cursor.Value())
+		if err != nil {
 			return stands, err
 		}
+		birth := table.BirthOf(cursor.Value())
+		if !row[i].Equal(c.Backfilled()) || cameLate[birth.Stem()] || deleted[table.IDOf(cursor.Key(), cursor.Value())] {
+			continue
+		}
+		if late, err := in.CameAfterDefault(side, t.Layout, c, birth); !late || err != nil {
+			return stands, err
+		}
+		cameLate[birth.Stem()] = true
 	}
 	return doubted, cursor.Err()
 }
@@ -61,7 +82,7 @@ func (in Input) DoubtedDefaults(ctx context.Context, p *Table, base *table.Layou
 		if err != nil {
 			return nil, err
 		}
-		first, err := in.judgeDefault(adder, table.Table{Layout: l, Rows: rows}, l.Position(own.Name))
+		first, err := in.judgeDefault(ctx, adder, table.Table{Layout: l, Rows: rows}, l.Position(own.Name))
 		if err != nil {
 			return nil, err
 		}
@@ -140,7 +161,7 @@ func (in Input) findWithdrawn(ctx context.Context, p *Table, adder Side) (found 
 		if err == nil {
 			l := p.Sides[adder]
 			var first firstDefault
-			first, err = in.judgeDefault(adder, table.Table{Layout: l, Rows: rows}, l.Position(own.Name))
+			first, err = in.judgeDefault(ctx, adder, table.Table{Layout: l, Rows: rows}, l.Position(own.Name))
 			c.isWithdrawn = first != stands
 		}
 		if err != nil {

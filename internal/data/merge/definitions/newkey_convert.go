@@ -57,7 +57,7 @@ type Conversions map[conversion]table.Table
 func (in Input) Rekey(ctx context.Context, tables [3]table.Table, changer Side, done Conversions) ([3]table.Table, []Duplicate, error) {
 	k := &rekeying{env: in.Env, tables: tables, changer: changer, done: done, withdrawn: map[int]bool{}, cameAfterDefault: in.CameAfterDefault}
 	for _, i := range tables[changer].KeyColumns {
-		first, err := in.judgeDefault(changer, tables[changer], i)
+		first, err := in.judgeDefault(ctx, changer, tables[changer], i)
 		if err != nil {
 			return tables, nil, err
 		}
