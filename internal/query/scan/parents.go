@@ -53,7 +53,7 @@ func (p parent) fetch(b *batch, row *reader, finder *tree.Cursor) {
 		}
 	}
 	var key, cells value.Value
-	if wanted := b.texts[start:]; finder.Seek(wanted) && bytes.Equal(finder.Key(), wanted) {
+	if wanted := b.texts[start:]; finder.Find(wanted) {
 		key = value.Blob(wanted)
 		cells, b.texts = value.Blob(finder.Value()).KeptIn(b.texts)
 	}

@@ -1,7 +1,6 @@
 package scan
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 
@@ -66,7 +65,7 @@ func (r *reader) follow(p *table.Path, entry []byte) (key []byte, err error) {
 		r.cells = r.built
 		return r.key, nil
 	}
-	if r.rows.Seek(r.key) && bytes.Equal(r.rows.Key(), r.key) {
+	if r.rows.Find(r.key) {
 		r.cells = r.rows.Value()
 		return r.key, nil
 	}

@@ -98,7 +98,7 @@ func (e *Editor) Count() (int64, error) {
 	}
 	stored := e.base.Cursor()
 	e.edits(func(edit Edit, _ error) bool {
-		if stored.Seek(edit.Key) && bytes.Equal(stored.Key(), edit.Key) {
+		if stored.Find(edit.Key) {
 			count--
 		}
 		if !edit.Delete {

@@ -1,7 +1,6 @@
 package tree
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -133,7 +132,7 @@ func (l Layered) Apply(ctx context.Context, edits Edits) (Layered, error) {
 	return l.Patch(ctx, func(yield func(Change, error) bool) {
 		for e, err := range edits {
 			c := Change{Key: e.Key}
-			if err == nil && cursor.Seek(e.Key) && bytes.Equal(cursor.Key(), e.Key) {
+			if err == nil && cursor.Find(e.Key) {
 				c.Old = cursor.Value()
 			}
 			if !e.Delete {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"tabletrail/internal/lab/long"
+	"tabletrail/internal/storage/chunk"
 )
 
 // randomBatch adds, changes, deletes and puts back rows. Some of its edits change nothing.
@@ -58,6 +59,19 @@ func wantContents(t *testing.T, r *rand.Rand, cursor *Cursor, m model) {
 			} else {
 				valid = cursor.Prev()
 				at--
+			}
+		}
+	}
+}
+
+// wantFinds looks for some keys in any order, and for their neighbours.
+func wantFinds(t *testing.T, r *rand.Rand, cursor *Cursor, keys []string, m model) {
+	t.Helper()
+	for _, i := range r.Perm(len(keys)) {
+		for _, key := range []string{keys[i][:len(keys[i])/2], keys[i], keys[i] + "\x00"} {
+			want, has := m[key]
+			if found := cursor.Find([]byte(key)); found != has || found && !bytes.Equal(cursor.Value(), want) {
+				t.Fatalf("finding %.20q gave %t (%v)", key, found, cursor.Err())
 			}
 		}
 	}
@@ -126,6 +140,7 @@ func editLayered(t *testing.T, r *rand.Rand, l Layered, batch, want model) Layer
 		check(t, editor.set(e.Key, e.Value, e.Delete))
 	}
 	wantContents(t, r, editor.Cursor(), want)
+	wantFinds(t, r, editor.Cursor(), batch.keys(), want)
 	if count, err := editor.Count(); err != nil || count != int64(len(want)) {
 		t.Fatalf("the editor has %d entries, not %d (%v)", count, len(want), err)
 	}
@@ -230,6 +245,33 @@ func TestADeltaThatDoesNotFitIsFound(t *testing.T) {
 		}
 		if _, err := patch(misled, wrong); !errors.Is(err, ErrMismatch) {
 			t.Errorf("%v, twice: %v", wrong, err)
+		}
+	}
+}
+
+func TestPuttingBackDeletedKeysReadsEachLeafAFewTimes(t *testing.T) {
+	m, deletions := goldenTable(4000, 7, 60), model{}
+	for key := range m {
+		deletions[key] = nil
+	}
+	base, w := watch(apply(t, emptyTree(), m))
+	most := int64(10 * len(reachable(t, w, base.Root(), map[chunk.Hash]bool{})))
+	emptied, err := base.Layered().Apply(t.Context(), deletions.edits)
+	check(t, err)
+	for name, use := range map[string]func(*Editor) error{
+		"Count": func(e *Editor) error { _, err := e.Count(); return err },
+		"Write": func(e *Editor) error { _, err := e.Write(t.Context()); return err },
+	} {
+		cold := NewStore(w)
+		run := Run{Added: cold.Open(chunk.Hash{}), Removed: cold.Open(emptied.Runs[0].Removed.Root())}
+		editor := Layered{cold.Open(base.Root()), []Run{run}}.Edit()
+		for key, value := range m {
+			check(t, editor.Put([]byte(key), value))
+		}
+		w.gets.Store(0)
+		check(t, use(editor))
+		if w.gets.Load() > most {
+			t.Errorf("%s read %d chunks, and %d are enough", name, w.gets.Load(), most)
 		}
 	}
 }

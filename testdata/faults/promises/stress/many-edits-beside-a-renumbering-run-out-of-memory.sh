@@ -6,6 +6,6 @@ start "CREATE TABLE species (id INTEGER PRIMARY KEY);
   $(series 10) INSERT INTO species SELECT i FROM s; $(series 1000000) INSERT INTO counts SELECT i / 10, i % 10 + 1, i % 50, NULL FROM s"
 save office "$(pick 'UPDATE species SET id = id + 1000' 'UPDATE counts SET n = n + 1000')"
 save office "UPDATE counts SET note = 'recounted'"
-run capped 200 office revert HEAD~1
+run metered 200 office revert HEAD~1
 ((code == 0)) || wrong "the revert exited $code"
 want "the counts" "$(ask office "SELECT count(*), max(species), max(n), count(note) FROM counts")" 1000000,10,49,1000000
