@@ -303,7 +303,7 @@ func (p *Path) yieldRowKeys(cursor *tree.Cursor, prefix []byte, yield func([]byt
 	var key []byte
 	var err error
 	head := Head(prefix)
-	for ok := cursor.Seek(head); ok && bytes.HasPrefix(cursor.Key(), head); ok = cursor.Next() {
+	for ok := cursor.Within(head).Seek(head); ok && bytes.HasPrefix(cursor.Key(), head); ok = cursor.Next() {
 		entry := p.Entry(cursor)
 		if len(prefix) > len(head) && !bytes.HasPrefix(entry, prefix) {
 			continue
