@@ -12,7 +12,7 @@ import (
 // canAlter reports whether the file has a table as a refresh declared it, and its rows keep their keys.
 func (j job) canAlter() bool {
 	s := j.from
-	return j.changes != nil && s.watcher != nil && s.refusal == nil && s.undeleted == nil && s.name == s.Name && slices.Equal(s.names, s.layer.Columns)
+	return !j.mustRebuild() && s.name == s.Name && slices.Equal(s.names, s.layer.Columns)
 }
 
 // widens reports whether a table has only gained columns, which the file can be given in place.
