@@ -10,4 +10,4 @@ This stays open.
 
 **What would cure it.** Such a row would have to be merged at its new key as the changes stream by, once its parents are judged. That was not tried.
 
-**Test.** `many-edits-beside-a-renumbering-run-out-of-memory` is expected to fail.
+**Test.** `many-edits-beside-a-renumbering-run-out-of-memory` is expected to fail. The memory runs out after about 45 s of CPU. With more of it, the revert had reached 5.8 GB of address space when it was stopped after 200 s, so the test is far from passing by chance.

@@ -7,5 +7,6 @@ start "CREATE TABLE species (id INTEGER PRIMARY KEY);
 save office "$(pick 'UPDATE species SET id = id + 1000' 'UPDATE counts SET n = n + 1000')"
 save office "UPDATE counts SET note = 'recounted'"
 run metered 200 office revert HEAD~1
+((code != 124)) || broke "the time ran out before the memory did"
 ((code == 0)) || wrong "the revert exited $code"
 want "the counts" "$(ask office "SELECT count(*), max(species), max(n), count(note) FROM counts")" 1000000,10,49,1000000
