@@ -6,8 +6,8 @@ The tester of field stories, a model, found it.
 
 **The cause.** A new row could stand for a deleted one only if one commit made both changes. A revert is always a commit of its own.
 
-**The fix.** Where a deleted row with a made-up key clashes anyway, a row of another commit may be shown as that side. It must have equal cells, or differ in one if the deletion took an import back. It makes no conflict where there was none. It doesn't help if her revert was held before she imported again, since the new row is then on the same side as the old one (A140).
+**A try that failed.** Where a deleted row with a made-up key clashed anyway, a row of a later commit was shown as that side. It had to have equal cells, or to differ in one if the deletion took an import back. But another day's sighting is just as alike, so keeping the edited row deleted a third person's ([A170](A170-kept-row-deleted-a-later-sighting.md)). A deleted row is worse than a doubled one, and the pairing was undone.
 
-**Tests.** `reverted-and-reimported-sheet-doubles-an-edited-row`.
+**What is left.** The bug is open. Nothing records that one file corrects another, or which of their rows belong together.
 
-**The cost.** More delete conflicts show a new row as one side, and that row waits with them. `both` keeps the two.
+**Tests.** `reverted-and-reimported-sheet-doubles-an-edited-row` shows it.

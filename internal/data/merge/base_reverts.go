@@ -72,9 +72,9 @@ func (w otherWork) lastCopies(ctx context.Context, undone *history.Commit) (doub
 	return doubts, nil
 }
 
-// appendIfLast appends the rows of our copy, if nothing is left of theirs.
+// appendIfLast appends the rows of our copy, unless all of theirs is left.
 func (w otherWork) appendIfLast(doubts []bases.Doubt, pair twins.Pair) ([]bases.Doubt, error) {
-	if left, err := countRows(w.tables, pair.Theirs.Table, pair.Theirs.Keys); left > 0 || err != nil {
+	if left, err := countRows(w.tables, pair.Theirs.Table, pair.Theirs.Keys); left == len(pair.Theirs.Keys) || err != nil {
 		return doubts, err
 	}
 	for _, key := range pair.Ours.Keys {

@@ -34,10 +34,21 @@ func (m *Merger) markTwins(ctx context.Context, src *source, marker *bases.Marke
 	if len(pairs) == 0 || err != nil {
 		return err
 	}
-	return m.markPairs(ctx, src, pairs, history.RevertedAmong(history.Union(ours, src.brought)), marker)
+	return m.markPairs(ctx, src, pairs, whollyReverted(history.Union(ours, src.brought)), marker)
 }
 
 func hasImports(c *history.Commit) bool { return c.Fields.HasImports() }
+
+// whollyReverted returns the commits that some others leave reverted with no answer, since an answer may have kept rows.
+func whollyReverted(commits []*history.Commit) map[chunk.Hash]bool {
+	reverted := history.RevertedAmong(commits)
+	for _, c := range commits {
+		if !c.Resolutions.IsZero() {
+			delete(reverted, c.Reverted())
+		}
+	}
+	return reverted
+}
 
 // markTwinsOfRevert is markTwins for a source of Apply, if that undoes a commit.
 func (m *Merger) markTwinsOfRevert(ctx context.Context, src *source) error {
@@ -58,7 +69,7 @@ func (m *Merger) markTwinsOfRevert(ctx context.Context, src *source) error {
 		return err
 	}
 	marker := bases.NewMarker(m.graph, src.base)
-	if err := m.markPairs(ctx, src, pairs, history.RevertedAmong(later), marker); err != nil {
+	if err := m.markPairs(ctx, src, pairs, whollyReverted(later), marker); err != nil {
 		return err
 	}
 	src.base, err = marker.Base(ctx)

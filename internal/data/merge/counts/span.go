@@ -77,6 +77,8 @@ type tally struct {
 	some, sets bool
 	// toInteger says that one of them was made to an INTEGER. It may have been a correction, so it is never added up unasked.
 	toInteger bool
+	// subtracts says that one of those commits took something off.
+	subtracts bool
 	// omissions are those of the commits' own that stand.
 	omissions []omission
 }
@@ -86,6 +88,7 @@ func (t *tally) add(other tally) {
 	t.some = t.some || other.some
 	t.sets = t.sets || other.sets
 	t.toInteger = t.toInteger || other.toInteger
+	t.subtracts = t.subtracts || other.subtracts
 }
 
 // explains reports whether the additions are all that has led from one value to another.
@@ -122,7 +125,7 @@ func (s span) added(cell cellHistory) (total tally, err error) {
 func (s span) addUp(total *tally, list []addition) {
 	for _, a := range list {
 		if a.by < len(s.has) && s.has[a.by] {
-			total.add(tally{sum: a.amount, some: true, sets: a.sets, toInteger: a.toInteger})
+			total.add(tally{sum: a.amount, some: true, sets: a.sets, toInteger: a.toInteger, subtracts: a.amount < 0})
 		}
 	}
 }

@@ -18,8 +18,6 @@ type likeness struct {
 	close []uint64
 	// loose is shared by rows whose keys differ in the last of several columns alone, whatever their cells.
 	loose []uint64
-	// madeUp says that nobody typed the row's key. Rows then share the first close digest if their cells are equal.
-	madeUp bool
 }
 
 func (l likeness) all() []uint64 { return slices.Concat(l.close, l.loose) }
@@ -29,7 +27,6 @@ func (g *guesser) likeness(row rowops.Row) (like likeness, err error) {
 		return like, err
 	}
 	like.close = rowops.Resemblances(g.Layout, g.reader)
-	like.madeUp = rowops.WasMadeUp(g.Layout, g.reader)
 	if key := g.KeyColumns; len(key) > 1 {
 		last := g.reader.Raw(key[len(key)-1])
 		like.loose = []uint64{xxh3.Hash(row.Key[:len(row.Key)-len(last)])}
@@ -39,23 +36,10 @@ func (g *guesser) likeness(row rowops.Row) (like likeness, err error) {
 
 // A deletion is what one commit did when it removed a row.
 type deletion struct {
-	// plain says that it added nothing like that row. A row that came in another commit makes no clash.
+	// plain says that it added nothing like that row. A row that came in another commit is another row.
 	plain bool
-	// undoesImport says that it took back the import of a file, which may come again with corrections.
-	undoesImport bool
 	// successors are the first keys of the rows that it may have typed in that row's place, whatever has become of them since.
 	successors []string
-}
-
-// laterLikeness returns the digests by which a row of another commit may stand for a deleted one that clashes anyway.
-func (d *deletion) laterLikeness(like likeness) []uint64 {
-	switch {
-	case !like.madeUp:
-		return nil
-	case d.undoesImport:
-		return like.close
-	}
-	return like.close[:1]
 }
 
 // deletionsBy returns, by key, how a side removed some rows. It returns nothing if the side's changes are those of one commit.
@@ -91,15 +75,9 @@ func (g *guesser) deletionsBy(ctx context.Context, side Side, batch []removal) (
 	return deleted, nil
 }
 
-// A deleter is one commit's edits, or nil if it removes no row.
-type deleter struct {
-	edits        tree.Changes
-	undoesImport bool
-}
-
-// deletersIn returns the commits by which a side may have lost rows.
+// deletersIn returns the edits of each of the commits by which a side may have lost rows, or nil for one that removes none.
 // A hold removes the rows that its backlog added, and so does a rejection. Those come first, since work may overrule them.
-func (g *guesser) deletersIn(ctx context.Context, commits []*history.Commit) (deleters []deleter, err error) {
+func (g *guesser) deletersIn(ctx context.Context, commits []*history.Commit) (edits []tree.Changes, err error) {
 	graph := g.merger.Graph
 	versions := newVersions(graph, g.Layout)
 	var holds []*history.Commit
@@ -112,33 +90,33 @@ func (g *guesser) deletersIn(ctx context.Context, commits []*history.Commit) (de
 			return nil, err
 		}
 		for _, own := range rejected {
-			deleters = append(deleters, deleter{edits: rowops.Inverses(versions.editsOf(ctx, own))})
+			edits = append(edits, rowops.Inverses(versions.editsOf(ctx, own)))
 		}
 	}
 	work, err := graph.WorkIn(commits)
 	for _, c := range append(holds, work...) {
-		own := deleter{undoesImport: len(c.Fields.Tagged(history.TagImportUndone)) > 0}
+		var own tree.Changes
 		if c.MayDelete() {
-			own.edits = versions.editsOf(ctx, c)
+			own = versions.editsOf(ctx, c)
 		}
-		deleters = append(deleters, own)
+		edits = append(edits, own)
 	}
-	return deleters, err
+	return edits, err
 }
 
 // findDeletions returns how some commits removed the keys in some lists.
-func (g *guesser) findDeletions(work []deleter, sought map[string][]string) (map[string]*deletion, error) {
+func (g *guesser) findDeletions(work []tree.Changes, sought map[string][]string) (map[string]*deletion, error) {
 	found := map[string]*deletion{}
 	for _, keys := range sought {
 		for _, key := range keys {
 			found[key] = nil
 		}
 	}
-	for _, by := range work {
-		if by.edits == nil {
+	for _, edits := range work {
+		if edits == nil {
 			continue
 		}
-		if err := g.noteDeletes(by, found); err != nil {
+		if err := g.noteDeletes(edits, found); err != nil {
 			return nil, err
 		}
 	}
@@ -155,7 +133,6 @@ func extendDeletion(deleted map[string]*deletion, row string, keys []string, fou
 		own := cmp.Or(deleted[row], &deletion{plain: true})
 		deleted[row] = own
 		own.plain = own.plain && d.plain
-		own.undoesImport = own.undoesImport || d.undoesImport
 		for _, heir := range d.successors {
 			if !slices.Contains(own.successors, heir) {
 				own.successors = append(own.successors, heir)
@@ -167,9 +144,9 @@ func extendDeletion(deleted map[string]*deletion, row string, keys []string, fou
 }
 
 // noteDeletes fills in those of the first keys in deleted whose rows one commit ends.
-func (g *guesser) noteDeletes(by deleter, deleted map[string]*deletion) error {
+func (g *guesser) noteDeletes(changes tree.Changes, deleted map[string]*deletion) error {
 	removed := map[uint64][]*deletion{}
-	for c, err := range table.DiffByID(by.edits) {
+	for c, err := range table.DiffByID(changes) {
 		if err != nil {
 			return err
 		}
@@ -180,13 +157,13 @@ func (g *guesser) noteDeletes(by deleter, deleted map[string]*deletion) error {
 		if err != nil {
 			return err
 		}
-		d := &deletion{plain: true, undoesImport: by.undoesImport}
+		d := &deletion{plain: true}
 		deleted[c.ID().First] = d
 		for _, digest := range like.all() {
 			removed[digest] = append(removed[digest], d)
 		}
 	}
-	return g.noteInserts(by.edits, removed)
+	return g.noteInserts(changes, removed)
 }
 
 // noteInserts completes the deletions of one commit, which are given by their rows' likenesses, with the rows that it adds.

@@ -31,7 +31,7 @@ func Resemblances(l *table.Layout, row *table.Row) (digests []uint64) {
 	for _, left := range slices.Backward(columns) {
 		digests = append(digests, whole-parts[left])
 	}
-	if l.Keyless() || !WasMadeUp(l, row) {
+	if l.Keyless() || !wasMadeUp(l, row) {
 		return digests
 	}
 	for _, left := range slices.Backward(dispensable(l, row)) {
@@ -40,8 +40,8 @@ func Resemblances(l *table.Layout, row *table.Row) (digests []uint64) {
 	return digests
 }
 
-// WasMadeUp reports whether a row's key seems to be one that nobody typed. A made-up integer has 15 digits.
-func WasMadeUp(l *table.Layout, row *table.Row) bool {
+// wasMadeUp reports whether a row's declared key seems to be one that nobody typed. A made-up integer has 15 digits.
+func wasMadeUp(l *table.Layout, row *table.Row) bool {
 	const leastMadeUp = 100_000_000_000_000
 	if i := l.MadeUpKey(); i >= 0 {
 		return row.Column(i).Int() >= leastMadeUp
