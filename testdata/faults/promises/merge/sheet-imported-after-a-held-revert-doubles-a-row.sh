@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A140. Bob has corrected a row of Ann's sheet, so that row of her revert waits. She then imports the sheet again.
-# Right: keeping his correction leaves each row once. Control: she syncs only after her second import.
+# Right: keeping his correction leaves each row once. Control: her second sheet lacks that row.
 . "$(dirname "$0")/lib.sh"
 start "$SURVEY; CREATE TABLE birds (id INTEGER PRIMARY KEY, site TEXT REFERENCES sites, day DATE, species TEXT, n INTEGER)" ann bob
 { echo site,day,species,n; for i in $(seq 20); do echo "A,2026-05-04,sp$i,$i"; done; } >sheet.csv
@@ -8,7 +8,8 @@ enters() { must on "$1" import birds "$PWD/sheet.csv"; must on "$1" commit -m sh
 enters ann; hears ann bob
 save bob "UPDATE birds SET n = 99 WHERE species = 'sp1'"
 must on ann revert HEAD
-if triggered; then exits 3 on ann sync; fi
+exits 3 on ann sync
+triggered || sed -i /,sp1,/d sheet.csv
 enters ann; run on ann sync
 answers ours
 want "the rows" "$(ask office "SELECT count(*) FROM birds")" 20
