@@ -55,7 +55,7 @@ func DescribeLinks(r *repo.Repo, runAt func(revision string, tables *table.Snaps
 		if e.tables, err = linked.Grids(ctx, data); err != nil {
 			return whole, err
 		}
-		if h.Generation != "" && len(e.Points) > 0 {
+		if h.Generation != "" && len(e.Points) > 0 && r.Store.Has(h.First) { // or else the points must still have their names
 			err = e.followPoints(h.First)
 		}
 		if err == nil && e.format == GeoPackage {

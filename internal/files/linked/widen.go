@@ -48,9 +48,13 @@ func (r *refresher) patchAltered(ctx context.Context, whole sqlitefile.Whole, j 
 	if err != nil {
 		return err
 	}
+	present, err := columnsOf(r.conn, j.from.name)
+	if err != nil {
+		return err
+	}
 	wide := &sheet{
 		Table: j.to, place: j.from.place, file: r.File, layer: layer, key: keyColumns(j.to.Layout), speller: newSpeller(j.to, layer),
-		names: layer.Columns, present: j.from.present,
+		names: layer.Columns, present: present,
 	}
 	if err := r.patch(ctx, wide, j.changes); err != nil {
 		return err

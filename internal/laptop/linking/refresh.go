@@ -21,17 +21,23 @@ func (ls Links) Refresh(ctx context.Context) {
 	if err != nil || !w.Merge.IsZero() { // the command that ends the merge comes here again
 		return
 	}
-	ctx, cancel := withGrace(ctx)
-	defer cancel()
 	for _, path := range ls.paths(w.Metadata) {
-		report := ls.refresh(ctx, path, linked.RefreshOptions{})
-		if report.Behind != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
-			report.Behind = errOutOfTime
-		}
+		report := ls.refreshWithGrace(ctx, path)
 		if report.Behind != nil || report.Written > 0 || len(report.Sentences()) > 0 {
 			ls.Tell(report)
 		}
 	}
+}
+
+// refreshWithGrace gives a file a grace of its own, which a locked or large file before it can't use up.
+func (ls Links) refreshWithGrace(ctx context.Context, path string) Report {
+	ctx, cancel := withGrace(ctx)
+	defer cancel()
+	report := ls.refresh(ctx, path, linked.RefreshOptions{})
+	if report.Behind != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		report.Behind = errOutOfTime
+	}
+	return report
 }
 
 var errOutOfTime = errors.New("the time ran out. The next commit or sync that has enough will do it")

@@ -1,0 +1,13 @@
+# T105. T82 with one sync less: the curator who revoked the laptop under 0.5.0 writes a value with the new program, and then syncs.
+# Wrong: the revoked laptop reads it. In the control she syncs first.
+. "$(dirname "$0")/lib.sh"
+[ -x "${OLD5:-}" ] || broke "name 0.5.0 in OLD5"
+NEW=$T
+T=$OLD5
+survey "$NESTS" ana
+must on ana readers recover safe.invitation
+syncs ana office; must on office members revoke ana@example.org; syncs office
+T=$NEW
+triggered || syncs office
+save office "INSERT INTO nests VALUES (2, '$SECRET')"
+run on ana sync; unread ana
