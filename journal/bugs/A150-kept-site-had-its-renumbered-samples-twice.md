@@ -6,8 +6,8 @@
 
 **Cause.** Under a foreign key with no action, the deletions just before a parent's count as having cleared its way. The renumbering was taken for one.
 
-**Fix.** Such a deletion gives nothing back to a table if a query has since made any of the children that came back there.
+**Fix.** If an original comes back that way, each child that a query has made since the base gets a conflict row. The first fix guessed instead, and left the originals out. That lost a counted sample beside an unrelated query's row (A179), and missed a renumbering in two commits (A162).
 
 **Test.** `kept-site-has-its-renumbered-samples-twice`, and three lines of the model's `found.txt`.
 
-**Cost.** One more lookup for each child that a query made.
+**Cost.** That question, also about a new child that was no copy.

@@ -33,8 +33,8 @@ type ending struct {
 	history.Ending
 	// cleared says that the parent went only after it, and that it may have cleared the way for that.
 	cleared bool
-	// refilled has the IDs of the tables in which it did not, since the children that went later are a query's copies.
-	refilled map[table.ID]bool
+	// takings are the earlier deletions whose children come back with this one's.
+	takings []ending
 	// accepted says that it is the review which let a deletion land.
 	accepted bool
 	// orphaned says that the row only lost a parent. Then before has it without that, and after is nil.

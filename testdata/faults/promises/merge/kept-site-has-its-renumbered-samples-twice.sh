@@ -7,5 +7,5 @@ start "CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO sites
 ! triggered || edit ana "INSERT INTO samples SELECT id + 100, site, n FROM samples; DELETE FROM samples WHERE id < 100"
 save ana "DELETE FROM samples; DELETE FROM sites"
 edit ben "UPDATE sites SET name = 'Weir'"; exits 3 on ben sync
-hears office; exits 3 on office review; must on office resolve --theirs; must on office sync -m review
+hears office; exits 3 on office review; run on office resolve --theirs; run on office resolve --theirs; must on office sync -m review
 want "the herons" "$(ask office "SELECT sum(n) FROM samples")" 16

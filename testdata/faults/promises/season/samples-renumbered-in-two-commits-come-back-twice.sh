@@ -7,5 +7,5 @@ must on ana sql "INSERT INTO samples SELECT id + 100, site, n FROM samples"
 edit ana "DELETE FROM samples WHERE id < 100"
 save ana "DELETE FROM samples; DELETE FROM sites"
 clash ben "UPDATE sites SET name = 'Weir'"
-must on office sync; exits 3 on office review; run on office resolve --theirs; must on office sync -m review
+must on office sync; exits 3 on office review; run on office resolve --theirs; run on office resolve --theirs; must on office sync -m review
 want "the herons" "$(ask office "SELECT sum(n) FROM samples")" 16
