@@ -1,0 +1,13 @@
+#!/usr/bin/env bash
+# A183. Ann reverts her import and imports the corrected sheet, while Bob adds a ring to one of its old rows. The curator takes his side.
+# Right: that bird is there once. Control: the species is the key, and none is made up.
+. "$(dirname "$0")/lib.sh"
+start "$SURVEY; CREATE TABLE birds ($(pick "id INTEGER PRIMARY KEY," "") site TEXT REFERENCES sites, day DATE, species TEXT $(pick "" "PRIMARY KEY"), n INTEGER)" ann bob
+{ echo site,day,species,n; for i in $(seq 20); do echo "A,2026-05-04,sp$i,$i"; done; } >sheet.csv
+enters() { must on "$1" import birds "$PWD/sheet.csv"; must on "$1" commit -m sheet; }
+save ann "CREATE TABLE rings (ring TEXT PRIMARY KEY, bird $(pick INTEGER TEXT) REFERENCES birds ON UPDATE CASCADE ON DELETE CASCADE)"
+enters ann; hers=$(last ann); hears ann bob
+must on ann revert "$hers"; sed -i s/sp20,20/sp20,99/ sheet.csv; enters ann; hears ann
+clash bob "INSERT INTO rings SELECT 'R1', $(pick id species) FROM birds WHERE species = 'sp2'"
+answers theirs
+want "the rows" "$(ask office "SELECT count(*) FROM birds")" 20
