@@ -10,4 +10,4 @@ These options were weighed, and none of them was built:
 - A file that every writer looks for before it swaps would also stop laptops that never list the inbox. But it would cost each sync a request, and often a round trip.
 - A bound alone ends the silence, but the work is still not saved.
 
-A laptop lists the inbox only once it has met a rival, which is [B54](bugs/B54-slow-sync-beside-one-quick-laptop.md). At first every guest got 6 s. Beside two busy colleagues, a side branch was then saved after 60 s with a round trip of 2.5 s, and exited 5 after 339 s with one of 4 s. [B53](bugs/B53-slow-curator-saved-nothing.md) ended that limit. From a round trip of 15 s on a writer doesn't ask, since it would keep the others waiting in vain.
+At first a laptop listed the inbox only once it had met a rival, and every guest got 6 s. Beside two busy colleagues, a side branch was then saved after 60 s with a round trip of 2.5 s, and exited 5 after 339 s with one of 4 s. [B54](bugs/B54-slow-sync-beside-one-quick-laptop.md) and [B53](bugs/B53-slow-curator-saved-nothing.md) ended those two limits. From a round trip of 15 s on a writer doesn't ask, since it would keep the others waiting in vain.

@@ -10,6 +10,7 @@ import (
 	"tabletrail/internal/laptop/gate"
 	"tabletrail/internal/laptop/readers"
 	"tabletrail/internal/remote"
+	"tabletrail/internal/remote/land"
 	"tabletrail/internal/repo"
 )
 
@@ -71,6 +72,7 @@ func followPush(ctx context.Context, client *remote.Client, branch string) {
 	if branch == repo.MainBranch && !client.AtHome() {
 		_ = client.TellOfHome(ctx) // the push is done, and the next sync there tells it too
 	}
+	land.HelpLosers(ctx, client)
 }
 
 // tipToPush is tipOf, but refuses a commit whose private cells would go without their key.

@@ -23,6 +23,10 @@ type gate struct {
 	reading *async.Task[*remote.View]
 }
 
+func newGate(client *remote.Client, in *inbox) *gate {
+	return &gate{client: client, inbox: in, searches: map[format.Mark]*async.Task[struct{}]{}}
+}
+
 // admit returns, in order, those of the tickets that a swap of v may queue. One that builds on a place which has not
 // been found yet is left for later, and the inbox is signalled once it has been.
 func (g *gate) admit(ctx context.Context, v *remote.View, tickets []format.Ticket) ([]format.Ticket, error) {

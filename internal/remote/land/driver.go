@@ -87,7 +87,7 @@ func newDriver(client *remote.Client, j job) *driver {
 		me:         me,
 		state:      policy.New(policy.Config{Me: me, Chance: client.Chance(), MostDownloads: remote.MostRequests, Hurried: j.hurried, Errand: j.errand, Large: j.own != nil && j.own.isLarge(), Lands: j.lands}),
 		inbox:      in,
-		gate:       &gate{client: client, inbox: in, searches: map[format.Mark]*async.Task[struct{}]{}},
+		gate:       newGate(client, in),
 		swapper:    &swapper{client: client, me: me},
 		wake:       wake,
 		mergerWake: make(chan struct{}, 1),
