@@ -97,6 +97,9 @@ func (c *Commit) IsLanders() bool {
 	return slices.ContainsFunc(c.Fields, func(f Field) bool { return f.Tag == TagLanded })
 }
 
+// MergeOfOneSync and a branch's name are the message of the merge that adds a single sync to it.
+const MergeOfOneSync = "Merge 1 sync into "
+
 // LandedField marks a lander's merge. It says whether that was made elsewhere than on main at the survey's home.
 func LandedField(elsewhere bool) Field {
 	if elsewhere {

@@ -9,6 +9,7 @@ import (
 	"tabletrail/internal/data/merge/dispute"
 	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/rules"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/members"
 	"tabletrail/internal/storage/chunk"
@@ -75,7 +76,10 @@ func (s *Splitter) overwrittenWhole(ctx context.Context, reader writeReader, edi
 		if err != nil {
 			return nil, err
 		}
-		work := slices.DeleteFunc(slices.Clone(onBranch), func(c *history.Commit) bool { return !sameAuthor(c, head) || !isByHand(c) })
+		work, err := s.waitingWork(head, onBranch)
+		if err != nil {
+			return nil, err
+		}
 		over, err := reader.writtenOver(ctx, work, outside(onBranch, edits))
 		switch {
 		case err != nil:
@@ -88,6 +92,20 @@ func (s *Splitter) overwrittenWhole(ctx context.Context, reader writeReader, edi
 		}
 	}
 	return waiting, nil
+}
+
+// waitingWork returns those of a waiting sync's commits, given oldest first, that only its author may write over.
+func (s *Splitter) waitingWork(head *history.Commit, commits []*history.Commit) ([]*history.Commit, error) {
+	work := slices.DeleteFunc(slices.Clone(commits), func(c *history.Commit) bool { return !sameAuthor(c, head) || !isByHand(c) })
+	if len(work) == 0 {
+		return nil, nil
+	}
+	later, err := s.Graph.Ancestry(work[0]).Missing(head)
+	if err != nil {
+		return nil, err
+	}
+	onSide := rules.SharedByAuthor(slices.Concat(work[:1], later))
+	return slices.DeleteFunc(work, func(c *history.Commit) bool { return onSide[c.Hash] }), nil
 }
 
 // writtenOver returns a commit of some waiting work, given oldest first, that any of some edits writes over, or nil.

@@ -63,7 +63,7 @@ func (s *syncer) mergeSide(ctx context.Context, refs history.Refs, branch string
 		return nil, ErrClashes
 	}
 	who := s.sign()
-	return m.Commit(ctx, history.Draft{Fields: history.Fields{history.LandedField(true)}, Author: who.Author, Time: who.Time, Message: "Merge 1 sync into " + branch})
+	return m.Commit(ctx, history.Draft{Fields: history.Fields{history.LandedField(true)}, Author: who.Author, Time: who.Time, Message: history.MergeOfOneSync + branch})
 }
 
 // pushOwn saves the laptop's own side branch.
