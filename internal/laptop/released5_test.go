@@ -11,7 +11,7 @@ import (
 	"tabletrail/internal/lab/apitest"
 )
 
-// These are the tests of testdata/released/5.zip, which make5 had 0.5.0 write.
+// These are the tests of testdata/released/5.zip and 6.zip, which make5 had 0.5.0 and 0.6.0 write.
 
 const (
 	samplesQuery = "SELECT group_concat(id || ' ' || name || ' ' || mass, ', ' ORDER BY id) FROM samples JOIN sites ON site = code"
@@ -19,8 +19,20 @@ const (
 	formsQuery   = "SELECT group_concat(bird || ' ' || n, ', ') FROM forms"
 )
 
-func TestAllOfFormat5OpensWhole(t *testing.T) {
-	dir := apitest.UnpackReleased(t, "5.zip")
+func TestFormats5And6(t *testing.T) {
+	for _, archive := range []string{"5.zip", "6.zip"} {
+		t.Run(archive+" opens whole", func(t *testing.T) { wantSealedSurveyWhole(t, apitest.UnpackReleased(t, archive)) })
+		t.Run(archive+" is finished rightly", func(t *testing.T) { wantSealedSurveyFinished(t, apitest.UnpackReleased(t, archive)) })
+		t.Run(archive+" has a stick that gives its work", func(t *testing.T) { wantSticksWork(t, apitest.UnpackReleased(t, archive)) })
+		t.Run(archive+" has holds that can be written again", func(t *testing.T) {
+			ana := openAsOwner(t, apitest.UnpackReleased(t, archive), "ana")
+			must.Do(ana.DB.SetHome(t.Context(), "origin", tabletrail.HomeOptions{})) // unpacking has made a copy of it
+			wantSameHoldsOn(t, ana)
+		})
+	}
+}
+
+func wantSealedSurveyWhole(t *testing.T, dir string) {
 	wantSoundLaptops(t, dir, "ana", "ben", "caz", "dev", "ida")
 
 	// The spare alone opens the host and the private cells, under their first keys and their second.
@@ -44,8 +56,7 @@ func TestAllOfFormat5OpensWhole(t *testing.T) {
 	}
 }
 
-func TestWorkOfFormat5IsFinishedRightly(t *testing.T) {
-	dir := apitest.UnpackReleased(t, "5.zip")
+func wantSealedSurveyFinished(t *testing.T, dir string) {
 	ana := openAsOwner(t, dir, "ana")
 	ben := openAsOwner(t, dir, "ben")
 	caz := openAsOwner(t, dir, "caz")
@@ -83,12 +94,7 @@ func TestWorkOfFormat5IsFinishedRightly(t *testing.T) {
 	dev.WantHeld(2)
 }
 
-func TestAHoldOfFormat5IsWrittenAgainAsItWas(t *testing.T) {
-	wantSameHoldsOn(t, openAsOwner(t, apitest.UnpackReleased(t, "5.zip"), "ana"))
-}
-
-func TestAStickOfFormat5GivesItsWork(t *testing.T) {
-	dir := apitest.UnpackReleased(t, "5.zip")
+func wantSticksWork(t *testing.T, dir string) {
 	dev := openAsOwner(t, dir, "dev")
 	must.Do(dev.DB.AddRemoteWithKey(t.Context(), "stick", filepath.Join(dir, "stick"), "", tabletrail.Key{}))
 	report := must.Get(dev.DB.Sync(t.Context(), tabletrail.SyncOptions{Remote: "stick"}))
