@@ -11,7 +11,7 @@ import (
 	"tabletrail/internal/data/table"
 )
 
-// Before format 6, a commit didn't record its additions to an INTEGER. So any change that it made to one may be an addition.
+// Before format 6, a commit didn't record its additions to an INTEGER, a REAL or a DECIMAL. So any change to those may be one.
 const formatAddingToIntegers = 6
 
 func mayHideAdditions(c *history.Commit) bool {
@@ -36,7 +36,7 @@ func (c *Comparison) possibleChangesTo(ctx context.Context, cell Cell) (cellHist
 // mayBeTwoAdditions is for a cell to which both sides gave one number. It reports whether each did so with a commit of its
 // own, and one of those may hide an addition.
 func (c *Comparison) mayBeTwoAdditions(ctx context.Context, cell Cell) (_ bool, err error) {
-	if !allNumbers(cell.Values) || !cell.Table.MayCount(cell.Column) {
+	if !allAmounts(cell.Values) || !cell.Table.MayCount(cell.Column) && !cell.Table.MayBeAmount(cell.Column) {
 		return false, nil
 	}
 	ours, errOurs := c.sides[record.Ours].writersOf(cell)
