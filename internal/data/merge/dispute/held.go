@@ -2,6 +2,7 @@ package dispute
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -150,12 +151,37 @@ func (m Merge) markWentOn(ctx context.Context, side record.Side, review *history
 			err = m.eachWrite(ctx, commits[i], m.markIfHeld(held))
 		} else {
 			heard = append(heard, commits[i])
+			err = cmp.Or(err, m.markAnsweredRows(ctx, commits[i], review, held))
 		}
 	}
 	if err != nil {
 		return err
 	}
 	return m.markLaterWords(ctx, held, review, heard)
+}
+
+// markAnsweredRows marks the held rows that a merge settled whole, if one of its sides had not heard of their split.
+func (m Merge) markAnsweredRows(ctx context.Context, c, review *history.Commit, held *Holdings) error {
+	if len(c.Parents) != 2 || c.Resolutions.IsZero() {
+		return nil
+	}
+	if unheard, err := m.anyWentOn(c.Parents, review); !unheard {
+		return err
+	}
+	return m.eachWrite(ctx, c, func(ctx context.Context, w write) error {
+		if w.Column >= 0 {
+			return nil
+		}
+		return m.markIfHeld(held)(ctx, w)
+	})
+}
+
+func (m Merge) anyWentOn(hashes []chunk.Hash, review *history.Commit) (did bool, err error) {
+	commits, err := m.Graph.LoadAll(hashes)
+	for i := 0; i < len(commits) && !did && err == nil; i++ {
+		did, err = m.wentOn(commits[i], review)
+	}
+	return did, err
 }
 
 // wentOn reports whether a commit StillHas the work that a review holds.

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/bases"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/storage/chunk"
@@ -104,7 +105,7 @@ func (m Merge) markIfChosen(ctx context.Context, c *history.Commit, side record.
 }
 
 // markDecided marks the places of some work about which a side has decided, and reports whether there are any. Unless
-// the side chose the work, only a decision about all of a table or a row counts.
+// the side chose the work, only a decision about all of a table or a row counts, or one that may keep the work.
 func (m Merge) markDecided(ctx context.Context, c *history.Commit, side record.Side, work []*history.Commit, chose bool) (some bool, err error) {
 	decided, errAnswers := m.answersBy[side]()
 	catalog, errCatalog := m.Base.Catalog(m.Graph)
@@ -115,14 +116,52 @@ func (m Merge) markDecided(ctx context.Context, c *history.Commit, side record.S
 	err = m.markTakenOut(ctx, c, work, func(ctx context.Context, w write) error {
 		d, ok := w.In(toBase)
 		whole := ok && decided.coverWhole(d)
-		if !ok || !decided.cover(d) || !chose && !whole {
+		if !ok || !decided.cover(d) {
 			return nil
+		}
+		if !chose && !whole {
+			if kept, err := m.mayKeep(decided, d, work); !kept {
+				return err
+			}
 		}
 		some = true
 		w.Existence = w.Existence || whole && w.Keys != nil // the answer may have brought back a row that the base lacks
 		return m.markAlways(ctx, w)
 	})
 	return some, err
+}
+
+// mayKeep reports whether any answer at a place may have kept some held work there.
+func (m Merge) mayKeep(decided answers, d bases.Doubt, work []*history.Commit) (bool, error) {
+	for _, at := range (Place{Doubt: d}).spots() {
+		for _, p := range decided[at] {
+			if p.Column != d.Column || len(p.Commit.Parents) != 2 || p.Answer.IsConsequence() {
+				continue
+			}
+			if kept, err := m.drawsOn(p, work); kept || err != nil {
+				return kept, err
+			}
+		}
+	}
+	return false, nil
+}
+
+// drawsOn reports whether an answer may have taken its value from a side that went on with some work, unaware of its hold.
+func (m Merge) drawsOn(p Place, work []*history.Commit) (had bool, err error) {
+	sides := p.Commit.Parents
+	switch take := rowops.TextOf(p.Answer.Get("take")); {
+	case p.Answer.Amended:
+	case take == record.Ours.String():
+		sides = sides[:1]
+	case take == record.Theirs.String():
+		sides = sides[1:]
+	}
+	for i := 0; i < len(work) && !had && err == nil; i++ {
+		if work[i].WaitsForReview() {
+			had, err = m.anyWentOn(sides, work[i])
+		}
+	}
+	return had, err
 }
 
 // shownBy returns those of some commits that a side shows.
