@@ -61,6 +61,22 @@ func requireNothingLost(w *repo.Work) error {
 	return err
 }
 
+// requireMerged refuses if a person's addition to a group, or their removal, has been fetched but not merged. A commit
+// that lacks it can't undo it.
+func (c *change) requireMerged(ctx context.Context, group, address string) error {
+	fetched, merged, err := fetchedAndMerged(ctx, c.work)
+	if err != nil {
+		return err
+	}
+	switch atHome, here := fetched.hasReader(group, address), merged.hasReader(group, address); {
+	case atHome && !here:
+		return fmt.Errorf("nothing was changed: %s reads %s at home, but is no reader on this laptop's main yet: sync, and then run this again", address, group)
+	case here && !atHome:
+		return fmt.Errorf("nothing was changed: %s has left %s at home, but is still a reader on this laptop's main: sync, and then run this again", address, group)
+	}
+	return nil
+}
+
 // commit commits what has been done to the groups, if anything has.
 func (c *change) commit(ctx context.Context, message string) error {
 	changes := c.groups.Changes()
@@ -95,6 +111,9 @@ func Remove(ctx context.Context, l *laptop.Laptop, group, person string) error {
 		}
 		if !slices.Contains(g.Readers, address) {
 			return c.requireReaderAtHome(ctx, g.Name, address)
+		}
+		if err := c.requireMerged(ctx, g.Name, address); err != nil {
+			return err
 		}
 		g.RemoveReader(address)
 		if err := g.Renew(c.own); err != nil {
