@@ -12,6 +12,7 @@ import (
 const (
 	answerBeginAgain = "begin-again"
 	answerNotSecret  = "not-secret"
+	answerRefilled   = "refilled"
 	answerReturned   = "returned"
 	answerSameSheets = "same-sheets"
 	emptiedPrefix    = "emptied:"
@@ -40,7 +41,7 @@ func (j *sourceImport) choice(text string, answers ...string) Choice {
 func (j *sourceImport) refuseUnknownAnswers() error {
 	for _, answer := range splitSaves(j.SameAs) {
 		isAboutOne := strings.HasPrefix(answer, emptiedPrefix) || strings.HasPrefix(answer, renamedPrefix) || strings.HasPrefix(answer, retiredPrefix)
-		if !slices.Contains([]string{SameAsNone, answerBeginAgain, answerNotSecret, answerReturned, answerSameSheets}, answer) && !isAboutOne {
+		if !slices.Contains([]string{SameAsNone, answerBeginAgain, answerNotSecret, answerRefilled, answerReturned, answerSameSheets}, answer) && !isAboutOne {
 			return fmt.Errorf("%q answers no question that a source asks", answer)
 		}
 	}

@@ -212,24 +212,81 @@ func (d *draft) recallSpared(ctx context.Context) (err error) {
 
 // sparedAnswer returns what an empty cell of a changed row last had, if the download that lacked it spared it.
 func (d *draft) sparedAnswer(change tree.Change, column int) (value.Value, error) {
+	answer, lacking, err := d.lastAnswer(change, column)
+	if lacking == nil || !slices.Contains(lacking.Spared, d.layout.Columns[column].ID) {
+		return value.Value{}, err
+	}
+	return answer, nil
+}
+
+// lastAnswer returns what such a cell last had, and the first download that lacked it. That is nil if it never had any.
+func (d *draft) lastAnswer(change tree.Change, column int) (_ value.Value, lacking *download, _ error) {
 	for n, root := range slices.Backward(d.feed.earlier) {
 		cells, _, err := d.env.Trees.Open(root).Get(change.Key)
 		if cells == nil || !table.SameID(cells, change.Old) {
-			return value.Value{}, err
+			return value.Value{}, nil, err
 		}
 		row, err := origin.Decode(d.layout, change.Key, cells)
 		if err != nil {
-			return value.Value{}, err
+			return value.Value{}, nil, err
 		}
-		if row[column].IsNull() {
+		if !row[column].IsNull() {
+			return row[column], d.feed.past.downloads[n], nil
+		}
+	}
+	return value.Value{}, nil, nil
+}
+
+// askRefilled returns a Question if a column that has changed its heading gets back answers which a download of 0.5.0 lacked.
+// That release took them for emptied, so the merge can't see whether the office had emptied them too.
+func (im *importer) askRefilled(ctx context.Context, d *draft) error {
+	if d.feed == nil || d.feed.past == nil || d.feed.source.hasAnswer(answerRefilled) {
+		return nil
+	}
+	takenOver := im.takenOver()
+	for at, i := range d.places {
+		if i < 0 || !slices.Contains(takenOver, at) && d.feed.countHeadings(d.layout.Columns[i].ID) < 2 {
 			continue
 		}
-		if slices.Contains(d.feed.past.downloads[n].Spared, d.layout.Columns[column].ID) {
-			return row[column], nil
+		var keys []string
+		for change, err := range tree.Diff(d.base, d.rows) {
+			refills := false
+			if err = cmp.Or(err, ctx.Err()); err == nil {
+				refills, err = d.refillsOldAnswer(change, i)
+			}
+			if err != nil {
+				return err
+			}
+			if refills {
+				keys = append(keys, d.layout.DescribeKey(change.Key))
+			}
 		}
-		break
+		if len(keys) > 0 {
+			why := fmt.Sprintf("%s brings back answers that an earlier release took for emptied, and that somebody may also have emptied on purpose: %s",
+				qualified(d.feed.name, d.feed.headings[at]), some(keys))
+			return &Question{Kind: AskRepeat, Why: why, Choices: []Choice{d.feed.source.choice("Fill those cells, and check them before the commit", answerRefilled)}}
+		}
 	}
-	return value.Value{}, nil
+	return nil
+}
+
+// countHeadings counts those that have ever fed a column.
+func (f *feed) countHeadings(column table.ID) (n int) {
+	for _, fed := range f.past.headings {
+		if fed == column {
+			n++
+		}
+	}
+	return n
+}
+
+func (d *draft) refillsOldAnswer(change tree.Change, column int) (bool, error) {
+	was, is, _, err := decodeChange(d.layout, change, d.rows)
+	if err != nil || was == nil || is == nil || !was[column].IsNull() || is[column].IsNull() {
+		return false, err
+	}
+	_, lacking, err := d.lastAnswer(change, column)
+	return lacking != nil && lacking.Questions == nil, err
 }
 
 // askReturned returns a Question if a row that had gone is back without an answer, in a column that has changed its heading.
