@@ -10,4 +10,4 @@
 
 **Test.** `old-part-is-never-refreshed-after-a-gc` and `gc-stops-the-refresh-of-a-file-with-points`.
 
-**Cost.** Such an old part can't know the first name of a left-out table that was renamed under 0.5.0, so T81's fix doesn't reach it. If a point's own column is renamed in such a file, the refresh still stops (Z43, `gc-and-a-renamed-point-column-stop-the-refresh`).
+**Cost.** Such an old part can't know the first name of a left-out table that was renamed under 0.5.0, so T81's fix doesn't reach it. [Z43](Z43-first-catalog-is-kept.md) tells of a point's own column that is renamed.

@@ -15,7 +15,7 @@
 
 ## Those that are left
 
-In each, nothing that 0.5.0 stored tells the bad case from ordinary work, or I found no safe way to tell.
+[T84](T84-correction-in-an-old-load.md), [T86](T86-old-download-refills-a-cell.md) and [T88](T88-photo-that-the-old-release-attached.md) were mended later. These were the first reasons for leaving each.
 
 - T80: its refreshes noted too few spots (J4, J8, J9, J10 and J13). To doubt every cell would ask about each edit of every linked file after the upgrade.
 - T84: it didn't note a table's hash after a plain import (F15). To doubt each old commit would stop every nightly list once.

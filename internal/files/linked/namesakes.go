@@ -3,6 +3,7 @@ package linked
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
@@ -57,6 +58,9 @@ func (r *refresher) noteFormerNames(jobs []job) {
 		if j.to.Layout == nil {
 			continue
 		}
+		if r.hasPassedTableName(j, former) && !slices.Contains(r.next.PassedTables, j.to.ID) {
+			r.next.PassedTables = append(r.next.PassedTables, j.to.ID)
+		}
 		for _, c := range j.to.Columns {
 			name := fullName(j.to.Layout, c)
 			owner, wasUsed := r.FormerNames[name]
@@ -69,8 +73,26 @@ func (r *refresher) noteFormerNames(jobs []job) {
 	r.next.FormerNames = former
 }
 
-// underPassedNames returns those of a change's columns that have such a name. A deletion counts only if the table's has passed.
+// hasPassedTableName reports whether a job's table takes the name of another, or has done so under an earlier ID.
+// One whose rowids change counts as another.
+func (r *refresher) hasPassedTableName(j job, former map[string]nameOwner) bool {
+	if j.from != nil && table.Fold(j.from.Name) == table.Fold(j.to.Name) {
+		return slices.Contains(r.PassedTables, j.from.ID) || j.from.layer.FeatureID == "" && j.renumbers()
+	}
+	for name, owner := range former {
+		if owner.Table != j.to.ID && strings.HasPrefix(name, table.Fold(j.to.Name+".")) {
+			return true
+		}
+	}
+	return false
+}
+
+// underPassedNames returns those of a change's columns that have such a name. A deletion counts only if the table's has
+// passed, or every column's.
 func (s *sheet) underPassedNames(c table.RowChange, columns []int) []int {
+	if c.New == nil && slices.Contains(s.file.PassedTables, s.ID) {
+		return slices.Clone(columns)
+	}
 	if len(s.file.PassedNames) == 0 || c.New == nil && len(s.passedNames()) < len(s.Columns) {
 		return nil
 	}

@@ -1,14 +1,17 @@
 package linked
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
+	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
 )
@@ -51,6 +54,60 @@ func receiptsIn(records []history.Intake) map[int64]bool {
 		}
 	}
 	return receipts
+}
+
+// A fileCell is a FILE column of the row whose key has some name.
+type fileCell struct {
+	name   string
+	column int
+}
+
+// findOldAttached is for a file that 0.5.0 wrote last, whose imports left no receipts. It notes the files that were attached
+// by the commits which have taken any linked file's edits since.
+func (s *sheet) findOldAttached(ctx context.Context, w *repo.Work, base *history.Commit) error {
+	columns := s.ColumnsOf(value.KindFile)
+	if !s.file.IsOlder() || s.file.Recognize == nil || len(columns) == 0 {
+		return nil
+	}
+	commits, err := w.Repo.Graph.Ancestry(base).MissingOf(history.Tagged(history.TagLinked), w.Head)
+	if err != nil {
+		return err
+	}
+	s.oldAttached = map[fileCell][]value.Value{}
+	note := func(c table.RowChange, i int, cell value.Value) {
+		at := fileCell{storedKey + string(c.NewKey), i}
+		s.oldAttached[at] = append(s.oldAttached[at], cell.Clone())
+	}
+	toFile := rowops.NewConverters(s.catalog)
+	for _, c := range commits {
+		parent, err := w.Repo.Graph.Load(c.FirstParent())
+		if err != nil {
+			return err
+		}
+		delta, err := w.Repo.Graph.Delta(ctx, parent, c)
+		for _, t := range delta.Tables {
+			if to := toFile.From(t.To); err == nil && to != nil && to.To.ID == s.ID && to.SameKeys() {
+				err = eachWritten(s.Layout, rowops.ConvertChanges(to, t.Rows), columns, note)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// recognizeOld returns the cell for a path, if such a commit has attached that very file there.
+func (s *sheet) recognizeOld(row []value.Value, column int) (_ value.Value, isAttached bool) {
+	if len(s.oldAttached) == 0 || row[column].Class() != value.ClassText {
+		return value.Value{}, false
+	}
+	attached := s.oldAttached[fileCell{s.nameOf(pick(row, s.key)), column}]
+	if attached == nil {
+		return value.Value{}, false
+	}
+	cell, err := s.file.Recognize(s.Table, row[column])
+	return cell, err == nil && slices.ContainsFunc(attached, cell.Equal)
 }
 
 // ownSeals returns the spots at which a job only puts the sealed cell in place of what was typed for it.

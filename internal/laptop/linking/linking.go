@@ -17,6 +17,7 @@ import (
 	"tabletrail/internal/files/origin"
 	"tabletrail/internal/laptop"
 	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
 )
 
 // Links are a laptop's linked files.
@@ -48,7 +49,7 @@ type Report struct {
 // recordPrefix and the file's path, from the database's folder if it is in there, name a link.
 const recordPrefix = "link:"
 
-// A link is what the laptop remembers of a file. Its record also keeps the file's base from cleanup.
+// A link is what the laptop remembers of a file. Its record also keeps the file's base and its first catalog from cleanup.
 type link struct {
 	Link       string `json:"link"`
 	Generation string `json:"generation"`
@@ -111,8 +112,12 @@ func (ls Links) recall(path string) (known link, isLinked bool, err error) {
 }
 
 func (ls Links) remember(path string, h linked.Header) error {
+	keep := []chunk.Hash{h.Commit, h.Data}
+	if _, err := ls.Repo.Env.LoadCatalog(h.First); err == nil { // otherwise the file does without it
+		keep = append(keep, h.First)
+	}
 	return ls.Repo.ChangeMetadata(func(notes *repo.Metadata) error {
-		return notes.Remember(ls.recordName(path), link{h.Link, h.Generation, ls.folderFor(path), stampOf(path), h.Part.IsWhole()}, h.Commit, h.Data)
+		return notes.Remember(ls.recordName(path), link{h.Link, h.Generation, ls.folderFor(path), stampOf(path), h.Part.IsWhole()}, keep...)
 	})
 }
 
