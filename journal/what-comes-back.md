@@ -56,9 +56,10 @@ Two excuses were narrowed. A kept original may now lack only the values that wer
 
 We also wrote an excuse for 3107504, and took it out again. The manual promises that a site whose deletion is turned down has its earlier corrections, so that is A158.
 
-In two stories the tables look right, but we found no narrow correction of the model. They still fail, as do those of A156 and A158.
+In three stories the tables look right, but we found no narrow correction of the model. They still fail, as do those of A156 and A158.
 
 | seed | what the model wants |
 | --- | --- |
 | 708873 | `base` brings a site back, and a renumbering that had waited then merges cleanly. The model takes that answer to have overruled the waiting key too. |
 | 3119156 | A curator turns down a branch's change to the sites, and then takes its whole tables in place of ours, as a conflict row shows. The model takes that side still to have the change. |
+| 4101040 | Ann swaps two numbers, and swaps them back in a rebuild whose rows can't be traced. `theirs` overrules the rebuild, and the kept rows have her first swap, as the tangle shows. The model wants the numbers that both sides ended with. |

@@ -7,4 +7,4 @@
 - **Test.** `kept-visit-leaves-a-new-bird-without-it`.
 - **Cost.** The curator is asked about his new children and edits of that parent, as if he had heard.
 
-One variant showed an older bug, G180, which is open. Answering `theirs` for the deletion of a second visit, which is not frozen, leaves that visit in place. `theirs-for-a-free-visits-deletion-keeps-it` shows it.
+One variant showed an older bug, [G180](G180-theirs-kept-a-free-visit.md).

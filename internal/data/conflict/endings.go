@@ -1,6 +1,7 @@
 package conflict
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -35,7 +36,7 @@ type ending struct {
 	cleared bool
 	// takings are the earlier deletions whose children come back with this one's.
 	takings []ending
-	// accepted says that it is the review which let a deletion land.
+	// accepted says that it is the review or the pull which let a deletion land.
 	accepted bool
 	// orphaned says that the row only lost a parent. Then before has it without that, and after is nil.
 	orphaned bool
@@ -65,22 +66,21 @@ func (r *rescue) deletionsOf(ctx context.Context, l *table.Layout, row rowops.Ro
 	return r.withAcceptances(ctx, l, row, last)
 }
 
-// withAcceptances adds to a row's deletions the reviews that accepted them. Those removed what had landed meanwhile.
+// withAcceptances adds to a row's deletions the answers that accepted them. Those removed what had landed meanwhile.
 func (r *rescue) withAcceptances(ctx context.Context, l *table.Layout, row rowops.Row, endings []ending) ([]ending, error) {
-	if !slices.ContainsFunc(endings, func(e ending) bool { return e.Again != nil }) {
-		return endings, nil
+	if len(endings) == 0 {
+		return nil, nil
 	}
-	reviews, err := r.graph.Ancestry(r.past.heads[r.deleter.Other()]...).MissingOf(history.Deciding(), r.past.heads[r.deleter]...)
-	for _, review := range reviews {
-		accepts := func(e ending) bool { return e.Again != nil && slices.Index(review.Parents, e.Again.Hash) > 0 }
-		if !slices.ContainsFunc(endings, accepts) {
-			continue
-		}
-		shared, err := r.graph.Load(review.Parents[0])
+	answers, err := r.answerSteps()
+	for _, answer := range answers {
+		accepts, err := r.followsAny(answer.After, endings)
 		if err != nil {
 			return nil, err
 		}
-		step, err := r.readEndings(ctx, []history.Ending{{Before: shared, After: review}})
+		if !accepts {
+			continue
+		}
+		step, err := r.readEndings(ctx, []history.Ending{answer})
 		if err != nil {
 			return nil, err
 		}
@@ -96,6 +96,45 @@ func (r *rescue) withAcceptances(ctx context.Context, l *table.Layout, row rowop
 	}
 	return endings, err
 }
+
+// answerSteps returns the deleter's reviews and pulls that have answers, each with its parent that was shared.
+func (r *rescue) answerSteps() (steps []history.Ending, _ error) {
+	if known, ok := r.past.answers[r.deleter]; ok {
+		return known, nil
+	}
+	merges, err := r.graph.Ancestry(r.past.heads[r.deleter.Other()]...).MissingOf(history.Deciding(), r.past.heads[r.deleter]...)
+	if err != nil {
+		return nil, err
+	}
+	for _, c := range merges {
+		parents, err := r.graph.LoadAll(c.Parents)
+		switch {
+		case err != nil:
+			return nil, err
+		case len(parents) < 2:
+		case len(c.Fields.Tagged(history.TagPulled)) > 0:
+			steps = append(steps, history.Ending{Before: parents[1], After: c})
+		case c.IsReview() || slices.ContainsFunc(parents[1:], (*history.Commit).WaitsForReview):
+			steps = append(steps, history.Ending{Before: parents[0], After: c})
+		}
+	}
+	r.past.answers[r.deleter] = steps
+	return steps, nil
+}
+
+// followsAny reports whether a merge comes after one of some endings has taken effect.
+func (r *rescue) followsAny(merge *history.Commit, endings []ending) (bool, error) {
+	for _, e := range endings {
+		follows, err := r.graph.IsAncestor(e.effective(), merge)
+		if err != nil || follows && e.After.Hash != merge.Hash {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// effective returns the commit from which a recorded ending holds.
+func (e ending) effective() *history.Commit { return cmp.Or(e.Hold, e.Again, e.After) }
 
 // lastOf returns those of a row's endings that stand.
 func (r *rescue) lastOf(ctx context.Context, ended map[string][]endedRow, id table.RowID) ([]ending, error) {

@@ -84,3 +84,18 @@ func (r *rescue) isEcho(ctx context.Context, step history.Ending, l *table.Layou
 	}
 	return false, nil
 }
+
+// cameBackUnheard reports whether a row that the keeper lacks has come back since. An echo of its ending then took it from
+// a line that lacked it when the keeper last heard of that.
+func (r *rescue) cameBackUnheard(ctx context.Context, e ending, l *table.Layout, row rowops.Row) (bool, error) {
+	endings, err := r.withEchoes(ctx, l, row, []ending{e})
+	if err != nil {
+		return false, err
+	}
+	for _, echo := range endings[1:] {
+		if shared, err := r.sharedRow(ctx, echo, l, row); shared.Data == nil || err != nil {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}

@@ -25,21 +25,27 @@ type meeting struct {
 
 type meetingKey struct {
 	deleter        Side
+	withKeeper     bool
 	commits, holds string
 	catalog        *table.Catalog
 }
 
 // meet returns the meeting, in one row, of the last of some endings with the other side, and with the earlier ones.
 func (r *rescue) meet(ctx context.Context, l *table.Layout, row rowops.Row, endings ...ending) (meeting, error) {
+	return r.meetWith(ctx, r.past.heads[r.deleter.Other()], l, row, endings)
+}
+
+// meetWith is meet, given the other side's heads. Without those, the endings meet only each other.
+func (r *rescue) meetWith(ctx context.Context, keepers []*history.Commit, l *table.Layout, row rowops.Row, endings []ending) (meeting, error) {
 	commits := seq.Map(endings, func(e ending) *history.Commit { return e.Before })
 	holds, err := r.holdsOf(ctx, r.past.holds[r.deleter], l, row, endings)
-	key := meetingKey{r.deleter, history.KeyOf(commits), history.KeyOf(slices.Concat(holds...)), r.editor.Catalog()}
+	key := meetingKey{r.deleter, len(keepers) > 0, history.KeyOf(commits), history.KeyOf(slices.Concat(holds...)), r.editor.Catalog()}
 	if known, ok := r.past.met[key]; ok || err != nil {
 		return known, err
 	}
 	last := len(endings) - 1
 	removed := merge.Line{Heads: commits[last:]}
-	others := []merge.Line{{Heads: r.past.heads[r.deleter.Other()]}}
+	others := []merge.Line{{Heads: keepers}}
 	for _, c := range commits[:last] {
 		others = append(others, merge.Line{Heads: []*history.Commit{c}})
 	}

@@ -24,6 +24,10 @@ type keptRow struct {
 	values []value.Value
 	// clashes has the cells that both changed, by their columns. They have no key yet.
 	clashes map[int]*record.Conflict
+	// merged has, by column, the deletions whose cells are in each side of it.
+	merged map[int][3][]ending
+	// unshown are the cells that clash with both sides of such a clash.
+	unshown []unshownCell
 	// otherKey is one that the deleter gave the row, and that a rule or another row keeps it from getting.
 	otherKey []byte
 }
@@ -32,7 +36,7 @@ type keptRow struct {
 // and any other value by which children refer to it.
 func (r *rescue) withDeletedWork(ctx context.Context, l *table.Layout, row rowops.Row, endings []ending, mayMove bool) (keptRow, error) {
 	values, err := rowops.Decode(l, row.Key, row.Data)
-	kept := keptRow{Row: row, table: l, values: slices.Clone(values), clashes: map[int]*record.Conflict{}}
+	kept := keptRow{Row: row, table: l, values: slices.Clone(values), clashes: map[int]*record.Conflict{}, merged: map[int][3][]ending{}}
 	if err == nil {
 		endings, err = r.withEchoes(ctx, l, row, endings)
 	}
@@ -127,28 +131,18 @@ func (r *rescue) mergeCells(ctx context.Context, kept *keptRow, last ending, met
 			continue
 		}
 		cell.Column = i
-		if clash := kept.clashes[i]; clash != nil && clash.Adding != record.NoCount {
-			r.joinClash(clash, cell)
-		} else if err := r.mergeCell(ctx, kept, met, cell, guarded); err != nil {
+		clash := kept.clashes[i]
+		if clash != nil && clash.Adding != record.NoCount {
+			err = r.joinClash(ctx, kept, last, cell, guarded)
+		} else {
+			err = r.mergeCell(ctx, kept, met, cell, guarded)
+			r.noteMerged(kept, last, cell, clash)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// joinClash gives the deleter's side of a count that clashes already what one more deletion removed. The two may have
-// parted from the keeper at different numbers, so the clash loses its base.
-func (r *rescue) joinClash(clash *record.Conflict, cell counts.Cell) {
-	base, removed := cell.Rows[Base].Column(cell.Column), cell.Rows[r.deleter].Column(cell.Column)
-	if removed.Equal(base) {
-		return
-	}
-	if sum, fits := counts.Sum([3]value.Value{base, cellsOf(clash)[r.deleter], removed}); fits {
-		removed = sum
-	}
-	clash.Sides[Base].Data = rowops.EncodeCell(rowops.Unknown())
-	clash.Sides[r.deleter].Data = rowops.EncodeCell(removed)
-	clash.Adding = record.NoOneBase
 }
 
 // undoneValues returns the values from which a revert or a file has changed a row. Those are no news to the keeper. For a

@@ -31,10 +31,32 @@ func (o *Open) restoreTable(ctx context.Context, c *record.Conflict, keeper Side
 	}
 	ref := history.RefTo(c.Table)
 	drops, err := o.graph.DropsIn(commits, shared, func(catalog *table.Catalog) bool { return ref.In(catalog) != nil })
+	if len(drops) > 0 && len(o.Parents) > 0 && err == nil {
+		drops, err = r.withEchoesOfDrops(ctx, drops, shared, ref)
+	}
 	for i := 0; i < len(drops) && err == nil; i++ {
 		err = r.mergeDropped(ctx, o.currentTable(c.Table), drops[i], shared, drops[:i])
 	}
 	return err
+}
+
+// withEchoesOfDrops is withEchoes for a table.
+func (r *rescue) withEchoesOfDrops(ctx context.Context, drops []history.Ending, shared *history.Ancestry, ref history.TableRef) ([]history.Ending, error) {
+	commits, err := shared.Missing(r.past.heads[r.deleter]...)
+	if err == nil {
+		commits, err = r.graph.Standing(commits, r.past.heads[r.deleter]...)
+	}
+	if err != nil {
+		return nil, err
+	}
+	echoes, err := r.graph.EchoesIn(commits, shared, func(catalog *table.Catalog) bool { return ref.In(catalog) != nil })
+	for i := 0; i < len(echoes) && err == nil; i++ {
+		var unchanged bool
+		if unchanged, err = r.past.meetings.Unchanged(ctx, echoes[i].Before, drops[0], ref); unchanged {
+			drops = append(drops, echoes[i])
+		}
+	}
+	return drops, err
 }
 
 // mergeDropped merges in a table as one drop found it.

@@ -110,6 +110,12 @@ func (o *Open) MayFollow(id []byte) (bool, error) {
 	return c != nil && mayFollow(c), err
 }
 
+// IsAboutWork reports whether a conflict row has a cell or a row that somebody wrote, and no constraint or definition.
+func (o *Open) IsAboutWork(id []byte) (bool, error) {
+	c, err := o.byPublicID(id)
+	return c != nil && (c.Kind == record.Cell || c.Kind == record.Delete || c.Kind == record.Tangle), err
+}
+
 // ComesFromEdit reports whether a conflict row is there because of an edit by hand, so that no source has a side in it.
 func (o *Open) ComesFromEdit(id []byte) (bool, error) {
 	c, err := o.byPublicID(id)

@@ -34,11 +34,13 @@ func (o *Open) TakeOverruled() []Overruled {
 
 // noteOverruled enters what an answer is about to do to each side that it doesn't take.
 func (o *Open) noteOverruled(ctx context.Context, c *record.Conflict, a Answer) error {
-	err := o.noteGuarded(ctx, c, a)
+	err := errors.Join(o.noteGuarded(ctx, c, a), o.noteUnshownCells(ctx, c, a))
 	for side := Ours; side <= Theirs && err == nil; side++ {
 		chosen, isSide := a.side()
 		switch {
 		case a.takes(side):
+		case a.Following && c.Kind == record.Cell && c.Sides[Base].Data != nil:
+			err = o.overrule(c.Table, c.Key, "loses its %s of %s", c.Table.Columns[c.Column].Name, record.Brief(cellsOf(c)[side]))
 		case c.Kind == record.Cell && c.Sides[Base].Data == nil && (isSide || a.Take == ""):
 			err = o.noteAdopted(ctx, c, side, a.cell(c))
 		case !isSide:

@@ -50,6 +50,9 @@ func (o *Open) putRows(ctx context.Context, stored *record.Conflict, chosen choi
 	if err := o.askAboutMovedCounts(ctx, c, chosen, placements[0]); err != nil {
 		return err
 	}
+	if err := o.finishDeletion(ctx, c, chosen, placed); err != nil {
+		return err
+	}
 	return refuseGuessedParent(c, chosen, placed[len(placements):])
 }
 

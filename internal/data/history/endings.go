@@ -162,16 +162,33 @@ func (g *Graph) DropsIn(commits []*Commit, other *Ancestry, has func(*table.Cata
 	if err != nil {
 		return nil, err
 	}
-	var drops []Ending
-	for _, e := range all {
+	drops, err := g.losing(all, has)
+	if err != nil {
+		return nil, err
+	}
+	return g.LastEndings(drops)
+}
+
+// EchoesIn returns the merges that passed such a drop on, each with its parent that had not heard of it.
+func (g *Graph) EchoesIn(commits []*Commit, other *Ancestry, has func(*table.Catalog) bool) ([]Ending, error) {
+	merges, err := g.MergesIn(commits, other)
+	if err != nil {
+		return nil, err
+	}
+	return g.losing(merges, has)
+}
+
+// losing returns those of some steps that lose a table or a column.
+func (g *Graph) losing(steps []Ending, has func(*table.Catalog) bool) (losing []Ending, _ error) {
+	for _, e := range steps {
 		before, errBefore := g.Catalog(e.Before)
 		after, err := g.Catalog(e.After)
 		if err := errors.Join(errBefore, err); err != nil {
 			return nil, err
 		}
 		if has(before) && !has(after) {
-			drops = append(drops, e)
+			losing = append(losing, e)
 		}
 	}
-	return g.LastEndings(drops)
+	return losing, nil
 }

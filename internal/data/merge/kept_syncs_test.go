@@ -38,6 +38,23 @@ func TestAKeptSiteIsAsIfNeverDeletedAcrossSyncs(t *testing.T) {
 	}
 }
 
+// The same holds if a review accepts a deletion, and a later one keeps the site after all.
+func TestAKeptSiteHasWhatItsAcceptedDeletionsRemoved(t *testing.T) {
+	seeds := []uint64{233, 280, 282, 388}
+	for seed := range uint64(max(long.Size(10, 200), *keptSeeds)) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
+		story := strings.ReplaceAll(storyOfSyncs(rand.New(rand.NewPCG(seed, 1))), "review", "accept")
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if wrong := playSyncs(newLab(t), strings.Split(story, ", ")); wrong != "" {
+				t.Errorf("%s: %s", story, wrong)
+			}
+		})
+	}
+}
+
 var siteCrew = []string{"ana", "ben", "cy"}
 
 func storyOfSyncs(random *rand.Rand) string {
@@ -99,7 +116,9 @@ func (s *siteStory) play(n int, verb, who string) {
 		s.land(s.head(who))
 		s.at(who, s.shared)
 	case verb == "review":
-		s.keepAll()
+		s.answerAll("iif(theirs IS NULL, 'ours', 'theirs')")
+	case verb == "accept":
+		s.answerAll("'theirs'")
 	case verb == "stick":
 		if next := siteCrew[(slices.Index(siteCrew, who)+1)%len(siteCrew)]; !s.clashesOnTrial(who, next) {
 			s.merge(next)
@@ -138,8 +157,8 @@ func (s *siteStory) revertLast(who string) {
 	}
 }
 
-// keepAll reviews all that waits. It overrules each deletion, and adds up each count that allows it.
-func (s *siteStory) keepAll() {
+// answerAll reviews all that waits. It gives each deletion an answer, and adds up each count that allows it.
+func (s *siteStory) answerAll(take string) {
 	const first = " WHERE (source, table_name, row_key, kind) = (SELECT source, table_name, row_key, kind FROM trail_conflicts LIMIT 1)"
 	s.openReview()
 	for range 50 {
@@ -148,7 +167,7 @@ func (s *siteStory) keepAll() {
 			break
 		}
 		if !strings.HasPrefix(asked[0], "cell") {
-			s.exec("UPDATE trail_conflicts SET take = iif(theirs IS NULL, 'ours', 'theirs')" + first)
+			s.exec("UPDATE trail_conflicts SET take = " + take + first)
 			continue
 		}
 		err := s.try("UPDATE trail_conflicts SET take = iif(base = ours, 'theirs', 'add')" + first)

@@ -2,6 +2,7 @@ package merge
 
 import (
 	"context"
+	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/counts"
@@ -55,4 +56,16 @@ func (m Meetings) Before(ctx context.Context, e history.Ending, other *history.A
 		removed.Last, err = g.Snapshot(ctx, e.Before)
 	}
 	return removed, err
+}
+
+// Unchanged reports whether a line of work has a table as it was when that parted from a drop. Whatever the line wrote
+// there since, it has taken back.
+func (m Meetings) Unchanged(ctx context.Context, line *history.Commit, drop history.Ending, ref history.TableRef) (bool, error) {
+	versions, err := m.Before(ctx, history.Ending{Before: line}, m.memory.graph.Ancestry(drop.Before))
+	if err != nil {
+		return false, err
+	}
+	delta, err := table.Diff(ctx, versions.Shared, versions.Last)
+	l := ref.In(versions.Last.Catalog)
+	return !slices.ContainsFunc(delta.Tables, func(t table.TableDelta) bool { return t.To != nil && t.To.ID == l.ID }), err
 }

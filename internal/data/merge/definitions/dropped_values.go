@@ -10,7 +10,11 @@ import (
 )
 
 // A Drop is a table just before a commit dropped one of its columns, and as far as the other side has heard of that.
-type Drop struct{ Last, Shared table.Table }
+type Drop struct {
+	Last, Shared table.Table
+	// Echoes are the same for each line of work that lost the column by a merge.
+	Echoes []Drop
+}
 
 // undrop gives a side's rows their values again in the columns that it dropped: the base's, and what was written there since.
 func (in Input) undrop(ctx context.Context, p *Table, side Side, rows tree.Tree, dropped []int) (tree.Tree, error) {
@@ -28,7 +32,10 @@ func (in Input) undrop(ctx context.Context, p *Table, side Side, rows tree.Tree,
 	for _, i := range dropped {
 		drops, err := in.Drops(ctx, p, side, p.Columns[i].Sides[Base])
 		for n := 0; n < len(drops) && err == nil; n++ {
-			rows, err = in.withDroppedValues(ctx, p, rows, i, drops[n])
+			rows, err = in.withDroppedValues(ctx, p, rows, i, drops[n], nil)
+		}
+		for n := 0; n < len(drops) && err == nil; n++ {
+			rows, err = in.withoutUndoneValues(ctx, p, rows, i, drops[n])
 		}
 		if err != nil {
 			return rows, err
@@ -37,8 +44,8 @@ func (in Input) undrop(ctx context.Context, p *Table, side Side, rows tree.Tree,
 	return rows, nil
 }
 
-// withDroppedValues returns some rows with what only the dropping side had in column i.
-func (in Input) withDroppedValues(ctx context.Context, p *Table, rows tree.Tree, i int, drop Drop) (tree.Tree, error) {
+// withDroppedValues returns some rows with what only the dropping side had in column i. A test, unless it is nil, picks the changes.
+func (in Input) withDroppedValues(ctx context.Context, p *Table, rows tree.Tree, i int, drop Drop, test func(was, now *table.Row) (bool, error)) (tree.Tree, error) {
 	shared, errShared := in.linedUp(ctx, p, drop.Shared, rows)
 	last, err := in.linedUp(ctx, p, drop.Last, rows)
 	if err := errors.Join(errShared, err); err != nil {
@@ -54,6 +61,13 @@ func (in Input) withDroppedValues(ctx context.Context, p *Table, rows tree.Tree,
 		if !rowops.Wrote(was, now, i) && (now == nil || was.ID().Is(now.ID())) {
 			continue
 		}
+		if test != nil {
+			if passes, err := test(was, now); err != nil {
+				return rows, err
+			} else if !passes {
+				continue
+			}
+		}
 		row := rowops.Row{Key: change.Key}
 		if row.Data, _, err = rows.Get(row.Key); row.Data != nil {
 			row.Data, err = rowops.WithCell(p.Layout, row, i, now.Column(i))
@@ -66,6 +80,39 @@ func (in Input) withDroppedValues(ctx context.Context, p *Table, rows tree.Tree,
 		}
 	}
 	return edited.Flush(ctx)
+}
+
+// withoutUndoneValues returns some rows without the edits of column i that a drop had not heard of, and that an echo had
+// taken back. Such a cell was as the drop found it, so the two merged.
+func (in Input) withoutUndoneValues(ctx context.Context, p *Table, rows tree.Tree, i int, drop Drop) (tree.Tree, error) {
+	if len(drop.Echoes) == 0 {
+		return rows, nil
+	}
+	found, err := in.linedUp(ctx, p, drop.Last, rows)
+	for n := 0; n < len(drop.Echoes) && err == nil; n++ {
+		rows, err = in.withDroppedValues(ctx, p, rows, i, drop.Echoes[n], func(was, now *table.Row) (bool, error) {
+			isStale, errStale := hasCell(p.Layout, rows, was, i)
+			isAsFound, err := hasCell(p.Layout, found, now, i)
+			return isStale && isAsFound, errors.Join(errStale, err)
+		})
+	}
+	return rows, err
+}
+
+// hasCell reports whether some rows have a row, which may be nil, with the same cell in column i.
+func hasCell(l *table.Layout, rows tree.Tree, row *table.Row, i int) (bool, error) {
+	if row == nil {
+		return false, nil
+	}
+	data, _, err := rows.Get(row.Key())
+	if data == nil || err != nil {
+		return false, err
+	}
+	own := l.NewRow()
+	if err := own.Reset(row.Key(), data); err != nil {
+		return false, err
+	}
+	return own.ID().Is(row.ID()) && own.Column(i).Equal(row.Column(i)), nil
 }
 
 // linedUp returns an earlier version's rows in the merged layout, under the keys that they have among some later ones.
