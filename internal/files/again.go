@@ -74,7 +74,13 @@ func (im *importer) repeatedRows(ctx context.Context, d *draft, i repo.Import, a
 	if err != nil {
 		return nil, err
 	}
-	return d.describeRepeated(i, first, added)
+	if rows, err := d.describeRepeated(i, first, added); rows != nil || err != nil {
+		return rows, err
+	}
+	if i.Commit == nil {
+		first = d.current
+	}
+	return im.sortedRows(ctx, d, i, first, added)
 }
 
 // sampleAsImported returns the sampled rows of an import that the table still has, as they were before any correction.

@@ -1,0 +1,99 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/files/origin"
+	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/tree"
+)
+
+// A file that has been sorted has its first rows anywhere. So has any other file whose rows are common ones.
+
+// sortedRows describes the sampled rows of an import, if the draft has most of them in some order, and not by chance.
+func (im *importer) sortedRows(ctx context.Context, d *draft, i repo.Import, among tree.Tree, added []addedRow) (found []string, err error) {
+	columns := d.comparedColumns(i)
+	stock := rowStock{added, map[uint64]int{}}
+	for _, key := range i.Sample {
+		row, err := origin.Row(d.layout, among, key)
+		if err != nil {
+			return nil, err
+		}
+		if row != nil && stock.take(d.hashOfValues(row, columns)) {
+			found = append(found, origin.Describe(d.layout, row))
+		}
+	}
+	if 2*len(found) <= len(i.Sample) {
+		return nil, nil
+	}
+	shared, lacked, err := im.compareNewRows(ctx, d, i, added)
+	isSame := shared == len(added) && lacked == 0
+	unshared := min(lacked, len(added)-shared) // the file may have grown, or the commit may hold others
+	isNearlySame := shared >= max(history.MostSampled, 9*unshared) && hasFewRepeats(added)
+	if !isSame && !isNearlySame {
+		return nil, err
+	}
+	return found, err
+}
+
+// compareNewRows counts the rows that came in with an import's commit: those that the draft adds too, and the rest.
+func (im *importer) compareNewRows(ctx context.Context, d *draft, i repo.Import, added []addedRow) (shared, lacked int, err error) {
+	changes, err := im.work.ChangesBeside(ctx, i, im.table.Layout)
+	if err != nil {
+		return 0, 0, err
+	}
+	columns := d.comparedColumns(i)
+	stock := rowStock{added, map[uint64]int{}}
+	for change, err := range changes {
+		switch {
+		case errors.Is(err, table.ErrRekey):
+			return 0, 0, nil
+		case err != nil:
+			return 0, 0, err
+		case change.Old != nil:
+			continue
+		}
+		row, err := origin.Decode(d.layout, change.Key, change.New)
+		if err != nil {
+			return 0, 0, err
+		}
+		if stock.take(d.hashOfValues(row, columns)) {
+			shared++
+		} else {
+			lacked++
+		}
+	}
+	return shared, lacked, nil
+}
+
+// A rowStock hands out each of a draft's added rows once.
+type rowStock struct {
+	added []addedRow
+	taken map[uint64]int
+}
+
+// take reports whether a row with a hash was left.
+func (s rowStock) take(hash uint64) bool {
+	first, _ := slices.BinarySearchFunc(s.added, addedRow{hash, 0}, addedRow.compare)
+	next := first + s.taken[hash]
+	if next == len(s.added) || s.added[next].hash != hash {
+		return false
+	}
+	s.taken[hash]++
+	return true
+}
+
+// hasFewRepeats reports whether at most one in ten of the added rows repeats another.
+func hasFewRepeats(added []addedRow) bool {
+	repeats := 0
+	for n := 1; n < len(added); n++ {
+		if added[n].hash == added[n-1].hash {
+			repeats++
+		}
+	}
+	return 10*repeats <= len(added)
+}
