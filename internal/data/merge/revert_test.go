@@ -58,7 +58,10 @@ func TestRevertTakesAwayJustWhatItsCommitAdded(t *testing.T) {
 	const clashes = ""
 	for later, want := range map[string]string{
 		"n + 100":        "110",
-		"n + 1 / n - 2":  "9",
+		"n + 1 / n + 5":  "16",
+		"n + 1 / n - 2":  clashes, // 3 may have been meant in place of 5
+		"n - 5":          clashes,
+		"n - 5 / n + 9":  clashes,
 		"40":             clashes,
 		"n + 1 / 16 + 1": clashes,
 		"NULL / n + 1":   clashes,
@@ -80,6 +83,43 @@ func TestRevertTakesAwayJustWhatItsCommitAdded(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRevertOfASubtractionAsksOnlyIfItsAmountWasAddedAgain(t *testing.T) {
+	const clashes = ""
+	for later, want := range map[string]string{
+		"n + 100":       "110",
+		"n + 1 / n - 2": "9",
+		"n + 5":         clashes,
+		"n + 5 / n + 1": clashes,
+		"n + 2 / n + 3": clashes,
+	} {
+		t.Run(later, func(t *testing.T) {
+			l := newLab(t).exec(tallies).commit()
+			l.on("count").exec("UPDATE t SET n = n - 5 WHERE id = 1").commit()
+			l.fork("later", "count")
+			for change := range strings.SplitSeq(later, " / ") {
+				l.exec("UPDATE t SET n = " + change + " WHERE id = 1").commit()
+			}
+			l.ok(l.tryRevert("count"))
+			if want == clashes {
+				l.want(conflictList, "cell,t,[1],n")
+			} else {
+				l.want(conflictList, "")
+				l.want("SELECT n FROM t WHERE id = 1", want)
+			}
+		})
+	}
+}
+
+func TestRevertedSubtractionIsNotInTheWayOfARevert(t *testing.T) {
+	l := newLab(t).exec(tallies).commit()
+	l.on("slip").exec("UPDATE t SET n = n + 140").commit()
+	l.fork("amends", "slip").exec("UPDATE t SET n = n - 140").commit()
+	l.ok(l.fork("ana", "amends").tryRevert("amends"))
+	l.ok(l.tryRevert("slip"))
+	l.want(conflictList, "")
+	l.want("SELECT n FROM t", "10 / 20")
 }
 
 func TestAdditionsAreRevertedFromTheLastToTheFirst(t *testing.T) {

@@ -130,6 +130,13 @@ func (s span) addUp(total *tally, list []addition) {
 	}
 }
 
+// hasAddition reports whether one of a span's commits added just so much to a cell, whether or not that stands.
+func (s span) hasAddition(cell cellHistory, amount int64) bool {
+	isIt := func(a addition) bool { return a.amount == amount && a.by < len(s.has) && s.has[a.by] }
+	hasIt := func(list []addition) bool { return slices.ContainsFunc(list, isIt) }
+	return hasIt(cell.single) || slices.ContainsFunc(cell.lists, hasIt)
+}
+
 // leaveOut takes from the span the commits that an omission leaves out. If its commit writes held rows again, it returns what
 // that adds to the cell: just what the held work had added, but for the commits that later omissions revert.
 func (s span) leaveOut(o omission, cell cellHistory, later []omission) (again tally, err error) {
