@@ -31,56 +31,97 @@ func BaseOfRevert(ctx context.Context, g *history.Graph, c, parent, head *histor
 	if err != nil {
 		return Version{}, err
 	}
-	doubts, err := otherWork{g, g.Ancestry(c), []*history.Commit{head}, data.Edit()}.doubts(ctx, c, c, parent)
+	other := otherWork{g, g.Ancestry(c), []*history.Commit{head}, data.Edit()}
+	copies, errCopies := other.copiesOf(ctx, c)
+	copies = slices.DeleteFunc(copies, func(c otherCopy) bool { return c.isReverted })
+	doubts, errDoubts := other.doubts(ctx, c, parent, copies)
 	marker := bases.NewMarker(g, Version{Commit: c})
-	if err := errors.Join(err, marker.MarkAll(ctx, doubts)); err != nil {
+	if err := errors.Join(errCopies, errDoubts, marker.MarkAll(ctx, doubts)); err != nil {
 		return Version{}, err
 	}
 	return marker.Base(ctx)
 }
 
-// doubts returns the places of the work in the undoing of a commit, which leads from one version to another.
-func (w otherWork) doubts(ctx context.Context, undone, from, to *history.Commit) ([]bases.Doubt, error) {
-	written, errWritten := dispute.RewrittenIn(ctx, w.graph, from, to, w.tables, w.common, w.heads)
-	last, err := w.lastCopies(ctx, undone)
-	return append(written, last...), errors.Join(errWritten, err)
+// doubts returns the places of the work in the undoing of a commit, which leads from one version to another. Among them
+// are the rows of its import, if another copy has lost any that the revert's author may count on.
+func (w otherWork) doubts(ctx context.Context, from, to *history.Commit, copies []otherCopy) ([]bases.Doubt, error) {
+	doubts, err := dispute.RewrittenIn(ctx, w.graph, from, to, w.tables, w.common, w.heads)
+	for i := 0; i < len(copies) && err == nil; i++ {
+		doubts, err = w.appendIfLast(doubts, copies[i])
+	}
+	return doubts, err
 }
 
-// lastCopies returns the rows of a commit's import that stand for the work's own, since those were dropped in their favour.
-func (w otherWork) lastCopies(ctx context.Context, undone *history.Commit) (doubts []bases.Doubt, err error) {
+// An otherCopy pairs an import that is undone, as ours, with one of the same file. Neither had heard of the other.
+type otherCopy struct {
+	twins.Pair
+	isReverted bool
+	// expected is how many of its rows the revert's author may take to be there.
+	expected int
+}
+
+// copiesOf returns the other copies of a commit's imports, in all of the history behind the work.
+func (w otherWork) copiesOf(ctx context.Context, undone *history.Commit) (copies []otherCopy, err error) {
 	if !hasImports(undone) {
 		return nil, nil
 	}
 	index := twins.NewIndex(w.graph)
-	others, err := w.common.MissingOf(twins.Bringing(), w.heads...)
+	others, err := w.graph.Ancestry(undone).MissingOf(twins.Bringing(), w.heads...)
 	if err := errors.Join(err, index.Add([]*history.Commit{undone})); err != nil {
 		return nil, err
 	}
 	reverted := history.RevertedAmong(others)
 	for _, c := range others {
-		if reverted[c.Hash] {
-			continue
-		}
 		pairs, err := index.Find(ctx, c, []*history.Commit{c})
-		for i := 0; i < len(pairs) && err == nil; i++ {
-			doubts, err = w.appendIfLast(doubts, pairs[i])
-		}
 		if err != nil {
 			return nil, err
 		}
+		for _, pair := range pairs {
+			copies = append(copies, otherCopy{pair, reverted[c.Hash], len(pair.Theirs.Keys)})
+		}
+	}
+	return copies, nil
+}
+
+// appendIfLast appends the rows of our copy, unless the other has all that are expected.
+func (w otherWork) appendIfLast(doubts []bases.Doubt, c otherCopy) ([]bases.Doubt, error) {
+	if left, err := countRows(w.tables, c.Theirs.Table, c.Theirs.Keys); left >= c.expected || err != nil {
+		return doubts, err
+	}
+	for _, key := range c.Ours.Keys {
+		doubts = append(doubts, bases.Doubt{Name: c.Ours.Table.Name, Table: c.Ours.Table, Keys: [][]byte{key}, Column: -1})
 	}
 	return doubts, nil
 }
 
-// appendIfLast appends the rows of our copy, unless all of theirs is left.
-func (w otherWork) appendIfLast(doubts []bases.Doubt, pair twins.Pair) ([]bases.Doubt, error) {
-	if left, err := countRows(w.tables, pair.Theirs.Table, pair.Theirs.Keys); left == len(pair.Theirs.Keys) || err != nil {
-		return doubts, err
+// expectAsIn lowers what is expected of the copies that both sides have heard of, to what their base has.
+func (w otherWork) expectAsIn(base *table.Editor, copies []otherCopy) error {
+	for i, c := range copies {
+		isShared, err := w.common.Contains(c.Theirs.Commit)
+		if isShared {
+			copies[i].expected, err = countRows(base, c.Theirs.Table, c.Theirs.Keys)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	for _, key := range pair.Ours.Keys {
-		doubts = append(doubts, bases.Doubt{Name: pair.Ours.Table.Name, Table: pair.Ours.Table, Keys: [][]byte{key}, Column: -1})
+	return nil
+}
+
+// noteCopies enters the rows of both imports in each pair.
+func (src *source) noteCopies(copies []otherCopy) {
+	if src.revertedTwins == nil {
+		src.revertedTwins = map[table.ID]map[string]bool{}
 	}
-	return doubts, nil
+	for _, c := range copies {
+		id := c.Ours.Table.ID
+		if src.revertedTwins[id] == nil {
+			src.revertedTwins[id] = map[string]bool{}
+		}
+		for _, key := range slices.Concat(c.Ours.Keys, c.Theirs.Keys) {
+			src.revertedTwins[id][string(key)] = true
+		}
+	}
 }
 
 // markReverts marks where one side's revert of a shared commit would pass over the other side's work.
@@ -98,7 +139,7 @@ func (m *Merger) markReverts(ctx context.Context, src *source, marker *bases.Mar
 		tables, err := m.tablesOf(ctx, src)
 		other := otherWork{m.graph, common, heads[side.Other()], tables[side.Other()]}
 		for i := 0; i < len(reverts) && err == nil; i++ {
-			err = other.markRevert(ctx, reverts[i], tables[side], marker)
+			err = other.markRevert(ctx, src, reverts[i], tables[Base], tables[side], marker)
 		}
 		if err != nil {
 			return err
@@ -111,7 +152,8 @@ func (m *Merger) markReverts(ctx context.Context, src *source, marker *bases.Mar
 func (m *Merger) standingReverts(side Side, src *source, common *history.Ancestry) (commits []*history.Commit, err error) {
 	if side == Theirs {
 		commits, err = m.graph.WorkIn(src.brought)
-	} else if len(src.brought) > 1 { // a single commit of theirs hides nothing of what it wrote
+	} else if len(src.brought) > 1 || slices.ContainsFunc(src.brought, mayDropRows) {
+		// A single commit of theirs hides nothing of what it wrote, but may drop the other copy of a file.
 		commits, err = m.since.Between(history.Tagged(history.TagWentBack), common, m.known)
 	}
 	reverted := history.RevertedAmong(commits)
@@ -120,8 +162,10 @@ func (m *Merger) standingReverts(side Side, src *source, common *history.Ancestr
 	}), err
 }
 
-// markRevert marks the places of the work in one revert. It is given the tables of the revert's side.
-func (w otherWork) markRevert(ctx context.Context, revert *history.Commit, own *table.Editor, marker *bases.Marker) error {
+func mayDropRows(c *history.Commit) bool { return c.MayDelete() || len(c.Parents) > 1 }
+
+// markRevert marks the places of the work in one revert. It is given the tables of the base, and of the revert's side.
+func (w otherWork) markRevert(ctx context.Context, src *source, revert *history.Commit, base, own *table.Editor, marker *bases.Marker) error {
 	undone, err := w.common.Find(revert.Reverted())
 	if undone == nil {
 		return err
@@ -130,7 +174,12 @@ func (w otherWork) markRevert(ctx context.Context, revert *history.Commit, own *
 	if err != nil {
 		return err
 	}
-	doubts, err := w.doubts(ctx, undone, before, revert)
+	copies, err := w.copiesOf(ctx, undone)
+	if err := errors.Join(err, w.expectAsIn(base, copies)); err != nil {
+		return err
+	}
+	src.noteCopies(copies)
+	doubts, err := w.doubts(ctx, before, revert, copies)
 	for i := 0; i < len(doubts) && err == nil; i++ {
 		err = markIfUndone(ctx, doubts[i], own, marker)
 	}

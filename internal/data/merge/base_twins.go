@@ -61,9 +61,11 @@ func (m *Merger) markTwinsOfRevert(ctx context.Context, src *source) error {
 		return err
 	}
 	index := twins.NewIndex(m.graph)
-	if err := index.Add(later); err != nil {
+	copies, err := otherWork{graph: m.graph, heads: m.heads()}.copiesOf(ctx, c)
+	if err := errors.Join(err, index.Add(later)); err != nil {
 		return err
 	}
+	src.noteCopies(copies)
 	pairs, err := index.FindUndoing(ctx, c, parent)
 	if len(pairs) == 0 || err != nil {
 		return err

@@ -139,6 +139,7 @@ func (r *rowMerger) describe(ctx context.Context, t *moves.Table) {
 			}
 		}
 	}
+	t.RevertedTwins = r.revertedTwins[t.ID]
 	t.Forget = r.forget
 	t.MergeCells = func(key []byte, row moves.Versions) ([]byte, error) { return r.mergeVersions(ctx, key, row) }
 	for _, side := range [...]Side{Ours, Theirs} {
