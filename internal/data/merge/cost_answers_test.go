@@ -66,3 +66,28 @@ func TestASeekWithinAPrefixPassesNoOtherDeletions(t *testing.T) {
 		t.Error("the last row is not found")
 	}
 }
+
+func TestASeekInARangePassesNoOtherDeletions(t *testing.T) {
+	b := newBench(t, 1000)
+	data, err := b.graph.Env.Load(b.base.Snapshot)
+	b.ok(err)
+	rows, err := data.Edit().Table("t")
+	b.ok(err)
+	for id := range 1000 {
+		if id != 500 {
+			b.ok(rows.Set(keyOf(id), nil))
+		}
+	}
+	for first := 495; first < 505; first++ {
+		cursor, err := rows.Cursor(t.Context(), rows.Paths[0])
+		b.ok(err)
+		from, to := keyOf(first), keyOf(first+2)
+		cursor.Between(from, to)
+		want := first == 499 || first == 500
+		forward := cursor.Seek(from) && string(cursor.Key()) < string(to)
+		backward := cursor.SeekBefore(to) && string(cursor.Key()) >= string(from)
+		if forward != want || backward != want || cursor.Passed() > 4 {
+			t.Errorf("from %d: found %t forward and %t backward, after %d deletions", first, forward, backward, cursor.Passed())
+		}
+	}
+}

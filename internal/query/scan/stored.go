@@ -132,7 +132,7 @@ func (c *cursor) start() error {
 	if err := c.openRange(); err != nil {
 		return err
 	}
-	c.walk.Within(c.toVisit.prefix)
+	c.walk.Within(c.toVisit.prefix).Between(c.toVisit.from, c.toVisit.to)
 	if c.plan.ordered && slices.ContainsFunc(c.predicates[:c.plan.fixed], func(t predicate) bool { return t.unsure }) {
 		return c.startSorted()
 	}
