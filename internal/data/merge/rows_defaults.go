@@ -161,20 +161,23 @@ func (s *step) cameAfterDefault(side Side, l *table.Layout, column *table.Column
 	return false, nil
 }
 
-// everDeleted returns the rows that a side's commits have deleted from a table.
-func (s *step) everDeleted(ctx context.Context, side Side, l *table.Layout) (map[table.RowID]bool, error) {
+// deletedAmong returns those of some rows that a side's commits have deleted, and that no revert or restore has put back.
+func (s *step) deletedAmong(ctx context.Context, side Side, l *table.Layout, rows map[table.RowID]bool) (map[table.RowID]bool, error) {
 	commits, err := s.commitsOf(side, history.Editing(history.RefTo(l)))
 	if err == nil {
 		commits, err = s.graph.WorkIn(commits)
 	}
 	deleted := map[table.RowID]bool{}
 	for _, c := range commits {
-		if len(c.Parents) != 1 || !c.MayDelete() || err != nil {
+		mayMatter := c.MayDelete() || len(deleted) > 0 && c.Fields.WentBack()
+		if len(c.Parents) != 1 || !mayMatter || err != nil {
 			continue
 		}
 		err = s.eachChange(ctx, c, l, func(change table.RowChange) {
-			if change.New == nil {
+			if change.New == nil && rows[change.ID()] {
 				deleted[change.ID()] = true
+			} else if change.Old == nil {
+				delete(deleted, change.ID())
 			}
 		})
 	}

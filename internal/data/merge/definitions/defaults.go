@@ -7,6 +7,7 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/tree"
 )
 
 // The rows from before a column have what ADD COLUMN gave them. A new row whose writer had not heard of the column gets
@@ -41,31 +42,51 @@ func (in Input) judgeDefault(ctx context.Context, side Side, t table.Table, i in
 	return in.judgeByRows(ctx, side, t, i)
 }
 
-// judgeByRows is judgeDefault for one that was not withdrawn. A row that came late or came back says nothing, since it
-// may have that value from an answer about itself alone.
+// firstWitnesses is how many rows judgeByRows asks about at first. One is enough, and few ever come back by an answer.
+const firstWitnesses = 16
+
+// judgeByRows is judgeDefault for one that was not withdrawn. A row that came late, or that an answer brought back, says
+// nothing, since it may have that value from an answer about itself alone.
 func (in Input) judgeByRows(ctx context.Context, side Side, t table.Table, i int) (firstDefault, error) {
-	c := &t.Columns[i]
-	deleted, err := in.EverDeleted(ctx, side, t.Layout)
-	if err != nil {
-		return stands, err
-	}
-	cameLate := map[uint32]bool{}
 	cursor := t.Rows.Cursor()
-	for cursor.Next() {
-		row, err := rowops.Decode(t.Layout, cursor.Key(), cursor.Value())
-		if err != nil {
+	for most := firstWitnesses; ; most *= 4 {
+		witnesses, err := in.nextWitnesses(side, t.Layout, i, cursor, most)
+		if len(witnesses) == 0 || err != nil {
+			return doubted, err
+		}
+		deleted, err := in.DeletedAmong(ctx, side, t.Layout, witnesses)
+		if len(deleted) < len(witnesses) || err != nil {
 			return stands, err
 		}
-		birth := table.BirthOf(cursor.Value())
-		if !row[i].Equal(c.Backfilled()) || cameLate[birth.Stem()] || deleted[table.IDOf(cursor.Key(), cursor.Value())] {
+	}
+}
+
+// nextWitnesses returns up to most of a cursor's next rows that have a column's first default, and came before its present one.
+func (in Input) nextWitnesses(side Side, l *table.Layout, i int, cursor *tree.Cursor, most int) (map[table.RowID]bool, error) {
+	c := &l.Columns[i]
+	witnesses := map[table.RowID]bool{}
+	cameLate := map[uint32]bool{}
+	for len(witnesses) < most && cursor.Next() {
+		row, err := rowops.Decode(l, cursor.Key(), cursor.Value())
+		if err != nil {
+			return nil, err
+		}
+		if !row[i].Equal(c.Backfilled()) {
 			continue
 		}
-		if late, err := in.CameAfterDefault(side, t.Layout, c, birth); !late || err != nil {
-			return stands, err
+		birth := table.BirthOf(cursor.Value())
+		late, known := cameLate[birth.Stem()]
+		if !known {
+			if late, err = in.CameAfterDefault(side, l, c, birth); err != nil {
+				return nil, err
+			}
+			cameLate[birth.Stem()] = late
 		}
-		cameLate[birth.Stem()] = true
+		if !late {
+			witnesses[table.IDOf(cursor.Key(), cursor.Value())] = true
+		}
 	}
-	return doubted, cursor.Err()
+	return witnesses, cursor.Err()
 }
 
 // DoubtedDefaults returns the merged columns that a side has added to a table, and whose first defaults are doubted. base is

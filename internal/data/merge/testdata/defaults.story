@@ -166,3 +166,47 @@ conflicts: tangle,t,["p3"],-
 do: UPDATE trail_conflicts SET take = '{theirs}'
 done:
 want: SELECT * FROM t => p3,dam,2025
+
+== a row whose deletion was reverted speaks for the first default
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10)
+ours: ALTER TABLE t ADD year INT DEFAULT 2025
+ours: DELETE FROM t
+ours reverts ours:
+ours: ALTER TABLE t ALTER year SET DEFAULT 2026
+theirs: INSERT INTO t VALUES ('p3', 30)
+conflicts:
+want: SELECT * FROM t => p1,10,2025 / p3,30,2025
+
+== a row that was restored speaks for the first default
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10)
+ours: ALTER TABLE t ADD year INT DEFAULT 2025
+ana marks ours:
+ours: DELETE FROM t
+ours restores ana t: SELECT 1
+ours: ALTER TABLE t ALTER year SET DEFAULT 2026
+theirs: INSERT INTO t VALUES ('p3', 30)
+conflicts:
+want: SELECT * FROM t => p1,10,2025 / p3,30,2025
+
+== many rows that an answer brought back don't speak for the first default
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT);
+  WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < 100) INSERT INTO t SELECT 'a' || i, 10 FROM s
+ana: UPDATE t SET n = 11
+ours: ALTER TABLE t ADD year INT DEFAULT 2025
+ours: DELETE FROM t
+ours merges ana: UPDATE trail_conflicts SET take = 'theirs'
+ours: ALTER TABLE t ALTER year SET DEFAULT 2026
+theirs: INSERT INTO t VALUES ('p3', 30)
+conflicts: tangle,t,["p3"],-
+
+== one row that was never deleted speaks for it, after many that an answer brought back
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('z', 5);
+  WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < 80) INSERT INTO t SELECT 'a' || i, 10 FROM s
+ana: UPDATE t SET n = 11
+ours: ALTER TABLE t ADD year INT DEFAULT 2025
+ours: DELETE FROM t WHERE n = 10
+ours merges ana: UPDATE trail_conflicts SET take = 'theirs'
+ours: ALTER TABLE t ALTER year SET DEFAULT 2026
+theirs: INSERT INTO t VALUES ('p3', 30)
+conflicts:
+want: SELECT year FROM t WHERE plot = 'p3' => 2025
