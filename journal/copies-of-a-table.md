@@ -27,3 +27,13 @@ A backup and an archive are made by the same statement. Telling them apart by wh
 
 Trying that by hand showed two more ways for a removed value to live on. The office may keep its rows and only reset their cells, which agrees with a stale laptop that emptied one. That is now the same tangle.
 And a column may move to a table with no foreign key to this one, which then keeps the value of a deleted row. That is now a clash over the column.
+
+## Copies in several tables
+
+A stale deletion says that the row is false, so its tangle has the copies in all tables. A kept edit should take the row only out of its archive (Y120).
+
+| which table is the archive | result |
+| --- | --- |
+| The first in which the row seems to have moved | Deleted. It went by the order of the tables. |
+| The one that was filled last | Not built. A backup may be made between the copy and the deletion. |
+| The one that got the whole row from the commit that deleted it, or else the only one to which it may have moved. With several, show them and keep them | Taken. |

@@ -22,47 +22,50 @@ func (r *rowMerger) clashArchived(ctx context.Context, mover Side) error {
 	if len(r.seen.Contested) == 0 || r.joining || r.plan.Sides[Base] == nil {
 		return nil
 	}
-	copies, err := r.copiesOf(r.plan.Sides[Base].ID, mover)
-	if len(copies) == 0 || err != nil {
+	filled, err := r.copiesOf(r.plan.Sides[Base].ID, mover)
+	archives := slices.DeleteFunc(slices.Clone(r.plans), func(p *tablePlan) bool {
+		return p.Sides[mover] == nil || !slices.Contains(filled, p.Sides[mover].ID) || p.Unmatched || p == r.plan
+	})
+	if len(archives) == 0 || err != nil {
 		return err
 	}
-	for _, archive := range r.plans {
-		l := archive.Sides[mover]
-		if l == nil || !slices.Contains(copies, l.ID) || archive.Unmatched || archive == r.plan {
-			continue
+	rows, cells, err := r.changedByBoth(ctx, mover)
+	if len(rows) == 0 || err != nil {
+		return err
+	}
+	places := make([][]rowCopies, len(rows))
+	for _, archive := range archives {
+		copies, err := r.findCopies(ctx, archive, mover, rows)
+		if err != nil {
+			return err
 		}
-		if err := r.clashCopiesIn(ctx, archive, mover); err != nil {
+		isChild := r.isChildTable(archive.Layout)
+		for n, c := range copies {
+			if isChild && len(cells[n]) == 0 {
+				c = c.amongChildren(r.plan.Layout)
+			}
+			if len(c.rows) > 0 {
+				c.archive = archive
+				places[n] = append(places[n], c)
+			}
+		}
+	}
+	for n, row := range rows {
+		if err := r.clashCopies(row, cells[n], places[n], mover); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// clashCopiesIn pairs the rows that both sides have changed with the mover's new rows in one table.
-func (r *rowMerger) clashCopiesIn(ctx context.Context, archive *tablePlan, mover Side) error {
-	rows, cells, err := r.changedByBoth(ctx, mover)
-	if len(rows) == 0 || err != nil {
-		return err
-	}
-	isChild := r.isChildTable(archive.Layout)
-	copies, err := r.findCopies(ctx, archive, mover, rows)
-	for n := 0; n < len(copies) && err == nil; n++ {
-		if isChild && len(cells[n]) == 0 {
-			copies[n] = copies[n].amongChildren()
-		}
-		if len(copies[n].rows) > 0 {
-			err = r.clashMove(rows[n], cells[n], copies[n], archive, mover)
-		}
-	}
-	return err
-}
-
-// amongChildren returns those that count in a child table, whose rows may resemble a deleted parent by chance.
-func (c rowCopies) amongChildren() rowCopies {
-	if !c.isCertain || !c.isWhole {
+// amongChildren returns those that count in a child table, whose rows may resemble a deleted parent by chance. They must
+// have its key. Every table has the same numbers, so such a key says little.
+func (c rowCopies) amongChildren(parent *table.Layout) rowCopies {
+	isNumbered := len(parent.KeyColumns) == 1 && parent.Columns[parent.KeyColumns[0]].Type.Kind == value.KindInteger
+	if !c.hasKey || isNumbered && !c.hadValues {
 		return rowCopies{}
 	}
-	c.isCertain = c.isAtOnce
+	c.isDoubted = !c.isMove || isNumbered && !c.isAtOnce
 	return c
 }
 
@@ -78,30 +81,96 @@ func (r *rowMerger) isChildTable(other *table.Layout) bool {
 	})
 }
 
-// clashMove makes the tangle of one row. An answer changes the archive only if the copy is certain.
-func (r *rowMerger) clashMove(row rowops.Row, emptied []int, copies rowCopies, archive *tablePlan, mover Side) error {
-	members := []record.Member{{Table: r.plan.Layout}}
-	members[0].Sides[Base] = row
+// clashCopies makes the tangle of one row, with its copies in all tables. Any conflict that the row has stands instead,
+// except the delete conflict of a row that has moved.
+func (r *rowMerger) clashCopies(row rowops.Row, emptied []int, places []rowCopies, mover Side) error {
+	original := record.Member{Table: r.plan.Layout}
+	original.Sides[Base] = row
+	var replaced *record.Conflict
+	for c, err := range r.found.All(record.RowPlace(r.rows.Name, row.Key)) {
+		if err != nil || c.Kind != record.Delete || c.Source != len(r.sources) || c.Sides[mover].Data != nil {
+			return err
+		}
+		original.Sides = c.Sides
+		places = movesAmong(places)
+		replaced = c
+		break
+	}
+	var copies []record.Member
+	for _, place := range places {
+		members, err := r.membersIn(place, &original, emptied, mover)
+		if err == nil && mover == Theirs {
+			err = r.putOurCopies(place.archive, members)
+		}
+		if err != nil {
+			return err
+		}
+		copies = append(copies, members...)
+	}
+	if len(copies) == 0 {
+		return nil
+	}
+	c, err := record.ForTangle(r.plan.Layout, row.Key, slices.Insert(copies, 0, original))
+	if err == nil && replaced != nil {
+		err = r.found.Remove(replaced)
+	}
+	if err != nil {
+		return err
+	}
+	c.Subject = record.CopiedRow
+	return r.clash(c)
+}
+
+// movesAmong returns the copies that may be the row itself, which has moved, or none if no such copy is exact. A whole one
+// from the commit that deleted the row makes backups of the others. If several tables are left, all are doubted.
+func movesAmong(places []rowCopies) []rowCopies {
+	isWholeAtOnce := func(c rowCopies) bool { return c.isAtOnce && c.hasAllColumns }
+	isKnown := slices.ContainsFunc(places, isWholeAtOnce)
+	places = slices.DeleteFunc(places, func(c rowCopies) bool { return !c.isMove || isKnown && !isWholeAtOnce(c) })
+	if !slices.ContainsFunc(places, func(c rowCopies) bool { return c.isExact }) {
+		return nil
+	}
+	for n := range places {
+		places[n].isDoubted = places[n].isDoubted || len(places) > 1
+	}
+	return places
+}
+
+// membersIn returns the sides of a row's copies in one table, or none if one of them has a conflict already. An answer
+// changes only a copy that is exact and not doubted.
+func (r *rowMerger) membersIn(copies rowCopies, original *record.Member, emptied []int, mover Side) (members []record.Member, _ error) {
 	for _, copied := range copies.rows {
-		m := record.Member{Table: archive.Layout}
+		m := record.Member{Table: copies.archive.Layout}
 		m.Sides[mover] = copied
 		if len(emptied) > 0 {
-			if err := r.editCopy(&members[0], &m, emptied, mover); err != nil {
-				return err
+			if err := r.editCopy(original, &m, emptied, mover); err != nil {
+				return nil, err
 			}
 		}
 		if tree.SameValue(m.Sides[Ours].Data, m.Sides[Theirs].Data) {
 			continue
 		}
-		if !copies.isCertain {
+		for _, err := range r.found.All(record.RowPlace(m.Table.Name, copied.Key)) {
+			return nil, err
+		}
+		if !copies.isExact || copies.isDoubted {
 			m.Sides[mover.Other()] = copied
 		}
 		members = append(members, m)
 	}
-	if len(members) == 1 {
-		return nil
+	return members, nil
+}
+
+// putOurCopies gives an archive our side of the copies that they have made, since the tables hold ours until an answer.
+func (r *rowMerger) putOurCopies(archive *tablePlan, members []record.Member) error {
+	rows, err := r.merged.Table(archive.Layout.Name)
+	for _, m := range members {
+		if err == nil && !tree.SameValue(m.Sides[Ours].Data, m.Sides[Theirs].Data) {
+			archive.rewritten = true
+			err = rows.Carry(m.Sides[Theirs].Key, m.Sides[Ours].Data)
+		}
 	}
-	return r.clashCopy(members, copies.isCertain && copies.isMove, archive, mover)
+	return err
 }
 
 // changedByBoth returns the base's rows that the other side has changed, and the mover has deleted or edited alike. For the
@@ -176,35 +245,4 @@ func (r *rowMerger) editCopy(original, copied *record.Member, columns []int, mov
 func isEmptied(c *table.Column, v value.Value) bool {
 	zero, _ := c.Type.Coerce(value.Int(0)) // NULL, if the type has none
 	return v.IsNull() || v.Equal(zero) || v.Equal(rowops.DecodeCell(c.Fill))
-}
-
-// clashCopy makes a tangle of a row and its copies. Any conflict that they have stands instead, except the delete conflict
-// of a row that has surely moved.
-func (r *rowMerger) clashCopy(members []record.Member, hasMoved bool, archive *tablePlan, mover Side) error {
-	key, copyKey := members[0].Sides[Base].Key, members[1].Sides[mover].Key
-	for _, m := range members[1:] {
-		for _, err := range r.found.All(record.RowPlace(archive.Layout.Name, m.Sides[mover].Key)) {
-			return err
-		}
-	}
-	for c, err := range r.found.All(record.RowPlace(r.rows.Name, key)) {
-		if err != nil || !hasMoved || c.Kind != record.Delete || c.Source != len(r.sources) || c.Sides[mover].Data != nil {
-			return err
-		}
-		members[0].Sides = c.Sides
-		if err := r.found.Remove(c); err != nil {
-			return err
-		}
-		break
-	}
-	rows, errRows := r.merged.Table(archive.Layout.Name)
-	c, err := record.ForTangle(r.plan.Layout, key, members)
-	if err := errors.Join(errRows, err); err != nil {
-		return err
-	}
-	if err := r.clash(c); mover == Ours || err != nil {
-		return err
-	}
-	archive.rewritten = true
-	return rows.Carry(copyKey, members[1].Sides[Ours].Data) // the tables hold ours meanwhile
 }

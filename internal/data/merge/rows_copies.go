@@ -19,12 +19,17 @@ import (
 
 // rowCopies are the rows of an archive that may be copies of one row.
 type rowCopies struct {
-	rows []rowops.Row
-	// isCertain says that there is one, which has all the row's values, and in which nobody has written since.
-	isCertain bool
-	// isWhole says that they equal the row in every column, even a made-up key.
-	isWhole bool
-	// isMove says that it is no backup: the commit which made it also changed the row, or all that it copied has been deleted.
+	archive *tablePlan
+	rows    []rowops.Row
+	// isExact says that there is one, which has all the row's values, and in which nobody has written since.
+	isExact bool
+	// isDoubted says that it may be a backup or another row all the same.
+	isDoubted bool
+	// hasKey says that they have the row's key, and hadValues that one has had all its values for which there are columns.
+	hasKey, hadValues bool
+	// hasAllColumns says that the archive has every column that says anything about the row.
+	hasAllColumns bool
+	// isMove says that it may be no backup: the commit which made it also deleted the row, or all that it copied has been deleted.
 	isMove bool
 	// isAtOnce says that the first of those holds.
 	isAtOnce bool
@@ -41,6 +46,8 @@ type pastRow struct {
 // An archiving is the work of a side that has filled an archive.
 type archiving struct {
 	layout *table.Layout
+	// id is the one that the archive has on that side.
+	id table.ID
 	// changed has the versions of the rows that it edited or deleted in the original, by their first keys, the oldest first.
 	changed map[string][]pastRow
 	// inserted has the rows that it copied to the archive, by key.
@@ -65,7 +72,14 @@ func (r *rowMerger) findCopies(ctx context.Context, archive *tablePlan, mover Si
 	}
 	copies := make([]rowCopies, len(rows))
 	searches := searchesFor(r.plan.Layout, archive.Layout, keptKeys)
-	for _, s := range searches {
+	if len(searches) == 0 {
+		return nil, nil
+	}
+	asMade, err := work.insertedBy(rowops.Pick(positionsIn(archive.Layout, r.plan.Layout), searches[0].columns))
+	if err != nil {
+		return nil, err
+	}
+	for i, s := range searches {
 		others, errOthers := r.newRowsBy(ctx, archive, mover.Other(), s.columns)
 		own, errOwn := r.newRowsBy(ctx, archive, mover, s.columns)
 		backups, err := r.backupsIn(work, own, s.columns)
@@ -80,14 +94,36 @@ func (r *rowMerger) findCopies(ctx context.Context, archive *tablePlan, mover Si
 			if commit == nil {
 				continue
 			}
+			versions := sought[n]
 			sought[n] = nil
-			if len(others[text]) == 0 {
-				copies[n], own[text] = work.choose(own[text], s.isExact, commit, backups)
-				copies[n].isWhole = s.covers(r.plan.Layout)
+			if len(others[text]) > 0 {
+				continue
 			}
+			c := &copies[n]
+			*c, own[text] = work.choose(own[text], s.isExact, versions, backups)
+			c.hasKey = s.hasKeyOf(r.plan.Layout)
+			c.hasAllColumns = searches[0].isExact
+			_, made, err := r.lastAmong(asMade, versions, searches[0].columns)
+			if err != nil {
+				return nil, err
+			}
+			c.hadValues = i == 0 || made != nil
 		}
 	}
 	return copies, r.findAlteredCopies(ctx, archive, mover, work, searches, sought, copies)
+}
+
+// insertedBy returns the copies as they were made, by their values in some of the archive's columns.
+func (a *archiving) insertedBy(columns []int) (map[string][]rowops.Row, error) {
+	rows := map[string][]rowops.Row{}
+	for _, made := range a.inserted {
+		text, err := textOf(a.layout, made.Row, columns)
+		if err != nil {
+			return nil, err
+		}
+		rows[text] = append(rows[text], made.Row)
+	}
+	return rows, nil
 }
 
 // backupsIn returns the commits that have copied any row whose original was not deleted afterwards.
@@ -125,15 +161,32 @@ func (r *rowMerger) lastAmong(rows map[string][]rowops.Row, versions []pastRow, 
 }
 
 // choose takes a row's copies from those that resemble it, and returns the rest too. Of rows that differ in nothing, any will do.
-func (a *archiving) choose(alike []rowops.Row, isExact bool, change *history.Commit, backups map[*history.Commit]bool) (rowCopies, []rowops.Row) {
+func (a *archiving) choose(alike []rowops.Row, isExact bool, versions []pastRow, backups map[*history.Commit]bool) (rowCopies, []rowops.Row) {
 	first := alike[0]
 	made := a.inserted[string(first.Key)]
 	differs := func(row rowops.Row) bool { return !a.isRepeat(first, row) }
-	if !isExact || made.commit == nil || a.parents[string(first.Key)] || !a.isRepeat(first, made.Row) || slices.ContainsFunc(alike, differs) {
-		return rowCopies{rows: alike}, nil
+	c := rowCopies{rows: alike}
+	if isExact && made.commit != nil && !a.parents[string(first.Key)] && a.isRepeat(first, made.Row) && !slices.ContainsFunc(alike, differs) {
+		c = rowCopies{rows: alike[:1], isExact: true}
 	}
-	isAtOnce := made.commit == change
-	return rowCopies{rows: alike[:1], isCertain: true, isMove: isAtOnce || !backups[made.commit], isAtOnce: isAtOnce}, alike[1:]
+	c.isAtOnce = a.madeAtOnce(c.rows, versions)
+	c.isMove = c.isAtOnce || a.madeAny(c.rows, func(maker *history.Commit) bool { return !backups[maker] })
+	return c, alike[len(c.rows):]
+}
+
+// madeAtOnce reports whether one commit made any of some copies, and deleted a version of their original.
+func (a *archiving) madeAtOnce(copies []rowops.Row, versions []pastRow) bool {
+	return a.madeAny(copies, func(maker *history.Commit) bool {
+		return slices.ContainsFunc(versions, func(version pastRow) bool { return version.isDeleted && version.commit == maker })
+	})
+}
+
+// madeAny reports whether one of some rows was copied by a commit that passes a test.
+func (a *archiving) madeAny(rows []rowops.Row, passes func(*history.Commit) bool) bool {
+	return slices.ContainsFunc(rows, func(row rowops.Row) bool {
+		made, found := a.inserted[string(row.Key)]
+		return found && passes(made.commit)
+	})
 }
 
 // isRepeat reports whether two rows of the archive have the same values.
@@ -154,9 +207,10 @@ func (r *rowMerger) readArchiving(ctx context.Context, archive *tablePlan, mover
 	}
 	commits = slices.DeleteFunc(slices.Clone(commits), func(c *history.Commit) bool { return len(c.Parents) != 1 })
 	work := &archiving{layout: archive.Layout, changed: map[string][]pastRow{}, inserted: map[string]pastRow{}, parents: map[string]bool{}}
+	work.id = archive.Sides[mover].ID
 	for _, c := range commits {
 		err := r.eachChange(ctx, c, r.plan.Layout, func(change table.RowChange) { work.noteChange(c, change) })
-		if err == nil && c.Fields.Marks(history.TagReadFrom, archive.Sides[mover].ID) {
+		if err == nil && c.Fields.Marks(history.TagReadFrom, work.id) {
 			err = r.eachChange(ctx, c, archive.Layout, func(change table.RowChange) {
 				if change.Old == nil {
 					work.inserted[string(change.NewKey)] = pastRow{Row: cloneRow(change.NewKey, change.New), commit: c}
@@ -278,6 +332,10 @@ type search struct {
 }
 
 func (s search) covers(l *table.Layout) bool { return len(s.columns) == len(l.Columns) }
+
+func (s search) hasKeyOf(l *table.Layout) bool {
+	return !slices.ContainsFunc(l.KeyColumns, func(i int) bool { return !slices.Contains(s.columns, i) })
+}
 
 // searchesFor returns the ways to look for copies in an archive, the best first. There are none if it lacks most of the
 // columns, or has only the key.

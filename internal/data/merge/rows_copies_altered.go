@@ -6,7 +6,10 @@ import (
 	"maps"
 	"slices"
 
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/tree"
 )
 
 // A row may be changed on its way to an archive, so that no commit has it as it was copied. Its copy is then among the
@@ -20,10 +23,17 @@ func (r *rowMerger) findAlteredCopies(
 	ctx context.Context, archive *tablePlan, mover Side, work *archiving, searches []search, sought [][]pastRow, copies []rowCopies,
 ) error {
 	isDeleted := func(versions []pastRow) bool { return len(versions) > 0 && versions[len(versions)-1].isDeleted }
-	if len(searches) == 0 || !slices.ContainsFunc(sought, isDeleted) || !searches[0].covers(r.plan.Layout) && work.isTooFull() {
+	if !slices.ContainsFunc(sought, isDeleted) {
 		return nil
 	}
-	altered, err := r.alteredRows(ctx, archive, mover, work, searches)
+	originals, err := r.definitions().MergedRows(ctx, r.plan.Table, mover)
+	if err != nil {
+		return err
+	}
+	if !searches[0].covers(r.plan.Layout) && !originals.Root().IsZero() && work.holdsTotalsOf(r.plan.Sides[Base].ID) {
+		return nil
+	}
+	altered, err := r.alteredRows(ctx, archive, mover, work, searches, originals)
 	if err != nil {
 		return err
 	}
@@ -47,21 +57,38 @@ func (r *rowMerger) findAlteredCopies(
 			}
 		}
 	}
+	for n, versions := range sought {
+		if c := &copies[n]; isDeleted(versions) {
+			c.hasAllColumns = searches[0].isExact
+			c.isAtOnce = work.madeAtOnce(c.rows, versions)
+			c.isMove = c.isAtOnce || c.hasAllColumns
+		}
+	}
 	return nil
 }
 
-// isTooFull reports whether the archive has got more rows than the original has lost. If it also lacks columns, it holds
-// totals or the like.
-func (a *archiving) isTooFull() bool {
-	n := 0
+// holdsTotalsOf reports whether an archive that lacks columns holds totals or the like, of a table that still has rows. It has
+// then got more rows than that has lost, all from commits that read no other table and deleted nothing from that one.
+func (a *archiving) holdsTotalsOf(original table.ID) bool {
+	lost := 0
+	deleters := map[*history.Commit]bool{}
 	for _, versions := range a.changed {
 		for _, version := range versions {
 			if version.isDeleted {
-				n++
+				lost++
+				deleters[version.commit] = true
 			}
 		}
 	}
-	return n < len(a.inserted)
+	readsAnother := func(f history.Field) bool {
+		return f.Tag == history.TagReadFrom && f.Table == a.id && table.ID(f.Bytes) != original
+	}
+	for _, made := range a.inserted {
+		if deleters[made.commit] || slices.ContainsFunc(made.commit.Fields, readsAnother) {
+			return false
+		}
+	}
+	return lost < len(a.inserted)
 }
 
 // narrowTo takes some rows for the possible copies, if they are the first or fewer.
@@ -72,11 +99,9 @@ func (c *rowCopies) narrowTo(rows []rowops.Row) {
 }
 
 // alteredRows returns the copied rows that no search finds for any row which the mover has or had, in the order of their keys.
-func (r *rowMerger) alteredRows(ctx context.Context, archive *tablePlan, mover Side, work *archiving, searches []search) ([]rowops.Row, error) {
-	originals, err := r.definitions().MergedRows(ctx, r.plan.Table, mover)
-	if err != nil {
-		return nil, err
-	}
+func (r *rowMerger) alteredRows(
+	ctx context.Context, archive *tablePlan, mover Side, work *archiving, searches []search, originals tree.Tree,
+) ([]rowops.Row, error) {
 	left := maps.Clone(work.inserted)
 	for _, s := range searches {
 		copies, err := r.newRowsBy(ctx, archive, mover, s.columns)

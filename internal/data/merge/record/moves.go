@@ -233,3 +233,6 @@ func (l *Ledger) members(id []byte) (members []Member, err error) {
 
 // EitherDefault is the subject of a tangle over a new row that may be meant to have a column's first default, or its present one.
 const EitherDefault = "default"
+
+// CopiedRow is the subject of a tangle over a row and what may be its copies in other tables.
+const CopiedRow = "copied"

@@ -293,3 +293,176 @@ conflicts: schema,c,-,- / schema,s,-,-
 do: UPDATE trail_conflicts SET take = '{theirs}'
 done:
 want: SELECT name FROM c ORDER BY 1 => kick / net
+
+== a kept row leaves the archive, and stays in an earlier backup
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT, note TEXT); INSERT INTO t VALUES ('p1', 10, 'x'), ('p2', 20, 'y')
+ours: CREATE TABLE a AS SELECT * FROM t
+ours: CREATE TABLE b AS SELECT * FROM t; DELETE FROM t
+theirs: UPDATE t SET n = 11 WHERE plot = 'p1'
+conflicts: tangle,t,["p1"],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT n FROM a ORDER BY n => 10 / 20
+want: SELECT n FROM b ORDER BY n => 20
+want: SELECT n FROM t ORDER BY n => 11
+
+== the same, whichever table comes first
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT, note TEXT); INSERT INTO t VALUES ('p1', 10, 'x'), ('p2', 20, 'y')
+ours: CREATE TABLE b AS SELECT * FROM t
+ours: CREATE TABLE a AS SELECT * FROM t; DELETE FROM t
+theirs: UPDATE t SET n = 11 WHERE plot = 'p1'
+conflicts: tangle,t,["p1"],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT n FROM b ORDER BY n => 10 / 20
+want: SELECT n FROM a ORDER BY n => 20
+
+== a kept row stays in a backup though its archived copy was written in
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT, note TEXT); INSERT INTO t VALUES ('p1', 10, 'x'), ('p2', 20, 'y')
+ours: CREATE TABLE b AS SELECT * FROM t
+ours: CREATE TABLE a AS SELECT * FROM t; DELETE FROM t
+ours: UPDATE a SET note = 'z'
+theirs: UPDATE t SET n = 11 WHERE plot = 'p1'
+conflicts: delete,t,["p1"],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT n FROM b ORDER BY n => 10 / 20
+want: SELECT n FROM a ORDER BY n => 10 / 20
+
+== a kept row stays in two tables of which either may be the archive
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT, note TEXT); INSERT INTO t VALUES ('p1', 10, 'x'), ('p2', 20, 'y')
+ours: CREATE TABLE a AS SELECT * FROM t
+ours: CREATE TABLE b AS SELECT * FROM t
+ours: DELETE FROM t
+theirs: UPDATE t SET n = 11 WHERE plot = 'p1'
+conflicts: tangle,t,["p1"],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT n FROM a ORDER BY n => 10 / 20
+want: SELECT n FROM b ORDER BY n => 10 / 20
+want: SELECT n FROM t ORDER BY n => 11
+
+== a kept row leaves an archive that was made with totals
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT, note TEXT); INSERT INTO t VALUES ('p1', 10, 'x'), ('p2', 20, 'y')
+ours: CREATE TABLE a AS SELECT note, sum(n) AS n FROM t GROUP BY note; CREATE TABLE b AS SELECT * FROM t; DELETE FROM t
+theirs: UPDATE t SET n = 11 WHERE plot = 'p1'
+conflicts: tangle,t,["p1"],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT n FROM a ORDER BY n => 10 / 20
+want: SELECT n FROM b ORDER BY n => 20
+
+== a deleted row leaves every table that has its exact copy
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT, note TEXT); INSERT INTO t VALUES ('p1', 10, 'x'), ('p2', 20, 'y')
+ours: CREATE TABLE a AS SELECT * FROM t
+ours: CREATE TABLE b AS SELECT * FROM t; DELETE FROM t
+theirs: DELETE FROM t WHERE plot = 'p1'
+conflicts: tangle,t,["p1"],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT n FROM a ORDER BY n => 20
+want: SELECT n FROM b ORDER BY n => 20
+
+== an emptied value is emptied in two archives
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT, note TEXT); INSERT INTO t VALUES ('p1', 10, 'x'), ('p2', 20, 'y')
+ours: CREATE TABLE a AS SELECT * FROM t; CREATE TABLE b AS SELECT * FROM t; UPDATE t SET n = NULL
+theirs: UPDATE t SET n = NULL WHERE plot = 'p1'
+conflicts: tangle,t,["p1"],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT n FROM a ORDER BY n => - / 20
+want: SELECT n FROM b ORDER BY n => - / 20
+
+== a copy in a child table is asked about though it was written in
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT, note TEXT); INSERT INTO t VALUES ('p1', 10, 'x'), ('p2', 20, 'y');
+  CREATE TABLE a (plot TEXT PRIMARY KEY, n INT, note TEXT, heir TEXT REFERENCES t)
+ours: INSERT INTO a SELECT *, 'p2' FROM t WHERE plot = 'p1'; DELETE FROM t WHERE plot = 'p1'
+ours: UPDATE a SET n = 12
+theirs: DELETE FROM t WHERE plot = 'p1'
+conflicts: tangle,t,["p1"],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT n FROM a ORDER BY n => 12
+
+== a numbered copy in a child table is asked about though it was written in
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 10), (2, 20);
+  CREATE TABLE a (id INTEGER PRIMARY KEY, n INT, site INT REFERENCES t)
+ours: INSERT INTO a SELECT *, 2 FROM t WHERE id = 1; DELETE FROM t WHERE id = 1
+ours: UPDATE a SET n = 12
+theirs: DELETE FROM t WHERE id = 1
+conflicts: tangle,t,[1],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT n FROM a ORDER BY n => 12
+
+== a kept row leaves a child table to which it moved in two commits
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT, note TEXT); INSERT INTO t VALUES ('p1', 10, 'x'), ('p2', 20, 'y');
+  CREATE TABLE a (plot TEXT PRIMARY KEY, n INT, note TEXT, heir TEXT REFERENCES t)
+ours: INSERT INTO a SELECT *, 'p2' FROM t WHERE plot = 'p1'
+ours: DELETE FROM t WHERE plot = 'p1'
+theirs: UPDATE t SET n = 11 WHERE plot = 'p1'
+conflicts: tangle,t,["p1"],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT n FROM a ORDER BY n =>
+want: SELECT n FROM t ORDER BY n => 11 / 20
+
+== no answer deletes a child that may have a parent's number and values by chance
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 10), (2, 20);
+  CREATE TABLE a (id INTEGER PRIMARY KEY, n INT, site INT REFERENCES t)
+ours: INSERT INTO a SELECT 1, 10, id FROM t WHERE n = 20
+ours: DELETE FROM t WHERE id = 1
+theirs: UPDATE t SET n = 11 WHERE id = 1
+conflicts: tangle,t,[1],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT n FROM a ORDER BY n => 10
+want: SELECT n FROM t ORDER BY n => 11 / 20
+
+== a child that has only a deleted parent's number is no copy
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 10), (2, 20);
+  CREATE TABLE a (id INTEGER PRIMARY KEY, n INT, site INT REFERENCES t)
+ours: INSERT INTO a SELECT 1, 5, id FROM t WHERE n = 20; DELETE FROM t WHERE id = 1
+theirs: DELETE FROM t WHERE id = 1
+conflicts:
+want: SELECT n FROM a ORDER BY n => 5
+
+== a narrower archive of two tables gets some of their rows in two commits
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT, note TEXT); INSERT INTO t VALUES ('p1', 10, 'x'), ('p2', 20, 'y');
+  CREATE TABLE u (plot TEXT PRIMARY KEY, n INT); INSERT INTO u VALUES ('p1', 5)
+ours: CREATE TABLE a AS SELECT 't' || plot AS plot, n FROM t WHERE n = 10 UNION ALL SELECT 'u' || plot, n FROM u
+ours: DELETE FROM t WHERE plot = 'p1'; DROP TABLE u
+theirs: DELETE FROM t WHERE plot = 'p1'
+conflicts: tangle,t,["p1"],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT n FROM a ORDER BY n => 5 / 10
+
+== a narrower archive gets a row that was never committed
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT, note TEXT); INSERT INTO t VALUES ('p1', 10, 'x'), ('p2', 20, 'y')
+ours: INSERT INTO t VALUES ('p3', 5, 'z'); CREATE TABLE a AS SELECT 't' || plot AS plot, n FROM t WHERE n < 20; DELETE FROM t WHERE n < 20
+theirs: DELETE FROM t WHERE plot = 'p1'
+conflicts: tangle,t,["p1"],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT n FROM a ORDER BY n => 5 / 10
+
+== a narrower archive has two rows for each of an emptied table
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT, note TEXT); INSERT INTO t VALUES ('p1', 10, 'x'), ('p2', 20, 'y')
+ours: CREATE TABLE a AS SELECT 'a' || plot AS plot, n FROM t UNION ALL SELECT 'b' || plot, 0 FROM t
+ours: DELETE FROM t
+theirs: DELETE FROM t WHERE plot = 'p1'
+conflicts: tangle,t,["p1"],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT n FROM a ORDER BY n => 0 / 0 / 10 / 20
+
+== a kept row stays in a backup whose commit only edited it
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT, note TEXT); INSERT INTO t VALUES ('p1', 10, 'x'), ('p2', 20, 'y')
+ours: CREATE TABLE a AS SELECT * FROM t; UPDATE t SET note = 'z'
+ours: DELETE FROM t WHERE plot = 'p1'
+theirs: UPDATE t SET n = 11 WHERE plot = 'p1'
+conflicts: delete,t,["p1"],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT n FROM a ORDER BY n => 10 / 20
