@@ -33,11 +33,20 @@ func (r *rowMerger) clashArchived(ctx context.Context, mover Side) error {
 	if len(rows) == 0 || err != nil {
 		return err
 	}
+	places, err := r.copiesInAll(ctx, archives, mover, rows, cells)
+	for n := 0; n < len(rows) && err == nil; n++ {
+		err = r.clashCopies(rows[n], cells[n], places[n], mover)
+	}
+	return err
+}
+
+// copiesInAll returns the possible copies of each row that changedByBoth has found, for each table that has any.
+func (r *rowMerger) copiesInAll(ctx context.Context, archives []*tablePlan, mover Side, rows []rowops.Row, cells [][]int) ([][]rowCopies, error) {
 	places := make([][]rowCopies, len(rows))
 	for _, archive := range archives {
 		copies, err := r.findCopies(ctx, archive, mover, rows)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		isChild := r.isChildTable(archive.Layout)
 		for n, c := range copies {
@@ -50,12 +59,7 @@ func (r *rowMerger) clashArchived(ctx context.Context, mover Side) error {
 			}
 		}
 	}
-	for n, row := range rows {
-		if err := r.clashCopies(row, cells[n], places[n], mover); err != nil {
-			return err
-		}
-	}
-	return nil
+	return places, nil
 }
 
 // amongChildren returns those that count in a child table, whose rows may resemble a deleted parent by chance. They must

@@ -87,8 +87,9 @@ func (r *rowMerger) findCopies(ctx context.Context, archive *tablePlan, mover Si
 			return nil, err
 		}
 		for n := range rows {
+			_, made, errMade := r.lastAmong(asMade, sought[n], searches[0].columns)
 			text, commit, err := r.lastAmong(own, sought[n], s.columns)
-			if err != nil {
+			if err := errors.Join(errMade, err); err != nil {
 				return nil, err
 			}
 			if commit == nil {
@@ -103,10 +104,6 @@ func (r *rowMerger) findCopies(ctx context.Context, archive *tablePlan, mover Si
 			*c, own[text] = work.choose(own[text], s.isExact, versions, backups)
 			c.hasKey = s.hasKeyOf(r.plan.Layout)
 			c.hasAllColumns = searches[0].isExact
-			_, made, err := r.lastAmong(asMade, versions, searches[0].columns)
-			if err != nil {
-				return nil, err
-			}
 			c.hadValues = i == 0 || made != nil
 		}
 	}

@@ -39,13 +39,9 @@ func (r *rowMerger) findAlteredCopies(
 	}
 	positions := positionsIn(archive.Layout, r.plan.Layout)
 	for _, i := range searches[0].columns {
-		byValue := map[string][]rowops.Row{}
-		for _, row := range altered {
-			text, err := textOf(archive.Layout, row, positions[i:i+1])
-			if err != nil {
-				return err
-			}
-			byValue[text] = append(byValue[text], row)
+		byValue, err := work.byValueIn(positions[i], altered)
+		if err != nil {
+			return err
 		}
 		for n, versions := range sought {
 			text, commit, err := r.lastAmong(byValue, versions, []int{i})
@@ -57,14 +53,32 @@ func (r *rowMerger) findAlteredCopies(
 			}
 		}
 	}
+	work.judgeAltered(copies, sought, searches[0].isExact)
+	return nil
+}
+
+// byValueIn groups some of the archive's rows by one column.
+func (a *archiving) byValueIn(column int, rows []rowops.Row) (map[string][]rowops.Row, error) {
+	byValue := map[string][]rowops.Row{}
+	for _, row := range rows {
+		text, err := textOf(a.layout, row, []int{column})
+		if err != nil {
+			return nil, err
+		}
+		byValue[text] = append(byValue[text], row)
+	}
+	return byValue, nil
+}
+
+// judgeAltered notes which of those copies may be moves.
+func (a *archiving) judgeAltered(copies []rowCopies, sought [][]pastRow, hasAllColumns bool) {
 	for n, versions := range sought {
-		if c := &copies[n]; isDeleted(versions) {
-			c.hasAllColumns = searches[0].isExact
-			c.isAtOnce = work.madeAtOnce(c.rows, versions)
-			c.isMove = c.isAtOnce || c.hasAllColumns
+		if c := &copies[n]; len(versions) > 0 {
+			c.hasAllColumns = hasAllColumns
+			c.isAtOnce = a.madeAtOnce(c.rows, versions)
+			c.isMove = c.isAtOnce || hasAllColumns
 		}
 	}
-	return nil
 }
 
 // holdsTotalsOf reports whether an archive that lacks columns holds totals or the like, of a table that still has rows. It has
