@@ -23,6 +23,18 @@ func (e Ending) Is(other Ending) bool {
 	return e.After.Hash == other.After.Hash && e.Before.Hash == other.Before.Hash
 }
 
+// IsAnswer reports whether it is a review or a pull with answers, and that one's shared parent. What it removed had landed.
+func (e Ending) IsAnswer() bool {
+	c := e.After
+	switch {
+	case len(c.Parents) < 2 || c.Resolutions.IsZero():
+		return false
+	case c.has(TagPulled):
+		return c.Parents[1] == e.Before.Hash
+	}
+	return c.IsReview() && c.Parents[0] == e.Before.Hash
+}
+
 // EndingsIn returns the endings that may be among some commits, which another side lacks, or in the held work behind
 // them. A split or a rejection ends nothing, since it is nobody's edit. Nor does a merge, unless it was edited by hand.
 func (g *Graph) EndingsIn(commits []*Commit, other *Ancestry) ([]Ending, error) {
@@ -91,7 +103,16 @@ func (g *Graph) BasesOf(e Ending, other *Ancestry, earlier ...Ending) ([]*Commit
 		known = g.Ancestry(bases...)
 	}
 	for _, merged := range earlier {
-		known.Add(merged.Before)
+		heard := []*Commit{merged.Before}
+		if merged.Again != nil && e.IsAnswer() { // the answer found that work put back
+			var err error
+			if heard, err = g.LoadAll(merged.Again.Holding().Bases); err != nil {
+				return nil, err
+			}
+		}
+		for _, c := range heard {
+			known.Add(c)
+		}
 	}
 	return known.Bases(e.Before)
 }

@@ -1,0 +1,11 @@
+#!/usr/bin/env bash
+# A221. Ann and Cy each add to one count, and each drop its column. It is kept for Bob's row.
+# Right: it has both additions, or a conflict row. Control: Cy has heard of Ann's addition.
+. "$(dirname "$0")/lib.sh"
+start "CREATE TABLE sites (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO sites VALUES (1, 10)" ann bob cy
+save ann "UPDATE sites SET n = n + 2"; triggered || hears cy
+save ann "ALTER TABLE sites DROP COLUMN n"
+edit cy "UPDATE sites SET n = n + 140"; save cy "ALTER TABLE sites DROP COLUMN n"
+clash bob "INSERT INTO sites VALUES (3, 3)"; hears office; exits 3 on office review; must on office resolve --theirs --where "kind = 'schema'"
+[ "$(ask office "SELECT count(*) FROM trail_conflicts")" = 0 ] || right "the office is asked"
+want "the counts" "$(ask office "SELECT group_concat(n, ' ') FROM sites")" "152 3"
