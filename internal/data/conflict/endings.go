@@ -68,12 +68,16 @@ func (r *rescue) deletionsOf(ctx context.Context, l *table.Layout, row rowops.Ro
 
 // withAcceptances adds to a row's deletions the answers that accepted them. Those removed what had landed meanwhile.
 func (r *rescue) withAcceptances(ctx context.Context, l *table.Layout, row rowops.Row, endings []ending) ([]ending, error) {
-	if len(endings) == 0 {
-		return nil, nil
+	acceptable := slices.Clone(endings)
+	if keeperHasLanded := (r.Mode == Review) == (r.deleter == Theirs); keeperHasLanded { // so it can only lack another branch's work
+		acceptable = slices.DeleteFunc(acceptable, func(e ending) bool { return e.Again == nil })
+	}
+	if len(acceptable) == 0 {
+		return endings, nil
 	}
 	answers, err := r.answerSteps()
 	for _, answer := range answers {
-		accepts, err := r.followsAny(answer.After, endings)
+		accepts, err := r.followsAny(answer.After, acceptable)
 		if err != nil {
 			return nil, err
 		}

@@ -39,10 +39,8 @@ func (o *Open) noteOverruled(ctx context.Context, c *record.Conflict, a Answer) 
 		chosen, isSide := a.side()
 		switch {
 		case a.takes(side):
-		case a.Following && c.Kind == record.Cell && c.Sides[Base].Data != nil:
-			err = o.overrule(c.Table, c.Key, "loses its %s of %s", c.Table.Columns[c.Column].Name, record.Brief(cellsOf(c)[side]))
-		case c.Kind == record.Cell && c.Sides[Base].Data == nil && (isSide || a.Take == ""):
-			err = o.noteAdopted(ctx, c, side, a.cell(c))
+		case c.Kind == record.Cell:
+			err = o.noteLostCell(ctx, c, a, side)
 		case !isSide:
 		case c.Kind == record.Tangle:
 			err = o.noteUnshownMembers(c, side)
@@ -53,6 +51,17 @@ func (o *Open) noteOverruled(ctx context.Context, c *record.Conflict, a Answer) 
 		}
 	}
 	return err
+}
+
+// noteLostCell is noteOverruled for one side of a cell.
+func (o *Open) noteLostCell(ctx context.Context, c *record.Conflict, a Answer, side Side) error {
+	if _, isSide := a.side(); c.Sides[Base].Data == nil && (isSide || a.Take == "") {
+		return o.noteAdopted(ctx, c, side, a.cell(c))
+	}
+	if !a.Following {
+		return nil
+	}
+	return o.overrule(c.Table, c.Key, "loses its %s of %s", c.Table.Columns[c.Column].Name, record.Brief(cellsOf(c)[side]))
 }
 
 func (o *Open) overrule(l *table.Layout, key []byte, format string, args ...any) error {

@@ -55,18 +55,15 @@ func (in Input) withDroppedValues(ctx context.Context, p *Table, rows tree.Tree,
 	reader := rowops.NewChangeReader(p.Layout)
 	for change, err := range tree.Diff(shared, last) {
 		was, now, err := reader.Read(change, err)
+		passes := true
+		if test != nil && err == nil {
+			passes, err = test(was, now)
+		}
 		if err != nil {
 			return rows, err
 		}
-		if !rowops.Wrote(was, now, i) && (now == nil || was.ID().Is(now.ID())) {
+		if !passes || !rowops.Wrote(was, now, i) && (now == nil || was.ID().Is(now.ID())) {
 			continue
-		}
-		if test != nil {
-			if passes, err := test(was, now); err != nil {
-				return rows, err
-			} else if !passes {
-				continue
-			}
 		}
 		row := rowops.Row{Key: change.Key}
 		if row.Data, _, err = rows.Get(row.Key); row.Data != nil {
