@@ -124,6 +124,16 @@ func (src *source) noteCopies(copies []otherCopy) {
 	}
 }
 
+// BaseWithoutReverts returns the tables of a commit's base, with the real rows wherever only a revert makes them unknown.
+// Every later merge of that revert finds those places again, so a split may put them back.
+func (m *Merger) BaseWithoutReverts(ctx context.Context, theirs *history.Commit) (table.Snapshot, error) {
+	src, err := m.newSource(ctx, theirs, "", false)
+	if err != nil {
+		return table.Snapshot{}, err
+	}
+	return src.base.Snapshot(ctx, m.graph)
+}
+
 // markReverts marks where one side's revert of a shared commit would pass over the other side's work.
 func (m *Merger) markReverts(ctx context.Context, src *source, marker *bases.Marker) error {
 	common := m.graph.Ancestry(src.bases...)

@@ -54,7 +54,7 @@ func (b *backlog) putPartBack(ctx context.Context, d *draft, p *part, tables map
 	d.rows += rows
 	if p.whole == "" || !p.redefined() && b.input.Base.Data != nil {
 		t := tables[p.To.ID]
-		t.Rows, err = t.Rows.Apply(ctx, b.oldRows(p.To, p.heldChanges()))
+		t.Rows, err = t.Rows.Apply(ctx, b.oldRows(p.To, b.beforeReverts(ctx, p)))
 		tables[p.To.ID] = t
 		return err
 	}
