@@ -69,7 +69,7 @@ func (r *rescue) deletionsOf(ctx context.Context, l *table.Layout, row rowops.Ro
 // withAcceptances adds to a row's deletions the answers that accepted them. Those removed what had landed meanwhile.
 func (r *rescue) withAcceptances(ctx context.Context, l *table.Layout, row rowops.Row, endings []ending) ([]ending, error) {
 	acceptable := slices.Clone(endings)
-	if keeperHasLanded := (r.Mode == Review) == (r.deleter == Theirs); keeperHasLanded { // so it can only lack another branch's work
+	if r.Mode == Review && r.deleter == Theirs { // the keeper has all that has landed here
 		acceptable = slices.DeleteFunc(acceptable, func(e ending) bool { return e.Again == nil })
 	}
 	if len(acceptable) == 0 {

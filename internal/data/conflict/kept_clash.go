@@ -72,7 +72,9 @@ func (r *rescue) mergeWithSide(ctx context.Context, kept *keptRow, side Side, la
 	if err := cell.Rows[Base].Reset(base.Key, base.Data); err != nil {
 		return counts.Outcome{}, err
 	}
-	was, has, removed := cell.Rows[Base].Column(i), cellsOf(kept.clashes[i])[side], cell.Rows[r.deleter].Column(i)
+	was := cell.Rows[Base].Column(i)
+	has := cellsOf(kept.clashes[i])[side]
+	removed := cell.Rows[r.deleter].Column(i)
 	switch {
 	case was.Equal(has):
 		return counts.Outcome{Value: removed}, nil
