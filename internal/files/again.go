@@ -1,36 +1,35 @@
 package files
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
 	"tabletrail/internal/data/history"
-	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/origin"
 	"tabletrail/internal/repo"
-	"tabletrail/internal/storage/chunk"
-	"tabletrail/internal/storage/tree"
 )
 
 // Rows without a key would come in twice if their file did. The history has no digest of a file, but it names the first rows
 // that each import added. So a file is recognised by those, on any laptop, and even if it has grown.
 
-// askAddedAgain returns a Question if a file without a base has the rows that an earlier import began with.
+// askAddedAgain returns a Question if a file that is no export has the rows that an earlier import began with.
 func (im *importer) askAddedAgain(ctx context.Context, d *draft) error {
-	if d.madeUp == 0 || im.hasBase() || d.deletes || d.fresh || slices.Contains(splitSaves(im.SameAs), SameAsNone) {
+	if !im.mayAddAgain(d) {
 		return nil
 	}
 	imports, err := im.work.ImportsInto(ctx, im.table.Layout, nil)
 	if err != nil {
 		return err
 	}
+	var known []string
+	if d.earlier != nil {
+		known = slices.Clone(d.earlier.ids)
+	}
 	imports = slices.DeleteFunc(imports, func(i repo.Import) bool {
-		return len(i.Sample) == 0 || len(i.Sample) > len(d.madeUpKeys) || len(i.Sample) == 1 && im.wasAnotherFile(i)
+		return slices.Contains(known, i.ID) || len(i.Sample) == 0 || len(i.Sample) > len(d.madeUpKeys)+1 || len(i.Sample) == 1 && im.wasAnotherFile(i)
 	})
 	added := map[string][]addedRow{}
 	for _, i := range slices.Backward(imports) {
@@ -41,17 +40,32 @@ func (im *importer) askAddedAgain(ctx context.Context, d *draft) error {
 				return err
 			}
 		}
-		rows, err := im.repeatedRows(ctx, d, i, added[name])
+		r, err := im.repeatedRows(ctx, d, i, added[name])
 		if err != nil {
 			return err
 		}
-		if rows != nil {
+		if len(r.shown) > 0 {
 			earlier := save{imports: []repo.Import{i}}
 			why := fmt.Sprintf("the file has the rows that came in with %s, and would add them again: if it has grown, import only its new rows", earlier.describe())
-			return &Question{Kind: AskRepeat, Why: why, Rows: rows[:min(len(rows), mostShown)], Choices: []Choice{separateFile(nil)}}
+			if r.left < r.rows {
+				why = fmt.Sprintf("the file has %d rows that came in with %s, and would add them again, though the table still has %d of them: "+
+					"import only the rows that it lacks", r.rows, earlier.describe(), r.left)
+			}
+			return &Question{Kind: AskRepeat, Why: why, Rows: r.shown, Choices: []Choice{separateFile(known)}}
 		}
 	}
 	return nil
+}
+
+// mayAddAgain reports whether a draft adds rows without a key, and nothing but their values says if they are new.
+func (im *importer) mayAddAgain(d *draft) bool {
+	switch {
+	case d.madeUp == 0, d.deletes, d.fresh, im.base.export != "", im.feed != nil:
+		return false
+	case im.Base != "" && im.sheet.format == JSONL: // a script that names its base writes what it means
+		return false
+	}
+	return !slices.Contains(splitSaves(im.SameAs), SameAsNone)
 }
 
 // comparedColumns returns those in which an import's commit has its file's values. Unless they are most of the columns,
@@ -65,51 +79,31 @@ func (d *draft) comparedColumns(i repo.Import) []int {
 	return all
 }
 
-// repeatedRows is describeRepeated for an import's rows as they are now, or else as they came in.
-func (im *importer) repeatedRows(ctx context.Context, d *draft, i repo.Import, added []addedRow) ([]string, error) {
-	if rows, err := d.describeRepeated(i, d.current, added); rows != nil || err != nil {
-		return rows, err
-	}
-	first, err := im.sampleAsImported(ctx, i)
+// repeatedRows shows no row unless the draft has an import's sample, as it is now or as it came in.
+func (im *importer) repeatedRows(ctx context.Context, d *draft, i repo.Import, added []addedRow) (repetition, error) {
+	sample, err := im.sampleAsItIs(i)
 	if err != nil {
-		return nil, err
+		return repetition{}, err
 	}
-	if rows, err := d.describeRepeated(i, first, added); rows != nil || err != nil {
-		return rows, err
+	present := d.describeRepeated(i, sample, added)
+	if sample, err = im.sampleAsImported(ctx, i); err != nil {
+		return repetition{}, err
 	}
-	if i.Commit == nil {
-		first = d.current
+	rows := d.describeRepeated(i, sample, added)
+	if rows == nil {
+		rows = d.describeSlipped(i, sample, added)
 	}
-	return im.sortedRows(ctx, d, i, first, added)
-}
-
-// sampleAsImported returns the sampled rows of an import that the table still has, as they were before any correction.
-func (im *importer) sampleAsImported(ctx context.Context, i repo.Import) (tree.Tree, error) {
-	none := im.work.Repo.Env.Trees.Open(chunk.Hash{})
-	if i.Commit == nil || i.Undone {
-		return none, nil
+	if rows == nil {
+		rows, err = im.sortedRows(ctx, d, i, sample, added)
 	}
-	changes, err := im.work.ChangesBeside(ctx, i, im.table.Layout)
-	if err != nil {
-		return none, err
+	if rows == nil && present == nil || err != nil {
+		return repetition{}, err
 	}
-	rows, last := none.Edit(), slices.MaxFunc(i.Sample, bytes.Compare)
-	for change, err := range changes {
-		if errors.Is(err, table.ErrRekey) || err == nil && bytes.Compare(change.Key, last) > 0 {
-			break
-		}
-		isStillThere := false
-		if err == nil && change.New != nil && slices.ContainsFunc(i.Sample, func(key []byte) bool { return bytes.Equal(key, change.Key) }) {
-			_, isStillThere, err = im.table.Rows.Get(change.Key)
-		}
-		if isStillThere {
-			err = rows.Put(change.Key, change.New)
-		}
-		if err != nil {
-			return none, err
-		}
+	r, err := im.findRepetition(ctx, d, i, added)
+	if r.shown == nil { // the file may have the rows as they were corrected
+		r = repetition{shown: present[:min(len(present), mostShown)]}
 	}
-	return rows.Flush(ctx)
+	return r, err
 }
 
 // wasAnotherFile reports whether this laptop knows that an import read other bytes from another path. One equal row is then chance.
@@ -146,14 +140,10 @@ func (d *draft) readAdded(columns []int) (added []addedRow, err error) {
 }
 
 // describeRepeated describes the sampled rows of an import, if the draft has most of them, all moved down equally far.
-func (d *draft) describeRepeated(i repo.Import, among tree.Tree, added []addedRow) (most []string, err error) {
+func (d *draft) describeRepeated(i repo.Import, sample [][]value.Value, added []addedRow) (most []string) {
 	byShift := map[int][]string{}
 	seen := map[uint64]bool{}
-	for place, key := range i.Sample {
-		row, err := origin.Row(d.layout, among, key)
-		if err != nil {
-			return nil, err
-		}
+	for place, row := range sample {
 		if row != nil {
 			sampled := addedRow{d.hashOfValues(row, d.comparedColumns(i)), place}
 			for _, shift := range d.shiftsOf(sampled, added, len(i.Sample), seen[sampled.hash]) {
@@ -165,10 +155,10 @@ func (d *draft) describeRepeated(i repo.Import, among tree.Tree, added []addedRo
 			seen[sampled.hash] = true
 		}
 		if others := place + 1 - len(most); 2*others >= len(i.Sample) {
-			return nil, nil
+			return nil
 		}
 	}
-	return most, nil
+	return most
 }
 
 // shiftsOf returns how far new rows at the top of a file may have pushed a row of a sample. A sample that is not full was a
@@ -178,7 +168,7 @@ func (d *draft) shiftsOf(row addedRow, added []addedRow, sampled int, isRepeated
 	end, _ := slices.BinarySearchFunc(added, addedRow{row.hash, len(added)}, addedRow.compare)
 	equal := added[first:end]
 	isInOrder := d.layout.Keyless() || d.layout.MadeUpKey() >= 0 // random keys say nothing of the file's order
-	if _, isInPlace := slices.BinarySearchFunc(equal, row, addedRow.compare); isInPlace || !isInOrder && len(equal) > 0 {
+	if hasAt(equal, row.hash, row.place) || !isInOrder && len(equal) > 0 {
 		shifts = append(shifts, 0)
 	}
 	if !isInOrder || isRepeated || len(equal) > history.MostSampled {
@@ -190,4 +180,36 @@ func (d *draft) shiftsOf(row addedRow, added []addedRow, sampled int, isRepeated
 		}
 	}
 	return shifts
+}
+
+// describeSlipped describes the sampled rows of an import, if the draft begins with them but for one line more or less.
+// Fewer than four different rows may agree by chance.
+func (d *draft) describeSlipped(i repo.Import, sample [][]value.Value, added []addedRow) []string {
+	for _, slip := range []int{1, -1} {
+		var found []string
+		different := map[uint64]bool{}
+		shift := 0
+		for place, row := range sample {
+			if row == nil {
+				continue
+			}
+			hash := d.hashOfValues(row, d.comparedColumns(i))
+			if !hasAt(added, hash, place) {
+				shift = slip
+			}
+			if hasAt(added, hash, place+shift) {
+				found = append(found, origin.Describe(d.layout, row))
+				different[hash] = true
+			}
+		}
+		if len(found) >= len(sample)+min(slip, 0) && len(different) >= 4 {
+			return found
+		}
+	}
+	return nil
+}
+
+func hasAt(added []addedRow, hash uint64, place int) bool {
+	_, found := slices.BinarySearchFunc(added, addedRow{hash, place}, addedRow.compare)
+	return found
 }

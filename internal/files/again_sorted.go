@@ -2,27 +2,21 @@ package files
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"tabletrail/internal/data/history"
-	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/origin"
 	"tabletrail/internal/repo"
-	"tabletrail/internal/storage/tree"
 )
 
 // A file that has been sorted has its first rows anywhere. So has any other file whose rows are common ones.
 
 // sortedRows describes the sampled rows of an import, if the draft has most of them in some order, and not by chance.
-func (im *importer) sortedRows(ctx context.Context, d *draft, i repo.Import, among tree.Tree, added []addedRow) (found []string, err error) {
+func (im *importer) sortedRows(ctx context.Context, d *draft, i repo.Import, sample [][]value.Value, added []addedRow) (found []string, err error) {
 	columns := d.comparedColumns(i)
 	stock := rowStock{added, map[uint64]int{}}
-	for _, key := range i.Sample {
-		row, err := origin.Row(d.layout, among, key)
-		if err != nil {
-			return nil, err
-		}
+	for _, row := range sample {
 		if row != nil && stock.take(d.hashOfValues(row, columns)) {
 			found = append(found, origin.Describe(d.layout, row))
 		}
@@ -42,26 +36,13 @@ func (im *importer) sortedRows(ctx context.Context, d *draft, i repo.Import, amo
 
 // compareNewRows counts the rows that came in with an import's commit: those that the draft adds too, and the rest.
 func (im *importer) compareNewRows(ctx context.Context, d *draft, i repo.Import, added []addedRow) (shared, lacked int, err error) {
-	changes, err := im.work.ChangesBeside(ctx, i, im.table.Layout)
-	if err != nil {
-		return 0, 0, err
-	}
 	columns := d.comparedColumns(i)
 	stock := rowStock{added, map[uint64]int{}}
-	for change, err := range changes {
-		switch {
-		case errors.Is(err, table.ErrRekey):
-			return 0, 0, nil
-		case err != nil:
-			return 0, 0, err
-		case change.Old != nil:
-			continue
-		}
-		row, err := origin.Decode(d.layout, change.Key, change.New)
+	for row, err := range im.importedRows(ctx, i) {
 		if err != nil {
 			return 0, 0, err
 		}
-		if stock.take(d.hashOfValues(row, columns)) {
+		if stock.take(d.hashOfValues(row.values, columns)) {
 			shared++
 		} else {
 			lacked++

@@ -31,7 +31,7 @@ func (im *importer) askAgreed(ctx context.Context, d *draft) error {
 	own := im.records.ByEdits()
 	for _, s := range saves {
 		for _, i := range s.imports {
-			if own[i.ID] != nil || i.Commit == nil {
+			if own[i.ID] != nil || i.Commit == nil || i.Undone {
 				continue
 			}
 			if err := im.askAgreedAt(ctx, d, i); err != nil {

@@ -1,11 +1,9 @@
 package repo
 
 import (
-	"bytes"
 	"context"
 	"slices"
 
-	"tabletrail/internal/base/seq"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
@@ -18,8 +16,9 @@ type Import struct {
 	// Commit is nil if it is uncommitted.
 	Commit *history.Commit
 	// Undone says that a revert or a restore has taken it back since, or that a curator has turned it down.
+	// Some of its rows may be in the table all the same.
 	Undone bool
-	// Declined are the changes to its table that a curator has turned down, if the rest has landed.
+	// Declined are the changes to its table that were held, and then turned down or withdrawn.
 	Declined []table.TableDelta
 }
 
@@ -48,35 +47,16 @@ func (w *Work) Imports(ctx context.Context, since *history.Commit) ([]Import, er
 			seen[string(i.Table)+i.ID] = true
 		}
 	}
-	undone := w.takenBackIn(commits)
+	if err := w.noteRejections(ctx, all, since); err != nil {
+		return nil, err
+	}
+	back, err := w.takenBackIn(ctx, commits, since)
 	for at := range all {
-		all[at].Undone = undone[all[at].ID]
+		i := &all[at]
+		i.Declined = slices.DeleteFunc(slices.Concat(i.Declined, back.Withdrawn[i.ID]), func(t table.TableDelta) bool { return t.Layout().ID != i.Table })
+		i.Undone = i.Undone || back.Whole[i.ID] || slices.ContainsFunc(i.Declined, IsRedefined)
 	}
-	return all, w.noteRejections(ctx, all, since)
-}
-
-// TakenBack returns the IDs of the imports that a revert or a restore has taken back.
-func (w *Work) TakenBack() (map[string]bool, error) {
-	commits, err := w.taggedSince(nil, history.TagImportUndone)
-	return w.takenBackIn(commits), err
-}
-
-// takenBackIn returns the IDs of the imports that some commits and the working set take back. A commit's marks don't count
-// once it has been taken back itself.
-func (w *Work) takenBackIn(commits []*history.Commit) map[string]bool {
-	marks := w.Facts.Tagged(history.TagImportUndone)
-	for _, c := range slices.Backward(commits) {
-		for _, f := range c.Fields.Tagged(history.TagImportUndone) {
-			if !slices.ContainsFunc(marks, func(later history.Field) bool { return later.Table == f.Table && bytes.Equal(later.Bytes, c.Hash[:]) }) {
-				marks = append(marks, f)
-			}
-		}
-	}
-	ids := map[string]bool{}
-	for _, f := range marks {
-		ids[string(f.Bytes)] = true
-	}
-	return ids
+	return all, err
 }
 
 // noteRejections sets Undone or Declined in those of some imports whose work a curator has turned down since a commit.
@@ -91,8 +71,8 @@ func (w *Work) noteRejections(ctx context.Context, imports []Import, since *hist
 	declined, err := w.declinedSince(ctx, since)
 	for at := range imports {
 		if i := &imports[at]; rejected[i.ID] {
-			i.Declined = slices.DeleteFunc(slices.Clone(declined[i.ID]), func(t table.TableDelta) bool { return t.Layout().ID != i.Table })
-			i.Undone = i.Undone || declined[i.ID] == nil || slices.ContainsFunc(i.Declined, IsRedefined)
+			i.Declined = declined[i.ID]
+			i.Undone = i.Undone || declined[i.ID] == nil
 		}
 	}
 	return err
@@ -188,27 +168,6 @@ func (w *Work) deltaOf(ctx context.Context, c *history.Commit) (table.Delta, err
 		return table.Delta{}, err
 	}
 	return table.Diff(ctx, committed, w.Data)
-}
-
-// takeBackImports records that the working set has lost the imports which from has and to lacks, so that their files
-// can be imported again. It regains those that such a commit took back. If tables are named, it is only about those.
-func (w *Work) takeBackImports(from, to *history.Commit, tables ...table.ID) error {
-	commits, err := w.Repo.Graph.Ancestry(to).MissingOf(history.Tagged(history.TagImport, history.TagFileAct, history.TagImportUndone), from)
-	if err != nil {
-		return err
-	}
-	for _, c := range commits {
-		imports, err := c.Fields.Imports()
-		if err != nil {
-			return err
-		}
-		marks := history.Fields(seq.Map(imports, history.Import.Undone))
-		for _, f := range c.Fields.Tagged(history.TagImportUndone) {
-			marks = append(marks, history.Field{Tag: f.Tag, Table: f.Table, Bytes: c.Hash[:]})
-		}
-		w.Facts = w.Facts.With(marks.Without(func(f history.Field) bool { return len(tables) > 0 && !slices.Contains(tables, f.Table) })...)
-	}
-	return nil
 }
 
 // Recorded returns the fields with a tag that the history and the working set have, oldest first.

@@ -40,6 +40,9 @@ func (w *Work) noteDeclined(ctx context.Context, decision *history.Commit, decli
 		return err
 	}
 	for _, c := range splits {
+		if c.WaitsForReview() && !c.Fields.HasImports() {
+			continue
+		}
 		imports, err := w.importsBehind(c.Holding())
 		var delta table.Delta
 		if len(imports) > 0 && err == nil {
@@ -64,13 +67,13 @@ func (w *Work) splitsDeclinedBy(decision *history.Commit) ([]*history.Commit, er
 	if err != nil {
 		return nil, err
 	}
-	rejected = slices.DeleteFunc(rejected, func(c *history.Commit) bool { return !c.WaitsForReview() || !c.Fields.HasImports() })
+	rejected = slices.DeleteFunc(rejected, func(c *history.Commit) bool { return !c.WaitsForReview() })
 	accepted, err := w.Repo.Graph.Standing(append(slices.Clip(rejected), decision), w.Head)
 	return slices.DeleteFunc(rejected, func(c *history.Commit) bool { return slices.Contains(accepted, c) }), err
 }
 
-// importsBehind returns the imports of a sync that was split.
-func (w *Work) importsBehind(h *history.Holding) ([]history.Import, error) {
+// taggedBehind returns the commits with a tag in a sync that was split.
+func (w *Work) taggedBehind(h *history.Holding, tag history.Tag) ([]*history.Commit, error) {
 	g := w.Repo.Graph
 	bases, err := g.LoadAll(h.Bases)
 	if err != nil {
@@ -80,7 +83,12 @@ func (w *Work) importsBehind(h *history.Holding) ([]history.Import, error) {
 	if err != nil {
 		return nil, err
 	}
-	work, err := g.Ancestry(bases...).MissingOf(history.Tagged(history.TagImport), tip)
+	return g.Ancestry(bases...).MissingOf(history.Tagged(tag), tip)
+}
+
+// importsBehind returns the imports of a sync that was split.
+func (w *Work) importsBehind(h *history.Holding) ([]history.Import, error) {
+	work, err := w.taggedBehind(h, history.TagImport)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # A140. Bob has corrected a row of Ann's sheet, so that row of her revert waits. She then imports the sheet again.
-# Right: keeping his correction leaves each row once. Control: her second sheet lacks that row.
+# Right: keeping his correction leaves each row once. If the import names that row, she takes it out of the sheet.
+# Control: her second sheet lacks that row.
 . "$(dirname "$0")/lib.sh"
 start "$SURVEY; CREATE TABLE birds (id INTEGER PRIMARY KEY, site TEXT REFERENCES sites, day DATE, species TEXT, n INTEGER)" ann bob
 { echo site,day,species,n; for i in $(seq 20); do echo "A,2026-05-04,sp$i,$i"; done; } >sheet.csv
@@ -10,6 +11,9 @@ save bob "UPDATE birds SET n = 99 WHERE species = 'sp1'"
 must on ann revert HEAD
 exits 3 on ann sync
 triggered || sed -i /,sp1,/d sheet.csv
-enters ann; run on ann sync
+run on ann import birds "$PWD/sheet.csv"
+if triggered && refused "still has 1 of them" && refused "species='sp1'"; then sed -i /,sp1,/d sheet.csv; run on ann import birds "$PWD/sheet.csv"; fi
+((code == 0)) || broke "the import failed"
+must on ann commit -m sheet; run on ann sync
 answers ours
 want "the rows" "$(ask office "SELECT count(*) FROM birds")" 20

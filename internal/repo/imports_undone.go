@@ -1,0 +1,184 @@
+package repo
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"tabletrail/internal/base/seq"
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
+)
+
+// A mark is a field with history.TagImportUndone. It names an import that was taken back, or else a commit: one that has
+// marks itself, or one that wrote the held rows of a sync with imports.
+
+// takeBackImports records that the working set has lost the imports which from has and to lacks, so that their files
+// can be imported again. It regains those that such a commit took back. If tables are named, it is only about those.
+func (w *Work) takeBackImports(from, to *history.Commit, tables ...table.ID) error {
+	commits, err := w.Repo.Graph.Ancestry(to).MissingOf(history.Tagged(history.TagImport, history.TagFileAct, history.TagImportUndone), from)
+	if err != nil {
+		return err
+	}
+	for _, c := range commits {
+		imports, err := c.Fields.Imports()
+		if err != nil {
+			return err
+		}
+		marks := history.Fields(seq.Map(imports, history.Import.Undone))
+		byCommit := c.Fields.Tagged(history.TagImportUndone)
+		if c.WaitsForReview() { // it repeats the records of whole imports, but has only their held rows
+			byCommit = slices.Concat(byCommit, marks)
+			marks = nil
+		}
+		for _, f := range byCommit {
+			marks = append(marks, history.Field{Tag: f.Tag, Table: f.Table, Bytes: c.Hash[:]})
+		}
+		w.Facts = w.Facts.With(marks.Without(func(f history.Field) bool { return len(tables) > 0 && !slices.Contains(tables, f.Table) })...)
+	}
+	return nil
+}
+
+// TakenBack is what reverts and restores have taken back, by the IDs of imports.
+type TakenBack struct {
+	Whole map[string]bool
+	// Withdrawn has the changes that were held from an import's sync.
+	Withdrawn map[string][]table.TableDelta
+}
+
+// TakenBack reads the marks of the history and the working set.
+func (w *Work) TakenBack(ctx context.Context) (TakenBack, error) {
+	commits, err := w.taggedSince(nil, history.TagImport, history.TagImportUndone)
+	if err != nil {
+		return TakenBack{}, err
+	}
+	return w.takenBackIn(ctx, commits, nil)
+}
+
+// takenBackIn is TakenBack for the commits with imports or marks that since, which may be nil, lacks.
+func (w *Work) takenBackIn(ctx context.Context, commits []*history.Commit, since *history.Commit) (TakenBack, error) {
+	back := TakenBack{Whole: map[string]bool{}, Withdrawn: map[string][]table.TableDelta{}}
+	marks, err := w.marksInEffect(ctx, commits, since)
+	if err != nil {
+		return back, err
+	}
+	for _, f := range marks {
+		back.Whole[string(f.Bytes)] = true
+	}
+	for _, c := range commits {
+		if !c.WaitsForReview() || !back.Whole[string(c.Hash[:])] {
+			continue
+		}
+		imports, importsErr := c.Fields.Imports()
+		delta, deltaErr := w.Repo.Graph.OwnDelta(ctx, c)
+		if err := errors.Join(importsErr, deltaErr); err != nil {
+			return back, err
+		}
+		for _, i := range imports {
+			if namesCommit(marks, c, i.Table) {
+				back.Withdrawn[i.ID] = append(back.Withdrawn[i.ID], delta.Tables...)
+			}
+		}
+	}
+	return back, nil
+}
+
+func namesCommit(marks history.Fields, c *history.Commit, in table.ID) bool {
+	return slices.ContainsFunc(marks, func(f history.Field) bool { return f.Table == in && bytes.Equal(f.Bytes, c.Hash[:]) })
+}
+
+// marksInEffect leaves out those of work that has itself been taken back or turned down.
+func (w *Work) marksInEffect(ctx context.Context, commits []*history.Commit, since *history.Commit) (history.Fields, error) {
+	marks := w.Facts.Tagged(history.TagImportUndone)
+	commits = slices.DeleteFunc(slices.Clone(commits), func(c *history.Commit) bool { return len(c.Fields.Tagged(history.TagImportUndone)) == 0 })
+	if len(commits) == 0 {
+		return marks, nil
+	}
+	decisions, err := w.taggedSince(since, history.TagTurnsDown)
+	if err == nil {
+		commits, err = w.Repo.Graph.Standing(append(commits, decisions...), w.Head)
+	}
+	void := map[tableOfCommit]bool{}
+	for i := 0; i < len(commits) && err == nil; i++ {
+		if commits[i].TurnsDown() {
+			err = w.noteVoidMarks(ctx, commits[i], void)
+		}
+	}
+	for _, c := range slices.Backward(commits) {
+		for _, f := range c.Fields.Tagged(history.TagImportUndone) {
+			if !void[tableOfCommit{c.Hash, f.Table}] && !namesCommit(marks, c, f.Table) {
+				marks = append(marks, f)
+			}
+		}
+	}
+	return marks, err
+}
+
+type tableOfCommit struct {
+	commit chunk.Hash
+	table  table.ID
+}
+
+// noteVoidMarks adds the tables in which a decision turns down every row that a commit with marks has changed.
+func (w *Work) noteVoidMarks(ctx context.Context, decision *history.Commit, void map[tableOfCommit]bool) error {
+	splits, err := w.splitsDeclinedBy(decision)
+	if err != nil {
+		return err
+	}
+	for _, split := range splits {
+		work, err := w.taggedBehind(split.Holding(), history.TagImportUndone)
+		if err != nil {
+			return err
+		}
+		for _, c := range work {
+			if err := w.noteHeldWhole(ctx, c, split, void); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// noteHeldWhole adds the tables in which a split has every row that c changed.
+func (w *Work) noteHeldWhole(ctx context.Context, c, split *history.Commit, whole map[tableOfCommit]bool) error {
+	own, ownErr := w.Repo.Graph.OwnDelta(ctx, c)
+	held, heldErr := w.Repo.Graph.OwnDelta(ctx, split)
+	if err := errors.Join(ownErr, heldErr); err != nil {
+		return err
+	}
+	for _, t := range own.Tables {
+		id := t.Layout().ID
+		at := slices.IndexFunc(held.Tables, func(other table.TableDelta) bool { return other.Layout().ID == id })
+		if at < 0 {
+			continue
+		}
+		if isWhole, err := hasRowsOf(held.Tables[at], t); err != nil {
+			return err
+		} else if isWhole {
+			whole[tableOfCommit{c.Hash, id}] = true
+		}
+	}
+	return nil
+}
+
+// hasRowsOf reports whether some held changes are in every row that others are.
+func hasRowsOf(held, others table.TableDelta) (bool, error) {
+	if IsRedefined(held) || IsRedefined(others) {
+		return IsRedefined(held), nil
+	}
+	keys := map[string]bool{}
+	for change, err := range held.Rows {
+		if err != nil {
+			return false, err
+		}
+		keys[string(change.Key)] = true
+	}
+	for change, err := range others.Rows {
+		if err != nil || !keys[string(change.Key)] {
+			return false, err
+		}
+	}
+	return true, nil
+}
