@@ -84,7 +84,8 @@ func TestOneColumnsMarkMultipliesNoOther(t *testing.T) {
 	d.expect("SELECT lat FROM typed", "1234.0 1234.5")
 	d.refuse("whole", d.write("f.csv", tabs("n mass|12.000 1")), ImportOptions{}, "12.000", "--decimal")
 	d.load("whole", d.write("f.csv", tabs("n mass|12.000 1,5")), ImportOptions{})
-	d.load("whole", d.write("f.csv", tabs("n mass|12.000 1.5")), ImportOptions{})
+	d.refuse("whole", d.write("f.csv", tabs("n mass|12.000 1.5")), ImportOptions{}, "12.000", "--decimal")
+	d.load("whole", "f.csv", ImportOptions{Decimal: "point"})
 	d.expect("SELECT n FROM whole", "12000 12")
 }
 

@@ -18,7 +18,6 @@ const (
 	grouped     // 1.234,5 or 1,234,567, which shows that the column divides thousands
 	dayFirst
 	monthFirst
-	eitherOrder
 	earlyDay // a spreadsheet's own date, whose day could be another month
 	lateDay  // one whose day could not
 	notNumber
@@ -50,6 +49,7 @@ type profile struct {
 	some, lacking   spelling.Shape // what some cell has, and what some cell has not
 	evidence        [evidenceKinds]witness
 	dotted          dotted
+	dateMarks       dateMarks
 }
 
 func (p *profile) join(q *profile) {
@@ -60,6 +60,7 @@ func (p *profile) join(q *profile) {
 	p.some |= q.some
 	p.lacking |= q.lacking
 	p.dotted.join(&q.dotted)
+	p.dateMarks.join(&q.dateMarks)
 	for i, w := range q.evidence {
 		p.evidence[i] = earlier(p.evidence[i], w)
 	}
@@ -123,10 +124,12 @@ func (p *profile) addSpelling(line int64, cell *grid.Cell, shape spelling.Shape)
 		p.witness(eitherPoint, line, cell)
 	case ways == spelling.ByDay:
 		p.witness(dayFirst, line, cell)
+		p.dateMarks.add(line, cell.Bytes(), true)
 	case ways == spelling.ByMonth:
 		p.witness(monthFirst, line, cell)
+		p.dateMarks.add(line, cell.Bytes(), true)
 	case shape&spelling.Ordered != 0:
-		p.witness(eitherOrder, line, cell)
+		p.dateMarks.add(line, cell.Bytes(), false)
 	}
 }
 

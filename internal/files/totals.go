@@ -85,6 +85,9 @@ type tally struct {
 	// headings are the file's, and headerAgain is the first line that has them again, as where two files were joined.
 	headings    []string
 	headerAgain int64
+	// otherHeader is the first line that has them in any order or spelling.
+	anyOrder    grid.Headings
+	otherHeader int64
 	firstLine   int64
 	// ordinary sums up the rows that are not named, once the file has been read again.
 	ordinary []sum
@@ -94,7 +97,7 @@ type tally struct {
 // single NA makes such a column text.
 func (s *sheet) newTally() *tally {
 	// With room to spare, two cores' sums share no cache line.
-	t := &tally{headings: s.Names, columns: make([]columnTally, 0, len(s.places)+2)}
+	t := &tally{headings: s.Names, anyOrder: grid.NewHeadings(s.Names), columns: make([]columnTally, 0, len(s.places)+2)}
 	for _, i := range s.given() {
 		kind := s.layout.Columns[i].Type.Kind
 		if (isNumeric(kind) || s.fresh && kind == value.KindText) && !slices.Contains(s.layout.KeyColumns, i) {
@@ -124,11 +127,15 @@ func (t *tally) add(line int64, cells []grid.Cell, row []value.Value) {
 	if t.headerAgain == 0 && grid.HasNames(cells, t.headings) {
 		t.headerAgain = line
 	}
+	if t.otherHeader == 0 && t.anyOrder.AreIn(cells) {
+		t.otherHeader = line
+	}
 }
 
 func (t *tally) join(other *tally) {
 	t.named = append(t.named, other.named...)
 	t.headerAgain = firstOf(t.headerAgain, other.headerAgain)
+	t.otherHeader = firstOf(t.otherHeader, other.otherHeader)
 	t.firstLine = firstOf(t.firstLine, other.firstLine)
 	for i, c := range other.columns {
 		t.columns[i].add(c.sum)
@@ -191,6 +198,10 @@ func (s *sheet) refuseTotals(ctx context.Context, old tree.Tree) error {
 	if whole.headerAgain > 0 {
 		return setting.Errorf("%s %d repeats the header: leave it out with %v, or keep it with %v",
 			s.Unit, whole.headerAgain, setting.Skip.To(whole.headerAgain), setting.Verbatim)
+	}
+	if whole.otherHeader > 0 {
+		return setting.Errorf("%s %d looks like a second header, with the names in another order or spelling: "+
+			"import the rows below it as a file of their own, or keep it as a row with %v", s.Unit, whole.otherHeader, setting.Verbatim)
 	}
 	if lines := s.withoutSkipped(slices.Compact(s.Sums)); len(lines) > 0 {
 		return s.totalsError("its formula", lines...)

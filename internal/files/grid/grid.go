@@ -37,6 +37,8 @@ type Cell struct {
 	Form Form
 	// IsPercent says that a spreadsheet shows the number a hundred times as large, with a per cent sign.
 	IsPercent bool
+	// Decimals is how many digits a spreadsheet always shows after the number's point.
+	Decimals uint8
 }
 
 // Blank reports whether a person would see nothing in the cell, and its writer did not insist that it is text.

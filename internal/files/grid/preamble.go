@@ -2,6 +2,7 @@ package grid
 
 import (
 	"bytes"
+	"regexp"
 	"slices"
 
 	"tabletrail/internal/files/setting"
@@ -20,6 +21,31 @@ func (r Row) isLabelled() bool {
 		return r.count(endsWithColon) < max(r.Filled(), 2) // or they are headings
 	}
 	return r.Cells[0].Form != Quoted && bytes.Contains(r.Cells[0].Bytes(), []byte(": "))
+}
+
+var hashNumber = regexp.MustCompile(`^# ?\d\S*$`)
+
+// isRemark reports whether a row above the header is a comment or has labels, and is no row such as "#1,5,dry".
+func (r Row) isRemark(below []Row) bool {
+	switch {
+	case !r.isComment() && !r.hasLabelCell(), hashNumber.Match(r.Cells[0].Bytes()):
+		return false
+	case r.Filled() == 1, r.begins("# "), r.Filled() <= 2*r.count(endsWithColon):
+		return true
+	}
+	return len(below) > 0 && !slices.ContainsFunc(below, r.resembles)
+}
+
+// resembles reports whether two rows have their figures in the same columns, and their spaces after separators, from the second on.
+func (r Row) resembles(other Row) bool {
+	isSpaced := func(c *Cell) bool { return bytes.HasPrefix(c.Bytes(), []byte(" ")) }
+	for i := 1; i < min(len(r.Cells), len(other.Cells)); i++ {
+		a, b := &r.Cells[i], &other.Cells[i]
+		if isWord(a) && isWord(b) && (isFigure(a) != isFigure(b) || isSpaced(a) != isSpaced(b)) {
+			return false
+		}
+	}
+	return true
 }
 
 // heads reports whether a row has only words, and has one above a column that is all numbers or dates.

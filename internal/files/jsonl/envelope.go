@@ -109,6 +109,11 @@ func (e *envelope) choose(in grid.Input) (string, error) {
 
 // hasMorePages reports whether the server has said that more rows follow.
 func (e *envelope) hasMorePages() bool {
+	var properties struct{ ExceededTransferLimit bool } // where ArcGIS says it in GeoJSON
+	_ = json.Unmarshal(e.others["properties"], &properties)
+	if properties.ExceededTransferLimit || string(e.others["exceededTransferLimit"]) == "true" {
+		return true
+	}
 	return slices.ContainsFunc([]string{"@odata.nextLink", "next"}, func(name string) bool { return bytes.HasPrefix(e.others[name], []byte(`"`)) })
 }
 

@@ -127,6 +127,8 @@ func (r *sheetReader) cell() (grid.Cell, error) {
 		return grid.Cell{Value: value.TextBytes(r.arena[start:len(r.arena):len(r.arena)]), Form: form}
 	}
 	switch {
+	case r.kind == "inlineStr" && string(raw) == escapedNullRow:
+		return keep(grid.Quoted), nil
 	case r.kind == "inlineStr":
 		return keep(grid.String), nil
 	case r.lacksResult():

@@ -3,6 +3,7 @@ package xlsx
 import (
 	"fmt"
 	"math"
+	"regexp"
 	"strings"
 	"time"
 
@@ -18,7 +19,8 @@ type style struct {
 	date, clock bool
 	elapsed     bool // the clock goes past 24 hours
 	percent     bool
-	digits      int // for a code such as 007, the digits that it is padded to
+	digits      int   // for a code such as 007, the digits that it is padded to
+	decimals    uint8 // the digits that are always shown after the point
 }
 
 // stylesOf returns a workbook's styles, by their numbers.
@@ -54,16 +56,28 @@ func stylesOf(file *excelize.File) (styles []style, err error) {
 func builtInStyle(id int) style {
 	within := func(from, to int) bool { return from <= id && id <= to }
 	return style{
-		date:    within(14, 17) || id == 22 || within(27, 31) || within(34, 36) || within(50, 58) || within(71, 74) || id == 77 || id == 81,
-		clock:   within(18, 22) || within(32, 33) || within(45, 47) || within(75, 80),
-		elapsed: id == 46 || id == 79,
-		percent: within(9, 10) || within(67, 68),
+		date:     within(14, 17) || id == 22 || within(27, 31) || within(34, 36) || within(50, 58) || within(71, 74) || id == 77 || id == 81,
+		clock:    within(18, 22) || within(32, 33) || within(45, 47) || within(75, 80),
+		elapsed:  id == 46 || id == 79,
+		percent:  within(9, 10) || within(67, 68),
+		decimals: map[int]uint8{2: 2, 4: 2}[id], // 0.00 and #,##0.00
 	}
 }
 
+var (
+	// unseen is what shows nothing in a format: a language, a colour, a gap, and the marks around literal text.
+	unseen       = regexp.MustCompile(`\[\$-\w+\]|\[[A-Za-z]{3,}\]|_.|[\\"]`)
+	paddedFormat = regexp.MustCompile(`^0([- ]?0){1,19}$`)
+	fixedFormat  = regexp.MustCompile(`^[#,]*0\.(0{1,30})$`)
+)
+
 func styleOf(code string) style {
-	if len(code) > 1 && len(code) <= 20 && strings.Trim(code, "0") == "" {
-		return style{digits: len(code)}
+	shown, _, _ := strings.Cut(unseen.ReplaceAllString(code, ""), ";")
+	if paddedFormat.MatchString(shown) {
+		return style{digits: strings.Count(shown, "0")}
+	}
+	if match := fixedFormat.FindStringSubmatch(shown); match != nil {
+		return style{decimals: uint8(len(match[1]))}
 	}
 	parser := nfp.NumberFormatParser()
 	sections := parser.Parse(code)
@@ -104,10 +118,10 @@ func (s style) cell(number value.Value, from1904 bool) grid.Cell {
 		days = float64(number.Int())
 	}
 	switch {
-	case s.digits > 0 && number.Class() == value.ClassInt && days >= 0 && days < math.Pow10(s.digits-1):
-		return grid.Cell{Value: value.Text(fmt.Sprintf("%0*d", s.digits, number.Int())), Form: grid.String}
+	case s.digits > 0:
+		return s.paddedCell(number)
 	case !s.date && !s.clock:
-		return grid.Cell{Value: number, Form: grid.Native, IsPercent: s.percent}
+		return grid.Cell{Value: number, Form: grid.Native, IsPercent: s.percent, Decimals: s.decimals}
 	case s.isNoDate(days, from1904):
 		return grid.Cell{Value: value.Text("a date that can't be: " + number.String()), Form: grid.Broken}
 	case !s.date && (s.elapsed || days < daysInYear): // a clock on more days than that is a timestamp that hides its date
@@ -120,6 +134,16 @@ func (s style) cell(number value.Value, from1904 bool) grid.Cell {
 		days++
 	}
 	return s.dateCell(days)
+}
+
+func (s style) paddedCell(number value.Value) grid.Cell {
+	if n := number.Real(); number.Class() == value.ClassReal && n == math.Trunc(n) && math.Abs(n) <= MaxInteger {
+		number = value.Int(int64(n)) // some programs store 7 as 7.0
+	}
+	if number.Class() == value.ClassInt && number.Int() >= 0 && float64(number.Int()) < math.Pow10(s.digits-1) {
+		return grid.Cell{Value: value.Text(fmt.Sprintf("%0*d", s.digits, number.Int())), Form: grid.String}
+	}
+	return grid.Cell{Value: number, Form: grid.Native}
 }
 
 func (s style) isNoDate(days float64, from1904 bool) bool {

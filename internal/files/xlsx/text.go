@@ -15,6 +15,9 @@ import (
 // A character that XML can't hold is written as _x001B_, and so is the underscore of text that looks like that.
 const escapeSize = len("_x0000_")
 
+// escapedNullRow spells the text \N so that it is not taken for grid.NullRow.
+const escapedNullRow = "_x005C_N"
+
 func escapeAt(text []byte) (r rune, ok bool) {
 	if len(text) < escapeSize || text[0] != '_' || text[1] != 'x' || text[escapeSize-1] != '_' {
 		return 0, false

@@ -53,6 +53,9 @@ func (w *rowWriter) write(out *bufio.Writer) error {
 			}
 			data = w.appendValue(data, i, v)
 		}
+		if row[0].Class() == value.ClassText && string(row[0].Bytes()) == grid.NullRow && grid.AllNull(row[1:]) {
+			data = bytes.Replace(data, []byte(grid.NullRow), []byte(escapedNullRow), 1)
+		}
 		_, err := out.Write(append(data, "</row>"...))
 		return err
 	})
