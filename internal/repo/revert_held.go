@@ -94,6 +94,35 @@ func (w *Work) heldAmong(ctx context.Context, first *history.Commit, commits []*
 	return held, nil
 }
 
+// wasRejected reports whether a curator has rejected a commit, or some of its rows.
+func (w *Work) wasRejected(ctx context.Context, c *history.Commit) (bool, error) {
+	g := w.Repo.Graph
+	rejections, err := g.Ancestry(c).MissingOf(history.Tagged(history.TagTurnsDown), w.Head)
+	if err != nil {
+		return false, err
+	}
+	rejected := slices.Clone(rejections) // one may itself hold the rows that it turns down
+	for _, rejection := range rejections {
+		work, err := g.Rejected(rejection)
+		if err != nil {
+			return false, err
+		}
+		rejected = append(rejected, work...)
+	}
+	for _, other := range rejected {
+		if other.Hash == c.Hash {
+			return true, nil
+		}
+		if other.Holding() == nil {
+			continue
+		}
+		if held, err := w.heldAmong(ctx, other, []*history.Commit{c}); len(held) > 0 || err != nil {
+			return true, err
+		}
+	}
+	return false, nil
+}
+
 // withdraw takes back all that waits on a review branch, and nothing that has landed.
 func (w *Work) withdraw(ctx context.Context, review *history.Commit, who Authorship) (MergeOutcome, error) {
 	if err := w.RequireClean(); err != nil {
