@@ -45,7 +45,7 @@ func BaseOfRevert(ctx context.Context, g *history.Graph, c, parent, head *histor
 // doubts returns the places of the work in the undoing of a commit, which leads from one version to another. Among them
 // are the rows of its import, if another copy has lost any that the revert's author may count on.
 func (w otherWork) doubts(ctx context.Context, from, to *history.Commit, copies []otherCopy) ([]bases.Doubt, error) {
-	doubts, err := dispute.RewrittenIn(ctx, w.graph, from, to, w.tables, w.common, w.heads)
+	doubts, err := dispute.PassedOver(ctx, w.graph, from, to, w.tables, w.common, w.heads)
 	for i := 0; i < len(copies) && err == nil; i++ {
 		doubts, err = w.appendIfLast(doubts, copies[i])
 	}

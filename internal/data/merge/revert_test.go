@@ -66,6 +66,8 @@ func TestRevertTakesAwayJustWhatItsCommitAdded(t *testing.T) {
 		"n + 1 / 16 + 1": clashes,
 		"NULL / n + 1":   clashes,
 		"10 / n + 5":     clashes, // the 5 that it holds now are others
+		"7 / 15":         clashes,
+		"7 / 15 / n + 1": clashes,
 	} {
 		t.Run(later, func(t *testing.T) {
 			l := newLab(t).exec(tallies).commit()
@@ -110,6 +112,20 @@ func TestRevertOfASubtractionAsksOnlyIfItsAmountWasAddedAgain(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRevertAsksAboutACountThatWasTypedAgain(t *testing.T) {
+	l := newLab(t).exec(tallies).commit()
+	l.on("reset").exec("UPDATE t SET n = 0").commit()
+	l.fork("later", "reset").exec("UPDATE t SET n = 7 WHERE id = 1").commit()
+	l.exec("UPDATE t SET n = 0").commit()
+	l.ok(l.fork("unaware", "reset").tryRevert("reset"))
+	l.merge("later")
+	l.want(conflictList, "cell,t,[1],n")
+	l.exec("UPDATE trail_conflicts SET take = 'theirs'").commit()
+
+	l.ok(l.fork("aware", "later").tryRevert("reset"))
+	l.want(conflictList, "cell,t,[1],n")
 }
 
 func TestRevertedSubtractionIsNotInTheWayOfARevert(t *testing.T) {

@@ -83,6 +83,9 @@ func (b *Book) side(work Work) (_ *side, err error) {
 	return s, b.readOmissions()
 }
 
+// undoes reports whether the side lacks work that the base has, as theirs does in a revert.
+func (s *side) undoes() bool { return len(s.Undone) > 0 }
+
 // added returns the tally of the side's additions to a cell.
 func (s *side) added(cell cellHistory) (tally, error) {
 	total, err := s.gained.added(cell)

@@ -31,6 +31,7 @@ func (s *rewriteSearch) landedChanges(ctx context.Context, filter history.Filter
 			if s.onlyDeletions && (!work[i].MayDelete() || !work[i].KeepsIDs()) {
 				continue
 			}
+			s.writer = work[i]
 			var delta table.Delta
 			delta, err = s.graph.OwnDelta(ctx, work[i])
 			for _, t := range delta.Tables {

@@ -19,6 +19,7 @@ const (
 	Restored                  // one side restored the count, perhaps from the other
 	Reverted                  // one side reverted what the other may have taken off by hand
 	BroughtBack               // an answer on one side brought the row back, perhaps with the other side's change
+	BothLowered               // one side typed a lower number, and the other subtracted
 	addingCount
 )
 
@@ -39,5 +40,6 @@ func (a Adding) WhyNot() string {
 		Restored:    "one side restored the count from another commit, which may have had the other side's change",
 		Reverted:    "one side reverted a change that the other may have undone by hand",
 		BroughtBack: "an answer brought the row back, and its count may have had the other side's change",
+		BothLowered: "one side set a lower count and the other subtracted, which may be the same correction",
 	}[a]
 }
