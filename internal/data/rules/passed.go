@@ -76,7 +76,7 @@ func (r Rules) breachesWithout(ctx context.Context, g *history.Graph, move table
 	if err != nil {
 		return nil, err
 	}
-	edited, err := keysEditedBy(ctx, g, commits)
+	edited, err := keysEditedBy(ctx, g, commits, anyTable)
 	if err != nil {
 		return nil, err
 	}
@@ -105,7 +105,7 @@ func (w lastWriters) rowsOf(c *history.Commit, delta table.Delta) table.Delta {
 
 // writersOf is keysEditedBy for the rows that a move leaves changed.
 func writersOf(ctx context.Context, g *history.Graph, move table.Delta, commits []*history.Commit) (lastWriters, error) {
-	edited, err := keysEditedBy(ctx, g, commits)
+	edited, err := keysEditedBy(ctx, g, commits, anyTable)
 	if err != nil {
 		return nil, err
 	}
@@ -128,9 +128,9 @@ func writersOf(ctx context.Context, g *history.Graph, move table.Delta, commits 
 	return writers, nil
 }
 
-// keysEditedBy returns the rows that those of some commits which are no merges have changed. They are given oldest first.
-// A row that is written back has the writer that it had then.
-func keysEditedBy(ctx context.Context, g *history.Graph, commits []*history.Commit) (lastWriters, error) {
+// keysEditedBy returns the rows that those of some commits which are no merges have changed in the wanted tables.
+// They are given oldest first. A row that is written back has the writer that it had then.
+func keysEditedBy(ctx context.Context, g *history.Graph, commits []*history.Commit, wanted func(table.ID) bool) (lastWriters, error) {
 	edited := lastWriters{}
 	earlier := map[rowState]*history.Commit{}
 	for _, c := range commits {
@@ -139,7 +139,9 @@ func keysEditedBy(ctx context.Context, g *history.Graph, commits []*history.Comm
 		}
 		own, err := g.OwnDelta(ctx, c)
 		for i := 0; i < len(own.Tables) && err == nil; i++ {
-			err = edited.enter(c, own.Tables[i], earlier)
+			if wanted(own.Tables[i].Layout().ID) {
+				err = edited.enter(c, own.Tables[i], earlier)
+			}
 		}
 		if err != nil {
 			return nil, err
@@ -147,6 +149,8 @@ func keysEditedBy(ctx context.Context, g *history.Graph, commits []*history.Comm
 	}
 	return edited, nil
 }
+
+func anyTable(table.ID) bool { return true }
 
 // A rowState is one version of a row, by digests.
 type rowState struct {
