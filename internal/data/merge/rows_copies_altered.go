@@ -73,7 +73,8 @@ func (a *archiving) byValueIn(column int, rows []rowops.Row) (map[string][]rowop
 // judgeAltered notes which of those copies may be moves.
 func (a *archiving) judgeAltered(copies []rowCopies, sought [][]pastRow, hasAllColumns bool) {
 	for n, versions := range sought {
-		if c := &copies[n]; len(versions) > 0 {
+		if len(versions) > 0 {
+			c := &copies[n]
 			c.hasAllColumns = hasAllColumns
 			c.isAtOnce = a.madeAtOnce(c.rows, versions)
 			c.isMove = c.isAtOnce || hasAllColumns

@@ -6,8 +6,8 @@ import (
 	"testing"
 )
 
-// These seeds are expected to fail. Any change to the product may shift a seed's schedule, so one that passes is skipped,
-// and its bug is not thereby mended. One that breaks another promise fails.
+// These seeds are expected to fail. Any change to the product may shift a seed's schedule, so one that passes needs
+// another seed in its place, unless its bug is mended.
 func TestSeedsOfOpenBugs(t *testing.T) {
 	for _, open := range []struct {
 		bug   string
@@ -23,7 +23,7 @@ func TestSeedsOfOpenBugs(t *testing.T) {
 		t.Run(fmt.Sprint(open.bug, "-", open.seed), func(t *testing.T) {
 			switch err := playAll(t, open.seed).Err; {
 			case err == nil:
-				t.Skip("the seed no longer shows the bug")
+				t.Error("the seed no longer shows the bug")
 			case !strings.Contains(err.Error(), open.fault):
 				t.Errorf("it fails in another way: %v", err)
 			}
