@@ -10,7 +10,6 @@ import (
 
 	"tabletrail/internal/base/seq"
 	"tabletrail/internal/data/history"
-	"tabletrail/internal/data/value"
 	"tabletrail/internal/members/audit"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/repo/inspect"
@@ -351,8 +350,7 @@ func (s *State) CellLog(ctx context.Context, t *Table, row *Row, column int) ([]
 	if err != nil {
 		return nil, err
 	}
-	key := seq.Map(t.Key, func(i int) value.Value { return value.Value(row.Values[i]) })
-	events, err := baseline.CellLog(ctx, row.ID, key, column)
+	events, err := baseline.CellLog(ctx, row.ID, column)
 	return seq.Map(events, func(e inspect.CellEvent) CellEvent {
 		return CellEvent{Commit: marker.commitOf(e.Commit), Kind: ChangeKind(e.Kind), Standing: Standing(e.Standing),
 			Value: s.shown(t.Name, t.Columns[column].Name, Value(e.Value))}

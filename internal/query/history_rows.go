@@ -109,10 +109,10 @@ func (p *lineageCache) rows(ctx context.Context, s *State, given []value.Value, 
 			values = e.Old
 		}
 		row = row[:0]
-		for _, source := range sources {
+		for i, source := range sources {
 			row = append(row, value.Value{})
 			if source >= 0 {
-				row[len(row)-1] = values[source]
+				row[i] = lineage.Retyped(values[source], followed.Layout.Columns[source].Type, p.layout.Columns[i].Type)
 			}
 		}
 		row = append(commitValues(append(row, value.Text(string(e.Kind()))), e.Commit), standingValue(e.Standing))

@@ -19,7 +19,11 @@ func resolutionTable(name string, _ *table.Catalog) *Virtual {
 	}
 	v := &Virtual{Rows: resolutionRows}
 	for _, name := range append(record.ResolutionColumns(), "decided_by", "decided_at", "commit_hash", "message") {
-		v.Columns = append(v.Columns, VirtualColumn{Name: name})
+		column := VirtualColumn{Name: name}
+		if name == "decided_at" {
+			column.Type = value.Type{Kind: value.KindTimestamp}
+		}
+		v.Columns = append(v.Columns, column)
 	}
 	return v
 }

@@ -53,6 +53,8 @@ type moment struct {
 	since  time.Time
 	// until is that of its Landing.
 	until int64
+	// landed says that a log gives the time, and not the commit.
+	landed bool
 }
 
 // sharedBranchOf returns the remote and the branch of it that a name stands for.
@@ -71,6 +73,73 @@ func (w *Work) sharedBranchOf(name string) (remote, branch string) {
 // pastOf yields, newest first, where the shared branch stood that a name stands for. head is that name's commit.
 func (w *Work) pastOf(name string, head *history.Commit) iter.Seq2[moment, error] {
 	remote, branch := w.sharedBranchOf(name)
+	past := w.ownPastOf(remote, branch, head)
+	if branch == MainBranch {
+		return past
+	}
+	if branch == "" { // a tag, or a commit
+		remote = Survey
+	}
+	return w.joinToMain(past, w.ownPastOf(remote, MainBranch, head))
+}
+
+// joinToMain returns a side branch's past. Before its first landing, that is as much of main's as the branch has. One
+// that has never landed goes by the times of its commits, back to one at which main stood.
+func (w *Work) joinToMain(side, main iter.Seq2[moment, error]) iter.Seq2[moment, error] {
+	return func(yield func(moment, error) bool) {
+		onMain, err := landedIn(main)
+		if err != nil {
+			yield(moment{}, err)
+			return
+		}
+		var later moment
+		for at, err := range side {
+			isFirstLanding := later.landed && later.commit == at.commit
+			if err == nil && !at.landed && (onMain[at.commit] || isFirstLanding && len(onMain) > 0) {
+				w.yieldAncestors(main, at.commit, yield)
+				return
+			}
+			if !yield(at, err) {
+				return
+			}
+			later = at
+		}
+	}
+}
+
+// landedIn returns the commits of a past's landings.
+func landedIn(past iter.Seq2[moment, error]) (map[chunk.Hash]bool, error) {
+	commits := map[chunk.Hash]bool{}
+	for at, err := range past {
+		if err != nil || !at.landed {
+			return commits, err
+		}
+		commits[at.commit] = true
+	}
+	return commits, nil
+}
+
+// yieldAncestors yields those moments of a past that are in a commit's history.
+func (w *Work) yieldAncestors(past iter.Seq2[moment, error], of chunk.Hash, yield func(moment, error) bool) {
+	head, err := w.Repo.Graph.Load(of)
+	if err != nil {
+		yield(moment{}, err)
+		return
+	}
+	ancestors := w.Repo.Graph.Ancestry(head)
+	for at, err := range past {
+		var found *history.Commit
+		if err == nil {
+			found, err = ancestors.Find(at.commit)
+		}
+		if (found != nil || err != nil) && !yield(at, err) {
+			return
+		}
+	}
+}
+
+// ownPastOf yields a branch's own landings, and then the line behind the first of them.
+func (w *Work) ownPastOf(remote, branch string, head *history.Commit) iter.Seq2[moment, error] {
 	return func(yield func(moment, error) bool) {
 		branches, err := w.Metadata.RemoteBranches(remote)
 		if err != nil {
@@ -85,6 +154,7 @@ func (w *Work) pastOf(name string, head *history.Commit) iter.Seq2[moment, error
 			}
 			oldest.since = time.Unix(l.Time, 0)
 			oldest.until = l.Until
+			oldest.landed = true
 			if !yield(oldest, err) || err != nil {
 				return
 			}

@@ -1,7 +1,6 @@
 package lineage
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -21,8 +20,16 @@ import (
 // only repeats an edit.
 // A rename or a change of type writes no cell, and a new key writes only the key.
 func (l *Lineage) Blame(ctx context.Context, key []value.Value) ([]*history.Commit, error) {
+	return l.BlameAt(ctx, l.encodeKey(l.eras[l.head.Catalog], key))
+}
+
+// BlameAt is Blame for an encoded key, which may be a hidden one.
+func (l *Lineage) BlameAt(ctx context.Context, key []byte) ([]*history.Commit, error) {
 	c, err := l.courseOf(ctx, key)
 	if err != nil {
+		return nil, err
+	}
+	if err := c.findStrangers(ctx); err != nil {
 		return nil, err
 	}
 	newest := c.traces[0]
@@ -46,26 +53,21 @@ func (t *trace) writers(c *course, i int, earlier [][]*history.Commit) ([]*histo
 	if shared := t.sharedWriters(s, parents, cells, earlier); shared != nil {
 		return shared, nil
 	}
-	now := s.layout.NewRow()
-	was := s.layout.NewRow()
-	if err := now.Reset(t.keys[s.era], cells); err != nil {
+	now, err := valuesIn(s.layout, t.keys[s.era], cells, s.layout)
+	if err != nil {
 		return nil, err
 	}
 	list := make([]*history.Commit, len(s.layout.Columns))
 	for _, parent := range parents {
-		then := cmp.Or(c.at(parent), t)
-		before, err := then.carried(parent, s)
-		if before == nil && err == nil {
-			continue
-		}
-		if err == nil {
-			err = was.Reset(then.keys[s.era], before)
-		}
+		was, err := c.rowBefore(s, parent, t)
 		if err != nil {
 			return nil, err
 		}
+		if was == nil {
+			continue
+		}
 		for column, source := range table.MatchColumns(parent.layout, s.layout) {
-			if source >= 0 && bytes.Equal(was.Raw(column), now.Raw(column)) {
+			if source >= 0 && was[column].Equal(now[column]) {
 				list[column], err = t.better(s, list[column], earlier[parent.place][source])
 			}
 			if err != nil {
@@ -74,6 +76,23 @@ func (t *trace) writers(c *course, i int, earlier [][]*history.Commit) ([]*histo
 		}
 	}
 	return list, t.nameTheRest(s, list, earlier)
+}
+
+// rowBefore returns a parent's row in a stage's columns. If the parent lacks the row, it is the one that has its key in t, or nil.
+func (c *course) rowBefore(s, parent *stage, t *trace) ([]value.Value, error) {
+	if then := c.at(parent); then != nil {
+		t = then
+	} else if c.at(s) != nil && c.isStranger(t.keys[parent.era], t.states[parent.place].cells) {
+		return nil, nil
+	} else if cells, err := t.carried(parent, s); cells == nil || err != nil {
+		return nil, err
+	}
+	return valuesIn(parent.layout, t.keys[parent.era], t.states[parent.place].cells, s.layout)
+}
+
+// valuesIn is present, for a row of one layout in the columns of another.
+func valuesIn(from *table.Layout, key, cells []byte, to *table.Layout) ([]value.Value, error) {
+	return (&Lineage{Layout: to}).present(&era{layout: from, sources: table.MatchColumns(from, to)}, key, cells)
 }
 
 // nameTheRest names a writer for each cell that no parent has. That is the commit itself, unless it is a decision that has

@@ -79,14 +79,10 @@ func Of(g *history.Graph, head *history.Commit, name string) (*Lineage, error) {
 	return l, nil
 }
 
-// pastOf returns the past of the rows with some keys.
-func (l *Lineage) pastOf(ctx context.Context, keys [][]value.Value) (*past, error) {
+// pastOf returns the past of the rows with some encoded keys.
+func (l *Lineage) pastOf(ctx context.Context, keys [][]byte) (*past, error) {
 	filterForAll := func() history.Filter {
-		filter := l.filterFor(keys[0], nil)
-		for _, key := range keys[1:] {
-			filter = filter.Or(l.filterFor(key, nil))
-		}
-		return filter.Joined()
+		return l.filterFor(decodeKey(l.Layout, keys[0]), keys)
 	}
 	for {
 		filter := filterForAll()
@@ -112,7 +108,7 @@ func (l *Lineage) editing(ctx context.Context, key []value.Value, encoded [][]by
 		if s == nil || s.Hash != c.Hash {
 			s = l.newStage(c)
 		}
-		if !s.own.IsZero() || l.rewrites(s) {
+		if !s.own.IsZero() || l.rewrites(s) || s.drops() || s.makes() {
 			stages = append(stages, s)
 		}
 	}
@@ -265,12 +261,18 @@ func (l *Lineage) present(e *era, key, cells []byte) ([]value.Value, error) {
 		if source < 0 {
 			continue
 		}
-		values[i] = row.Column(source).Clone()
-		if to := l.Layout.Columns[i].Type; to != e.layout.Columns[source].Type {
-			if fitted, err := to.Coerce(values[i]); err == nil {
-				values[i] = fitted
-			}
-		}
+		values[i] = Retyped(row.Column(source).Clone(), e.layout.Columns[source].Type, l.Layout.Columns[i].Type)
 	}
 	return values, nil
+}
+
+// Retyped returns an older value as the history shows it: in its column's later type, if it fits.
+func Retyped(v value.Value, from, to value.Type) value.Value {
+	if from == to {
+		return v
+	}
+	if fitted, err := to.Coerce(v); err == nil {
+		return fitted
+	}
+	return v
 }

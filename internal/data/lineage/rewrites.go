@@ -23,6 +23,10 @@ func (l *Lineage) rewrites(s *stage) bool {
 		return false
 	}
 	for newest, at := range s.sources {
+		// A column's values are gone, and the newest layout only has its namesake.
+		if source := from.sources[newest]; at < 0 && source >= 0 && from.layout.Columns[source].ID != l.Layout.Columns[newest].ID {
+			return true
+		}
 		if at < 0 {
 			continue
 		}
@@ -38,6 +42,47 @@ func (l *Lineage) rewrites(s *stage) bool {
 	return false
 }
 
+// drops reports whether a stage's own work drops the table, and makes whether it makes it.
+func (s *stage) drops() bool { return s.isWork() && s.layout == nil && s.base().layout != nil }
+func (s *stage) makes() bool { return s.isWork() && s.layout != nil && s.base().layout == nil }
+
+func (s *stage) isWork() bool { return len(s.parents) == 1 && s.Holding() == nil }
+
+// visitDropped yields the deletion of the wanted rows by a stage that drops the table, if that was made again afterwards.
+// Otherwise a merge has kept the table, and the rows never went.
+func (v *versions) visitDropped(ctx context.Context, s *stage, yield func(Version, error) bool) (more bool, err error) {
+	if remade, err := v.isRemadeAfter(s); !remade || err != nil {
+		return true, err
+	}
+	from := s.base()
+	rows, err := v.rowsIn(ctx, s.Against(), from.era)
+	if err != nil {
+		return false, err
+	}
+	for old, err := range under(v.prefixIn(from.era), rows) {
+		version := Version{Commit: s.Commit, Key: bytes.Clone(old.Key)}
+		if err = cmp.Or(err, ctx.Err()); err == nil {
+			version.Old, err = v.present(from.era, old.Key, old.New)
+		}
+		if err != nil || v.wanted(version) && !yield(version, nil) {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+func (v *versions) isRemadeAfter(drop *stage) (bool, error) {
+	for _, s := range v.stages {
+		if !s.makes() {
+			continue
+		}
+		if isLater, err := v.graph.IsAncestor(drop.Commit, s.Commit); isLater || err != nil {
+			return isLater, err
+		}
+	}
+	return false, nil
+}
+
 // A rewrite has the wanted rows before and after a stage that rewrites them. If that is a merge, others has its other parents' rows.
 type rewrite struct {
 	before tree.Changes
@@ -49,6 +94,9 @@ type rewrite struct {
 type finder func(key []byte) (cells []byte, ok bool, err error)
 
 func (v *versions) visitRewritten(ctx context.Context, s *stage, yield func(Version, error) bool) (more bool, err error) {
+	if s.drops() {
+		return v.visitDropped(ctx, s, yield)
+	}
 	r, err := v.rewriteOf(ctx, s)
 	if err != nil {
 		return false, err

@@ -35,27 +35,28 @@ type rowState struct {
 
 // trace works out the row with this key in every stage, oldest first, as a replay of the edits would.
 func (l *Lineage) trace(ctx context.Context, key []value.Value) (*trace, error) {
-	traces, err := l.traceAll(ctx, [][]value.Value{key})
+	keyIn := func(e *era) []byte { return l.encodeKey(e, key) }
+	p, err := l.pastOf(ctx, [][]byte{keyIn(l.eras[l.head.Catalog])})
 	if err != nil {
 		return nil, err
 	}
-	return traces[0], nil
+	return l.traceIn(ctx, p, keyIn)
 }
 
-// traceAll is trace for several keys, over the same stages.
-func (l *Lineage) traceAll(ctx context.Context, keys [][]value.Value) ([]*trace, error) {
+// traceAll is trace for several encoded keys, over the same stages.
+func (l *Lineage) traceAll(ctx context.Context, keys [][]byte) ([]*trace, error) {
 	p, err := l.pastOf(ctx, keys)
 	traces := make([]*trace, len(keys))
 	for i := 0; i < len(keys) && err == nil; i++ {
-		traces[i], err = l.traceIn(ctx, p, keys[i])
+		traces[i], err = l.traceIn(ctx, p, recoder(l.Layout, keys[i]))
 	}
 	return traces, err
 }
 
-func (l *Lineage) traceIn(ctx context.Context, p *past, key []value.Value) (_ *trace, err error) {
+func (l *Lineage) traceIn(ctx context.Context, p *past, keyIn func(*era) []byte) (_ *trace, err error) {
 	t := &trace{past: p, keys: map[*era][]byte{}, states: make([]rowState, len(p.stages))}
 	for _, e := range l.eras {
-		t.keys[e] = l.encodeKey(e, key)
+		t.keys[e] = keyIn(e)
 	}
 	for i, s := range p.stages {
 		if t.states[i].edit, err = t.lookUp(s, t.keys[s.era]); err != nil {

@@ -97,6 +97,9 @@ func (v *versions) mayMatter(s *stage) bool {
 
 // wantsRewritten reports whether the question is also about rows that a stage's schema has altered.
 func (v *versions) wantsRewritten(s *stage) bool {
+	if s.drops() {
+		return v.filter == nil && (!v.hidden || s.base().sameKeys)
+	}
 	return v.filter == nil && v.rewrites(s) && (!v.hidden || s.sameKeys && s.base().sameKeys)
 }
 

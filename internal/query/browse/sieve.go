@@ -101,6 +101,8 @@ type sieve struct {
 	env *table.Env
 	// private are the positions of the PRIVATE columns.
 	private []int
+	// yesOrNo says which columns are BOOLEAN.
+	yesOrNo []bool
 	tests   []test
 	words   [][]byte
 	// searched are the columns in which one of the words could be.
@@ -120,7 +122,8 @@ func newSieve(env *table.Env, l *table.Layout, tests []test, q Query) sieve {
 		numeric = numeric || strings.Trim(string(word), "0123456789.+-e") == ""
 	}
 	for i, c := range l.Columns {
-		if class := c.Type.Class(); len(s.words) > 0 && (class == value.ClassText || numeric && class != value.ClassBlob) {
+		s.yesOrNo = append(s.yesOrNo, c.Type.Typed().Kind == value.KindBoolean)
+		if class := c.Type.Class(); len(s.words) > 0 && (class == value.ClassText || s.yesOrNo[i] || numeric && class != value.ClassBlob) {
 			s.searched = append(s.searched, i)
 		}
 	}
@@ -160,7 +163,7 @@ func (s *sieve) passes(row *table.Row) (bool, error) {
 	}
 	s.text = s.text[:0]
 	for _, i := range s.searched {
-		s.text = append(s.appendText(s.text, s.plain(i, row.Column(i))), ' ')
+		s.text = append(s.appendText(s.text, i, s.plain(i, row.Column(i))), ' ')
 	}
 	if found := s.hasWords(); found || len(s.captions) == 0 {
 		return found, nil
@@ -210,7 +213,7 @@ func (s *sieve) holds(t *test, v value.Value) bool {
 	case t.op == Empty || t.op == NotEmpty:
 		return t.op == NotEmpty
 	case t.op == Contains:
-		s.text = s.appendText(s.text[:0], v)
+		s.text = s.appendText(s.text[:0], t.column, v)
 		return bytes.Contains(s.text, t.value.Bytes())
 	case t.anyCase:
 		s.text = appendLower(s.text[:0], v.AppendText(s.scratch[:0]))
@@ -240,7 +243,13 @@ func (s *sieve) holds(t *test, v value.Value) bool {
 }
 
 // appendText appends a value as it is shown, folded.
-func (s *sieve) appendText(dst []byte, v value.Value) []byte {
+func (s *sieve) appendText(dst []byte, column int, v value.Value) []byte {
+	if s.yesOrNo[column] && v.Equal(value.Int(1)) {
+		return append(dst, "yes"...)
+	}
+	if s.yesOrNo[column] && v.Equal(value.Int(0)) {
+		return append(dst, "no"...)
+	}
 	if v.Class() == value.ClassText {
 		return AppendFolded(dst, v.Bytes())
 	}

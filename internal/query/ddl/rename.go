@@ -7,6 +7,7 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 
+	"tabletrail/internal/base/seq"
 	"tabletrail/internal/data/sqltext"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/query/lite"
@@ -48,44 +49,51 @@ func forSQLite(catalog *table.Catalog, o Object) string {
 }
 
 // rewriteViews returns the views as they are after an ALTER TABLE that renames something. Only SQLite knows which of
-// their names stand for what, so it is done in a mirror.
-func (c *change) rewriteViews(name, alter string) ([]table.View, error) {
-	views := slices.Clone(c.views)
+// their names stand for what, so it is done in a mirror. altered names those that no longer compile to the program that they had.
+func (c *change) rewriteViews(name, alter string) (views []table.View, altered []string, err error) {
+	views = slices.Clone(c.views)
 	if len(views) == 0 {
-		return nil, nil
+		return nil, nil, nil
 	}
 	conn, err := Mirror(c.engine, c.before.Catalog)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer lite.Close(conn)
 	for _, v := range views { // one that has lost a table would block every rename
 		if lite.Try(conn, "SELECT * FROM "+sqltext.Quote(v.Name)) != nil {
 			if err := lite.Run(conn, "DROP VIEW "+sqltext.Quote(v.Name)); err != nil {
-				return nil, err
+				return nil, nil, err
 			}
 		}
 	}
+	programOf := func(v table.View) string { return viewRenaming{conn: conn, name: v.Name}.compile() }
+	programs := seq.Map(views, programOf)
 	if err := lite.Run(conn, "ALTER TABLE "+sqltext.Quote(name)+" "+alter); err != nil {
-		return nil, err
+		return nil, nil, err
+	}
+	for i, v := range views {
+		if programOf(v) != programs[i] {
+			altered = append(altered, v.Name)
+		}
 	}
 	stmt, _, err := conn.Prepare("SELECT name, sql FROM sqlite_schema WHERE type = 'view'")
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for stmt.Step() {
 		if i := c.view(stmt.ColumnText(0)); i >= 0 {
 			views[i].SQL = stmt.ColumnText(1)
 		}
 	}
-	return views, stmt.Err()
+	return views, altered, stmt.Err()
 }
 
 // viewsUsing returns the views that name a column: those that renaming it would change.
 func (c *change) viewsUsing(name, column string) (users []string, err error) {
-	views, err := c.rewriteViews(name, "RENAME "+sqltext.Quote(column)+` TO "trail:dropped"`)
+	views, altered, err := c.rewriteViews(name, "RENAME "+sqltext.Quote(column)+` TO "trail:dropped"`)
 	for i, v := range views {
-		if v != c.views[i] {
+		if v != c.views[i] || slices.Contains(altered, v.Name) {
 			users = append(users, v.Name)
 		}
 	}
@@ -139,7 +147,7 @@ func (c *change) renameTable(at int, s *table.Schema) (err error) {
 		if _, err := c.claim("table", to, false); err != nil {
 			return err
 		}
-		if c.views, err = c.rewriteViews(from, "RENAME TO "+sqltext.Quote(to)); err != nil {
+		if c.views, _, err = c.rewriteViews(from, "RENAME TO "+sqltext.Quote(to)); err != nil {
 			return err
 		}
 	}
@@ -159,9 +167,16 @@ func (c *change) renameColumn(at int, s *table.Schema) (err error) {
 	if position(s, to) >= 0 && !same(from, to) {
 		return fmt.Errorf("table %s already has a column named %s", s.Name, to)
 	}
-	if c.views, err = c.rewriteViews(s.Name, "RENAME "+sqltext.Quote(from)+" TO "+sqltext.QuoteIfNeeded(to)); err != nil {
+	alter := "RENAME " + sqltext.Quote(from) + " TO " + sqltext.QuoteIfNeeded(to)
+	views, altered, err := c.rewriteViews(s.Name, alter)
+	if err != nil {
 		return err
 	}
+	if len(altered) > 0 {
+		return fmt.Errorf("renaming %s to %s would change the rows of view %s, where a NATURAL JOIN or an alias goes by that name: "+
+			"drop the view first, and make it again afterwards", from, to, altered[0])
+	}
+	c.views = views
 	rename := func(names []string) {
 		for n := range names {
 			if same(names[n], from) {

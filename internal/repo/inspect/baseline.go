@@ -16,8 +16,8 @@ import (
 
 // A Baseline is one table of the working set as the head has it.
 type Baseline struct {
-	work   *repo.Work
-	layout *table.Layout
+	work    *repo.Work
+	working table.Table
 	// committed has no Layout if the table is new. sources has its position of each working column, or -1.
 	committed table.Table
 	sources   []int
@@ -33,7 +33,7 @@ func BaselineOf(ctx context.Context, w *repo.Work, name string) (*Baseline, erro
 	if err != nil {
 		return nil, err
 	}
-	b := &Baseline{work: w, layout: t.Layout}
+	b := &Baseline{work: w, working: t}
 	if i := table.MatchTables(head.Catalog, w.Data.Catalog)[w.Data.Catalog.Position(name)]; i >= 0 {
 		b.committed = head.At(i)
 		b.sources = table.MatchColumns(b.committed.Layout, t.Layout)
@@ -74,20 +74,21 @@ type CellEvent struct {
 	Standing Standing
 }
 
-// CellLog returns the committed values of one cell of a working row, whose key is given both encoded and as values. The
-// one that stands comes first, and then the newest. It is empty if the column is new, or if the keys are no longer written as the head has them.
-func (b *Baseline) CellLog(ctx context.Context, encoded []byte, key []value.Value, column int) ([]CellEvent, error) {
-	if b.committed.Layout == nil || b.sources[column] < 0 || !table.NewConverter(b.committed.Layout, b.layout).SameKeys() {
+// CellLog returns the committed values of one cell of the working row with an encoded key. The one that stands comes
+// first, and then the newest. It is empty if the column is new.
+func (b *Baseline) CellLog(ctx context.Context, key []byte, column int) ([]CellEvent, error) {
+	if b.committed.Layout == nil || b.sources[column] < 0 {
 		return nil, nil
+	}
+	encoded, err := b.keyOfPast(ctx, key)
+	if encoded == nil || err != nil {
+		return nil, err
 	}
 	followed, err := lineage.Of(b.work.Repo.Graph, b.work.Head, b.committed.Name)
 	if err != nil {
 		return nil, err
 	}
-	versions := followed.Versions(ctx, key)
-	if followed.Layout.Keyless() {
-		versions = followed.HiddenVersions(ctx, encoded)
-	}
+	versions := followed.RowVersions(ctx, encoded)
 	source := b.sources[column]
 	var events []CellEvent
 	for judged, err := range withStandings(b.work, b.work.Head, versions) {
@@ -115,6 +116,19 @@ func (b *Baseline) CellLog(ctx context.Context, encoded []byte, key []value.Valu
 	}
 	slices.Reverse(events)
 	return b.standingFirst(events, encoded, source)
+}
+
+// keyOfPast returns the key under which the head has a working row's past, or nil. If the head has neither the row nor
+// its key, that is the past of the rows that were deleted there.
+func (b *Baseline) keyOfPast(ctx context.Context, key []byte) ([]byte, error) {
+	former, err := committedKey(ctx, b.committed, b.working, key)
+	if former != nil || err != nil || !table.NewConverter(b.committed.Layout, b.working.Layout).SameKeys() {
+		return former, err
+	}
+	if _, isTaken, err := b.committed.Rows.Get(key); isTaken || err != nil {
+		return nil, err
+	}
+	return key, nil
 }
 
 // withdrawnBy returns the commits whose work in a row a commit took out of review, as a revert on a review branch does.

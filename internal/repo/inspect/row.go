@@ -97,34 +97,27 @@ func Blame(ctx context.Context, w *repo.Work, revision, name string, keyTexts []
 	if source < 0 {
 		return cells, nil
 	}
-	return cells, nameWriters(ctx, g, head, committed.At(source), t.Layout, cells)
-}
-
-// nameWriters fills in the commits of those cells, in layout l, that are as head has them in its table was.
-func nameWriters(ctx context.Context, g *history.Graph, head *history.Commit, was table.Table, l *table.Layout, cells []Cell) error {
-	sources := table.MatchColumns(was.Layout, l)
-	key := make([]value.Value, len(was.KeyColumns))
-	for n, column := range was.KeyColumns {
-		if i := slices.Index(sources, column); i >= 0 {
-			key[n], _ = was.Columns[column].Type.Coerce(cells[i].Value) // NULL for a misfit
-		}
-	}
-	if was.Keyless() || slices.ContainsFunc(key, value.Value.IsNull) {
-		return nil
-	}
-	row, err := find(was, key)
-	if errors.Is(err, ErrNoRow) {
-		return nil
-	}
-	if err != nil {
-		return err
+	was := committed.At(source)
+	former, err := committedKey(ctx, was, t, encodeKey(key))
+	if former == nil || err != nil {
+		return cells, err
 	}
 	followed, err := lineage.Of(g, head, was.Name)
 	if err != nil {
+		return nil, err
+	}
+	return cells, nameWriters(ctx, followed, was, former, t.Layout, cells)
+}
+
+// nameWriters fills in the commits of those cells, in layout l, that are as the committed table has them under a key.
+func nameWriters(ctx context.Context, followed *lineage.Lineage, was table.Table, key []byte, l *table.Layout, cells []Cell) error {
+	committed, err := rowAt(was, key)
+	if err != nil {
 		return err
 	}
-	writers, err := followed.Blame(ctx, key)
-	for i, source := range sources {
+	row := committed.AppendValues(nil)
+	writers, err := followed.BlameAt(ctx, key)
+	for i, source := range table.MatchColumns(was.Layout, l) {
 		if source < 0 || writers == nil {
 			continue
 		}
@@ -136,20 +129,12 @@ func nameWriters(ctx context.Context, g *history.Graph, head *history.Commit, wa
 }
 
 func find(t table.Table, key []value.Value) ([]value.Value, error) {
-	var encoded []byte
-	for _, v := range key {
-		encoded = value.AppendKey(encoded, v)
-	}
-	cells, ok, err := t.Rows.Get(encoded)
+	row, err := rowAt(t, encodeKey(key))
 	if err != nil {
 		return nil, err
 	}
-	if !ok {
-		return nil, fmt.Errorf("%w in %s: %s", ErrNoRow, t.Name, t.DescribeKey(encoded))
-	}
-	row := t.NewRow()
-	if err := row.Reset(encoded, cells); err != nil {
-		return nil, err
+	if row == nil {
+		return nil, fmt.Errorf("%w in %s: %s", ErrNoRow, t.Name, t.DescribeKey(encodeKey(key)))
 	}
 	return row.AppendValues(nil), nil
 }
