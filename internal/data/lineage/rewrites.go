@@ -22,24 +22,27 @@ func (l *Lineage) rewrites(s *stage) bool {
 	if from == nil || from.era == s.era || from.layout == nil || s.layout == nil || s.Holding() != nil {
 		return false
 	}
-	for newest, at := range s.sources {
-		// A column's values are gone, and the newest layout only has its namesake.
-		if source := from.sources[newest]; at < 0 && source >= 0 && from.layout.Columns[source].ID != l.Layout.Columns[newest].ID {
-			return true
-		}
-		if at < 0 {
-			continue
-		}
-		column, source := s.layout.Columns[at], from.sources[newest]
-		if source < 0 && len(column.Fill) > 0 {
-			return true
-		}
-		// Older rows are shown in the newest type, so a change to that very type shows nothing new.
-		if source >= 0 && column.Type != from.layout.Columns[source].Type && column.Type != l.Layout.Columns[newest].Type {
+	for newest := range s.sources {
+		if l.rewritesColumn(s, newest) {
 			return true
 		}
 	}
 	return false
+}
+
+// rewritesColumn is rewrites for one column of the newest layout.
+func (l *Lineage) rewritesColumn(s *stage, newest int) bool {
+	from := s.base()
+	source, at := from.sources[newest], s.sources[newest]
+	if at < 0 { // its values are gone for good if the newest layout only has its namesake
+		return source >= 0 && from.layout.Columns[source].ID != l.Layout.Columns[newest].ID
+	}
+	column := s.layout.Columns[at]
+	if source < 0 {
+		return len(column.Fill) > 0
+	}
+	// Older rows are shown in the newest type, so a change to that very type shows nothing new.
+	return column.Type != from.layout.Columns[source].Type && column.Type != l.Layout.Columns[newest].Type
 }
 
 // drops reports whether a stage's own work drops the table, and makes whether it makes it.

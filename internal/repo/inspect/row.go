@@ -97,31 +97,30 @@ func Blame(ctx context.Context, w *repo.Work, revision, name string, keyTexts []
 	if source < 0 {
 		return cells, nil
 	}
-	was := committed.At(source)
-	former, err := committedKey(ctx, was, t, encodeKey(key))
-	if former == nil || err != nil {
-		return cells, err
+	return cells, nameWriters(ctx, g, head, committed.At(source), t, encodeKey(key), cells)
+}
+
+// nameWriters fills in the commits of those cells of a row that are as head has them in its table was.
+func nameWriters(ctx context.Context, g *history.Graph, head *history.Commit, was, now table.Table, key []byte, cells []Cell) error {
+	key, err := committedKey(ctx, was, now, key)
+	if key == nil || err != nil {
+		return err
 	}
 	followed, err := lineage.Of(g, head, was.Name)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return cells, nameWriters(ctx, followed, was, former, t.Layout, cells)
-}
-
-// nameWriters fills in the commits of those cells, in layout l, that are as the committed table has them under a key.
-func nameWriters(ctx context.Context, followed *lineage.Lineage, was table.Table, key []byte, l *table.Layout, cells []Cell) error {
 	committed, err := rowAt(was, key)
 	if err != nil {
 		return err
 	}
 	row := committed.AppendValues(nil)
 	writers, err := followed.BlameAt(ctx, key)
-	for i, source := range table.MatchColumns(was.Layout, l) {
+	for i, source := range table.MatchColumns(was.Layout, now.Layout) {
 		if source < 0 || writers == nil {
 			continue
 		}
-		if v, misfit := l.Columns[i].Type.Coerce(row[source]); row[source].Equal(cells[i].Value) || misfit == nil && v.Equal(cells[i].Value) {
+		if v, misfit := now.Columns[i].Type.Coerce(row[source]); row[source].Equal(cells[i].Value) || misfit == nil && v.Equal(cells[i].Value) {
 			cells[i].Commit = writers[source]
 		}
 	}
