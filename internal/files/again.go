@@ -45,6 +45,9 @@ func (im *importer) askAddedAgain(ctx context.Context, d *draft) error {
 			return err
 		}
 		if len(r.shown) > 0 {
+			if err := im.refuseWhileRevertWaits(ctx, i); err != nil {
+				return err
+			}
 			earlier := save{imports: []repo.Import{i}}
 			why := fmt.Sprintf("the file has the rows that came in with %s, and would add them again: if it has grown, import only its new rows", earlier.describe())
 			if r.left < r.rows {

@@ -3,6 +3,7 @@ package files
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/repo"
@@ -27,6 +28,16 @@ func (im *importer) withoutVanished(ctx context.Context, imports []repo.Import) 
 		left = append(left, i)
 	}
 	return left, nil
+}
+
+// refuseWhileRevertWaits is for a file that repeats an import. Nothing says yet whether that one's rows will stay.
+func (im *importer) refuseWhileRevertWaits(ctx context.Context, i repo.Import) error {
+	if waits, err := im.work.RevertWaits(ctx, i); !waits || err != nil {
+		return err
+	}
+	earlier := save{imports: []repo.Import{i}}
+	return fmt.Errorf("the file repeats %s, whose revert waits for review, so its rows may yet be deleted: "+
+		"import it once that is decided and you have synced", earlier.describe())
 }
 
 // withImport returns some rows with those of an import's edits that are in effect.

@@ -85,6 +85,30 @@ func (w *Work) takenBackIn(ctx context.Context, commits []*history.Commit, since
 	return back, nil
 }
 
+// RevertWaits reports whether a commit that takes an import back has rows that wait for review.
+func (w *Work) RevertWaits(ctx context.Context, i Import) (bool, error) {
+	if !i.Undone {
+		return false, nil
+	}
+	reverts, err := w.taggedSince(i.Commit, history.TagImportUndone)
+	if err != nil {
+		return false, err
+	}
+	for _, c := range reverts {
+		if !slices.ContainsFunc(c.Fields.Tagged(history.TagImportUndone), func(f history.Field) bool { return string(f.Bytes) == i.ID }) {
+			continue
+		}
+		parent, err := w.Repo.Graph.Load(c.FirstParent())
+		if err != nil {
+			return false, err
+		}
+		if splits, _, err := w.splitsOf(ctx, c, parent); len(splits) > 0 || err != nil {
+			return len(splits) > 0, err
+		}
+	}
+	return false, nil
+}
+
 func namesCommit(marks history.Fields, c *history.Commit, in table.ID) bool {
 	return slices.ContainsFunc(marks, func(f history.Field) bool { return f.Table == in && bytes.Equal(f.Bytes, c.Hash[:]) })
 }

@@ -38,6 +38,8 @@ func (r *refresher) notePassedNames(jobs []job) {
 type nameOwner struct {
 	Table  table.ID `json:"table"`
 	Column table.ID `json:"column"`
+	// TableName is the folded name that the table had. An older header lacks it.
+	TableName string `json:"table_name,omitempty"`
 }
 
 func fullName(l *table.Layout, c table.Column) string { return table.Fold(l.Name + "." + c.Name) }
@@ -51,7 +53,7 @@ func (r *refresher) noteFormerNames(jobs []job) {
 			continue
 		}
 		for _, c := range j.from.Columns {
-			former[fullName(j.from.Layout, c)] = nameOwner{j.from.ID, c.ID}
+			former[fullName(j.from.Layout, c)] = nameOwner{j.from.ID, c.ID, table.Fold(j.from.Name)}
 		}
 	}
 	for _, j := range jobs {
@@ -64,7 +66,7 @@ func (r *refresher) noteFormerNames(jobs []job) {
 		for _, c := range j.to.Columns {
 			name := fullName(j.to.Layout, c)
 			owner, wasUsed := r.FormerNames[name]
-			if wasUsed && owner != (nameOwner{j.to.ID, c.ID}) && !slices.Contains(r.next.PassedNames, c.ID) {
+			if wasUsed && (owner.Table != j.to.ID || owner.Column != c.ID) && !slices.Contains(r.next.PassedNames, c.ID) {
 				r.next.PassedNames = append(r.next.PassedNames, c.ID)
 			}
 			delete(former, name)
@@ -80,7 +82,8 @@ func (r *refresher) hasPassedTableName(j job, former map[string]nameOwner) bool 
 		return slices.Contains(r.PassedTables, j.from.ID) || j.from.layer.FeatureID == "" && j.renumbers()
 	}
 	for name, owner := range former {
-		if owner.Table != j.to.ID && strings.HasPrefix(name, table.Fold(j.to.Name+".")) {
+		mayBeNamesake := owner.TableName == "" || owner.TableName == table.Fold(j.to.Name)
+		if owner.Table != j.to.ID && mayBeNamesake && strings.HasPrefix(name, table.Fold(j.to.Name+".")) {
 			return true
 		}
 	}
