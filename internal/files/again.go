@@ -44,18 +44,19 @@ func (im *importer) askAddedAgain(ctx context.Context, d *draft) error {
 		if err != nil {
 			return err
 		}
-		if len(r.shown) > 0 {
-			if err := im.refuseWhileRevertWaits(ctx, i); err != nil {
-				return err
-			}
-			earlier := save{imports: []repo.Import{i}}
-			why := fmt.Sprintf("the file has the rows that came in with %s, and would add them again: if it has grown, import only its new rows", earlier.describe())
-			if r.left < r.rows {
-				why = fmt.Sprintf("the file has %d rows that came in with %s, and would add them again, though the table still has %d of them: "+
-					"import only the rows that it lacks", r.rows, earlier.describe(), r.left)
-			}
-			return &Question{Kind: AskRepeat, Why: why, Rows: r.shown, Choices: []Choice{separateFile(known)}}
+		if len(r.shown) == 0 {
+			continue
 		}
+		if err := im.refuseWhileRevertWaits(ctx, i); err != nil {
+			return err
+		}
+		earlier := save{imports: []repo.Import{i}}
+		why := fmt.Sprintf("the file has the rows that came in with %s, and would add them again: if it has grown, import only its new rows", earlier.describe())
+		if r.left < r.rows {
+			why = fmt.Sprintf("the file has %d rows that came in with %s, and would add them again, though the table still has %d of them: "+
+				"import only the rows that it lacks", r.rows, earlier.describe(), r.left)
+		}
+		return &Question{Kind: AskRepeat, Why: why, Rows: r.shown, Choices: []Choice{separateFile(known)}}
 	}
 	return nil
 }
