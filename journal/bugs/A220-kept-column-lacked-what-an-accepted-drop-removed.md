@@ -5,5 +5,6 @@
 - **Cause.** Acceptances were only sought for deleted rows.
 - **Fix.** A review or a pull that took the column or the table from its shared parent counts as one more drop.
 - **What failed.** The first try compared that parent with Ann's tables. Her own addition was still held there, so it seemed to be taken back, and was lost. It is now compared with the bases of her hold.
+- **Undone for tables.** Answers given one at a time then differed from those given all at once, which failed a story of the model. So a table still loses that work.
 - **Tests.** `column-kept-after-an-accepted-drop-loses-landed-work` and `table-kept-after-an-accepted-drop-loses-landed-work`.
 - **Cost.** None was seen.

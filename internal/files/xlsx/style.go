@@ -65,9 +65,9 @@ func builtInStyle(id int) style {
 }
 
 var (
-	// unseen is what shows nothing in a format: a language, a colour, a gap, and the marks around literal text.
-	unseen       = regexp.MustCompile(`\[\$-\w+\]|\[[A-Za-z]{3,}\]|_.|[\\"]`)
-	paddedFormat = regexp.MustCompile(`^0([- ]?0){1,19}$`)
+	// unseen is what shows nothing in a format: a language, a colour or a gap.
+	unseen       = regexp.MustCompile(`\[\$-\w+\]|\[[A-Za-z]{3,}\]|_.`)
+	paddedFormat = regexp.MustCompile(`^0((\\?[- ]|"[- ]")?0){1,19}$`)
 	fixedFormat  = regexp.MustCompile(`^[#,]*0\.(0{1,30})$`)
 )
 

@@ -143,7 +143,7 @@ test("an export takes a colleague's photos along, and an import brings new ones"
   const trip = join(root, "trip");
   assert.equal(spawnSync("python3", ["-m", "zipfile", "-e", await download.path(), trip]).status, 0);
   const table = readFileSync(join(trip, "visits.csv"), "utf8");
-  assert.deepEqual(readFileSync(join(trip, table.match(/visits_files\S+png/)?.[0] ?? "")), png(20, 90, 200));
+  assert.deepEqual(readFileSync(join(trip, table.match(/visits_files\S+\.png/)?.[0] ?? "")), png(20, 90, 200));
 
   mkdirSync(join(trip, "media"));
   writeFileSync(join(trip, "media", "ford.png"), png(200, 90, 20));
