@@ -9,10 +9,12 @@ const control = Boolean(process.env.CONTROL);
 test("a search for yes finds the row that shows it", async (t) => {
   const { database, open } = await rig(t);
   const dir = database("ana", `CREATE TABLE t (site TEXT PRIMARY KEY, flooded ${control ? "TEXT" : "BOOLEAN"}); INSERT INTO t VALUES ('ford', 'yes'), ('weir', 'no')`);
-  const { page, cell, inGrid } = await open(dir);
+  const { page, cell, see, inGrid } = await open(dir);
   await inGrid();
   assert.equal(await cell(0, 1).textContent(), "yes");
-  const answer = page.waitForResponse((response) => response.url().endsWith("/api/rows") && response.request().postDataJSON().text === "yes");
+  await see("weir");
   await page.locator("main input[type=search]").first().fill("yes");
-  assert.equal((await (await answer).json()).rows.length, 1);
+  await page.locator(".editable tbody").getByText("weir").waitFor({ state: "detached" });
+  await page.locator(".paging progress").waitFor({ state: "detached" }); // a slow search shows its rows in parts
+  assert.deepEqual(await page.locator(".editable tbody").getByText(/ford|weir/).allTextContents(), ["ford"]);
 });
