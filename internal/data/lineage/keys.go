@@ -17,6 +17,8 @@ import (
 type course struct {
 	id     table.RowID
 	traces []*trace
+	// replaced has, for the stages before a commit put the row in another's place, that other's ID.
+	replaced map[*stage]table.RowID
 	// keys are those that the newest layout can encode. A new one may need more stages.
 	keys [][]byte
 	// born is the trace of the key that the row was born with, and strangers are other rows that have had that key.
@@ -31,7 +33,7 @@ func (l *Lineage) courseOf(ctx context.Context, key []byte) (*course, error) {
 		if err != nil {
 			return nil, err
 		}
-		c := &course{traces: traces, keys: keys}
+		c := &course{traces: traces, keys: keys, replaced: map[*stage]table.RowID{}}
 		newest := traces[0].stages[len(traces[0].stages)-1]
 		cells := traces[0].states[newest.place].cells
 		if cells == nil {
@@ -45,10 +47,18 @@ func (l *Lineage) courseOf(ctx context.Context, key []byte) (*course, error) {
 	}
 }
 
+// idIn returns the ID that the row has in a stage.
+func (c *course) idIn(s *stage) table.RowID {
+	if id, ok := c.replaced[s]; ok {
+		return id
+	}
+	return c.id
+}
+
 // at returns the trace that has the row in a stage, or nil.
 func (c *course) at(s *stage) *trace {
 	for _, t := range c.traces {
-		if cells := t.states[s.place].cells; cells != nil && table.IDOf(t.keys[s.era], cells).Is(c.id) {
+		if cells := t.states[s.place].cells; hasID(t.keys[s.era], cells, c.idIn(s)) {
 			return t
 		}
 	}
@@ -63,12 +73,19 @@ func (c *course) addFormerKeys(ctx context.Context) error {
 	}
 	for _, s := range slices.Backward(newest.stages) {
 		for i, parent := range s.parents {
+			if id, ok := c.replaced[s]; ok && c.at(parent) == nil {
+				c.replaced[parent] = id
+			}
 			if c.at(s) == nil || c.at(parent) != nil || parent.layout == nil {
 				continue
 			}
 			layout, key, err := c.keyInParent(ctx, s, i)
-			if key != nil && err == nil {
+			switch {
+			case err != nil:
+			case key != nil:
 				err = c.addKey(ctx, layout, key)
+			case len(s.Parents) == 1 && s.Holding() == nil:
+				err = c.noteReplaced(ctx, s, parent)
 			}
 			if err != nil {
 				return err
@@ -78,18 +95,33 @@ func (c *course) addFormerKeys(ctx context.Context) error {
 	return nil
 }
 
+// noteReplaced is for a stage that adds the row. If another ended there under the same key, the row's past goes on with that one's.
+func (c *course) noteReplaced(ctx context.Context, s, parent *stage) error {
+	t := c.at(s)
+	cells, err := t.carried(parent, s)
+	if cells == nil || err != nil {
+		return err
+	}
+	id := table.IDOf(t.keys[parent.era], t.states[parent.place].cells)
+	if to, err := t.movedBy(ctx, s, func(change tree.Change) bool { return hasID(change.Key, change.New, id) }); to != nil || err != nil {
+		return err
+	}
+	c.replaced[parent] = id
+	return c.addKey(ctx, c.traces[0].Layout, []byte(id.First))
+}
+
 // keyInParent returns the other key that the row had in a stage's parent i, or nil, and the layout that encodes it.
 func (c *course) keyInParent(ctx context.Context, s *stage, i int) (_ *table.Layout, key []byte, err error) {
 	t, parent := c.at(s), s.parents[i]
-	if s.layout.Pinned && !table.NewConverter(parent.layout, s.layout).SameKeyColumns() {
+	if (s.layout.Pinned || parent.layout.Pinned) && !table.NewConverter(parent.layout, s.layout).SameKeyColumns() {
 		rows, err := t.rowsIn(ctx, s.Parents[i], parent.era)
 		if err == nil {
-			key, err = KeyOf(ctx, rows, c.id)
+			key, err = KeyOf(ctx, rows, c.idIn(s))
 		}
 		return parent.layout, key, err
 	}
 	if t.states[s.place].edit != nil && len(s.Parents) == 1 {
-		key, err = t.movedBy(ctx, s, func(change tree.Change) bool { return hasID(change.Key, change.Old, c.id) })
+		key, err = t.movedBy(ctx, s, func(change tree.Change) bool { return hasID(change.Key, change.Old, c.idIn(s)) })
 	}
 	return s.layout, key, err
 }

@@ -11,8 +11,8 @@ import (
 	"tabletrail/internal/storage/tree"
 )
 
-// A row's past is followed by its ID. It also has the rows that ended under the key that it was born with, since a row that
-// is deleted and entered again, or changed in a rebuild, gets a new ID.
+// A row's past is followed by its ID. A row that is deleted and entered again, or changed in a rebuild, gets a new one. So
+// its past goes on with that of a row that it replaced, and also has the rows that ended under its first key.
 
 // RowVersions is Versions for the row that has an encoded key in the newest commit, under every key that it has had.
 // A commit that moves it has one version.
@@ -60,12 +60,12 @@ func (c *course) findStrangers(ctx context.Context) error {
 	}
 	for i, s := range stages {
 		key, cells := c.born.keys[s.era], c.born.states[i].cells
-		if cells != nil && c.at(s) != nil && !hasID(key, cells, c.id) && !c.isStranger(key, cells) {
+		if cells != nil && c.at(s) != nil && !hasID(key, cells, c.idIn(s)) && !c.isStranger(key, cells) {
 			c.strangers = append(c.strangers, table.IDOf(key, cells))
 		}
 		for _, parent := range s.parents {
 			key, cells := c.born.keys[parent.era], c.born.states[parent.place].cells
-			if cells != nil && s.layout != nil && c.born.keys[s.era] == nil && !hasID(key, cells, c.id) { // the key has other columns now
+			if cells != nil && s.layout != nil && c.born.keys[s.era] == nil && !hasID(key, cells, c.idIn(parent)) { // the key has other columns now
 				c.strangers = append(c.strangers, table.IDOf(key, cells))
 			}
 		}
@@ -73,7 +73,22 @@ func (c *course) findStrangers(ctx context.Context) error {
 			return err
 		}
 	}
+	c.addReplacedStrangers()
 	return nil
+}
+
+// addReplacedStrangers adds the rows that a stranger replaced, since those are in its past.
+func (c *course) addReplacedStrangers() {
+	for _, s := range slices.Backward(c.born.stages) {
+		if len(s.parents) != 1 || !c.isStranger(c.born.keys[s.era], c.born.states[s.place].cells) {
+			continue
+		}
+		parent := s.parents[0]
+		key, cells := c.born.keys[parent.era], c.born.states[parent.place].cells
+		if cells != nil && !hasID(key, cells, c.idIn(parent)) && !c.isStranger(key, cells) {
+			c.strangers = append(c.strangers, table.IDOf(key, cells))
+		}
+	}
 }
 
 // noteLeaver adds to the strangers the row that a stage moves away from the row's first key, if there is one.
@@ -83,7 +98,7 @@ func (c *course) noteLeaver(ctx context.Context, s *stage) error {
 	}
 	for change, err := range c.born.change(ctx, s.place) {
 		id := table.IDOf(change.Key, change.Old)
-		if err != nil || change.Old == nil || id.Is(c.id) || hasID(change.Key, change.New, id) {
+		if err != nil || change.Old == nil || id.Is(c.idIn(s.base())) || hasID(change.Key, change.New, id) {
 			return err
 		}
 		to, err := c.born.movedBy(ctx, s, func(other tree.Change) bool { return hasID(other.Key, other.New, id) })
@@ -99,9 +114,9 @@ func (c *course) isStranger(key, cells []byte) bool {
 	return slices.ContainsFunc(c.strangers, func(id table.RowID) bool { return hasID(key, cells, id) })
 }
 
-// owns reports whether some cells under a trace's key belong to the row's past.
-func (c *course) owns(t *trace, key, cells []byte) bool {
-	return hasID(key, cells, c.id) || cells != nil && t == c.born && !c.isStranger(key, cells)
+// owns reports whether some cells under a trace's key, in a stage, belong to the row's past.
+func (c *course) owns(s *stage, t *trace, key, cells []byte) bool {
+	return hasID(key, cells, c.idIn(s)) || cells != nil && t == c.born && !c.isStranger(key, cells)
 }
 
 // edited returns what a stage's edits did to the row. The version has no Key if that is nothing new.
@@ -142,7 +157,7 @@ func (c *course) rowIn(s *stage) ([]value.Value, error) {
 
 // addChange gives a version those sides of a change that are the row's.
 func (c *course) addChange(version *Version, s *stage, t *trace, change tree.Change) (err error) {
-	had, has := c.owns(t, change.Key, change.Old), c.owns(t, change.Key, change.New)
+	had, has := c.owns(s.base(), t, change.Key, change.Old), c.owns(s, t, change.Key, change.New)
 	if had && has && onlyMarks(change) {
 		return nil
 	}

@@ -116,3 +116,33 @@ func TestARowsPastIsFollowedThroughEveryChangeOfKey(t *testing.T) {
 		})
 	}
 }
+
+// replace deletes a row and enters it again with another count, which gives it a new ID.
+func (r *rekeyer) replace(step string) string {
+	row := r.rows[r.random.IntN(len(r.rows))]
+	row.counts = slices.Insert(row.counts, 0, step)
+	return fmt.Sprintf("DELETE FROM t WHERE k0 = %d; INSERT INTO t VALUES (%[1]d, %d, %s)", row.keys[0], row.keys[1], step)
+}
+
+func TestARowsPastGoesOnWithThatOfTheRowItReplaced(t *testing.T) {
+	for seed := range uint64(20) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			db := must.Get(tabletrail.Init(t.Context(), t.TempDir()))
+			defer db.Close()
+			r := rekeyer{player: player{t, db, rand.New(rand.NewPCG(seed, 1))}}
+			must.Get(db.Exec(t.Context(), "CREATE TABLE t (k0 INT PRIMARY KEY, k1 INT, n INT)"))
+			for n := range 30 {
+				step, statement := fmt.Sprint(n), r.statement
+				if n%3 == 2 && r.keyColumn != 2 {
+					statement = r.replace
+				}
+				must.Get(db.Exec(t.Context(), statement(step)))
+				r.check(step)
+				if _, err := db.Commit(t.Context(), step); err != nil && !errors.Is(err, tabletrail.ErrNothingToCommit) {
+					t.Fatal(err)
+				}
+				r.check("")
+			}
+		})
+	}
+}
