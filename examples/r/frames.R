@@ -16,6 +16,9 @@ trail_run <- function(db, ..., input = character()) {
 # Returns the newest commit. Read at it and write against it, so that your edits undo nobody's.
 trail_head <- function(db) trail_run(db, "log", "-n", "1")$commits[[1]]$commit
 
+# Writes every digit of some numbers. jsonlite reads the integer -2^63 as a real, which an exponent would spoil.
+long_digits <- function(x) sprintf(ifelse(x %in% -2^63, "%.0f", "%.17g"), x)
+
 # Returns a query's rows at a commit. NULL is NA, and text stays text even if it is "NA" or "007".
 trail_read <- function(db, sql, at) {
   rows <- trail_run(db, "sql", "--at", at, input = sql)$rows
@@ -23,7 +26,7 @@ trail_read <- function(db, sql, at) {
   column <- function(name) {
     cells <- lapply(rows, function(row) if (is.null(row[[name]])) NA else row[[name]])
     # An integer that R would round arrives as text, and the rest of its column follows with every digit.
-    if (any(vapply(cells, is.character, NA))) cells <- lapply(cells, function(x) if (is.numeric(x)) sprintf("%.17g", x) else x)
+    if (any(vapply(cells, is.character, NA))) cells <- lapply(cells, function(x) if (is.numeric(x)) long_digits(x) else x)
     unlist(cells)
   }
   data.frame(sapply(names(rows[[1]]), column, simplify = FALSE), check.names = FALSE)
@@ -31,7 +34,7 @@ trail_read <- function(db, sql, at) {
 
 # Writes reals with 15 digits where those are exact, and otherwise 17. jsonlite reads them back, since as.numeric may be a bit off.
 all_digits <- function(x) {
-  text <- ifelse(is.na(x), NA, sprintf("%.17g", x))
+  text <- ifelse(is.na(x), NA, long_digits(x))
   finite <- which(is.finite(x))
   short <- sprintf("%.15g", x[finite])
   is_exact <- unlist(jsonlite::parse_json(paste0("[", paste(short, collapse = ","), "]"))) == x[finite]
