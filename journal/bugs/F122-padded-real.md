@@ -4,7 +4,7 @@
 
 **Cause.** Only integers were padded, and only by formats of nothing but zeros.
 
-**Fix.** Any whole number is padded. A format's language, colour, gaps and later sections are passed over. Dashes and spaces between its zeros are left out, so that such a cell still fits an INTEGER.
+**Fix.** Any whole number is padded. A format's language, colour, gaps and later sections are passed over. Dashes and spaces between its zeros were left out, so that such a cell would still fit an INTEGER. That was [F190](F190-code-lost-its-dash.md).
 
 **Test.** `padded-code-saved-as-a-real-loses-its-zeros.sh`.
 

@@ -39,6 +39,8 @@ type Cell struct {
 	IsPercent bool
 	// Decimals is how many digits a spreadsheet always shows after the number's point.
 	Decimals uint8
+	// IsDivided says that the text is a whole number, with the dashes or spaces that a spreadsheet shows between its digits.
+	IsDivided bool
 }
 
 // Blank reports whether a person would see nothing in the cell, and its writer did not insist that it is text.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tabletrail/internal/files/setting"
+	"tabletrail/internal/files/spelling"
 )
 
 // A field sheet often starts with lines such as "Observer: Ana", which may be as wide as its table.
@@ -23,30 +24,48 @@ func (r Row) isLabelled() bool {
 	return r.Cells[0].Form != Quoted && bytes.Contains(r.Cells[0].Bytes(), []byte(": "))
 }
 
-var hashNumber = regexp.MustCompile(`^# ?\d\S*$`)
+var hashNumber = regexp.MustCompile(`^# ?(\d\S*)$`)
+
+// isNumbered reports whether a row starts with a number such as #1, which is no date.
+func (r Row) isNumbered() bool {
+	match := hashNumber.FindSubmatch(r.Cells[0].Bytes())
+	if match == nil {
+		return false
+	}
+	shape := spelling.Classify(match[1])
+	return shape&spelling.Dates == 0 || shape&spelling.ShortYear != 0
+}
 
 // isRemark reports whether a row above the header is a comment or has labels, and is no row such as "#1,5,dry".
 func (r Row) isRemark(below []Row) bool {
 	switch {
-	case !r.isComment() && !r.hasLabelCell(), hashNumber.Match(r.Cells[0].Bytes()):
+	case !r.isComment() && !r.hasLabelCell():
 		return false
+	case r.isNumbered():
+		return r.begins("# ") && r.standsOut(below, isSpaced)
 	case r.Filled() == 1, r.begins("# "), r.Filled() <= 2*r.count(endsWithColon):
 		return true
 	}
-	return len(below) > 0 && !slices.ContainsFunc(below, r.resembles)
+	return r.standsOut(below, isFigure) || r.standsOut(below, isSpaced)
 }
 
-// resembles reports whether two rows have their figures in the same columns, and their spaces after separators, from the second on.
-func (r Row) resembles(other Row) bool {
-	isSpaced := func(c *Cell) bool { return bytes.HasPrefix(c.Bytes(), []byte(" ")) }
-	for i := 1; i < min(len(r.Cells), len(other.Cells)); i++ {
-		a, b := &r.Cells[i], &other.Cells[i]
-		if isWord(a) && isWord(b) && (isFigure(a) != isFigure(b) || isSpaced(a) != isSpaced(b)) {
-			return false
+// standsOut reports whether one of a row's cells, from the second on, differs in some trait from all the values below it.
+func (r Row) standsOut(below []Row, trait func(*Cell) bool) bool {
+	for i := 1; i < len(r.Cells); i++ {
+		seen := map[bool]bool{}
+		for _, other := range below {
+			if i < len(other.Cells) && isWord(&other.Cells[i]) {
+				seen[trait(&other.Cells[i])] = true
+			}
+		}
+		if isWord(&r.Cells[i]) && len(seen) > 0 && !seen[trait(&r.Cells[i])] {
+			return true
 		}
 	}
-	return true
+	return false
 }
+
+func isSpaced(c *Cell) bool { return bytes.HasPrefix(c.Bytes(), []byte(" ")) }
 
 // heads reports whether a row has only words, and has one above a column that is all numbers or dates.
 func (r Row) heads(below []Row) bool {

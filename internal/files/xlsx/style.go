@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,8 +20,8 @@ type style struct {
 	date, clock bool
 	elapsed     bool // the clock goes past 24 hours
 	percent     bool
-	digits      int   // for a code such as 007, the digits that it is padded to
-	decimals    uint8 // the digits that are always shown after the point
+	code        string // for a code such as 007 or 01-02, its zeros and what divides them
+	decimals    uint8  // the digits that are always shown after the point
 }
 
 // stylesOf returns a workbook's styles, by their numbers.
@@ -74,7 +75,7 @@ var (
 func styleOf(code string) style {
 	shown, _, _ := strings.Cut(unseen.ReplaceAllString(code, ""), ";")
 	if paddedFormat.MatchString(shown) {
-		return style{digits: strings.Count(shown, "0")}
+		return style{code: strings.NewReplacer(`\`, "", `"`, "").Replace(shown)}
 	}
 	if match := fixedFormat.FindStringSubmatch(shown); match != nil {
 		return style{decimals: uint8(len(match[1]))}
@@ -118,7 +119,7 @@ func (s style) cell(number value.Value, from1904 bool) grid.Cell {
 		days = float64(number.Int())
 	}
 	switch {
-	case s.digits > 0:
+	case s.code != "":
 		return s.paddedCell(number)
 	case !s.date && !s.clock:
 		return grid.Cell{Value: number, Form: grid.Native, IsPercent: s.percent, Decimals: s.decimals}
@@ -140,10 +141,31 @@ func (s style) paddedCell(number value.Value) grid.Cell {
 	if n := number.Real(); number.Class() == value.ClassReal && n == math.Trunc(n) && math.Abs(n) <= MaxInteger {
 		number = value.Int(int64(n)) // some programs store 7 as 7.0
 	}
-	if number.Class() == value.ClassInt && number.Int() >= 0 && float64(number.Int()) < math.Pow10(s.digits-1) {
-		return grid.Cell{Value: value.Text(fmt.Sprintf("%0*d", s.digits, number.Int())), Form: grid.String}
+	if number.Class() != value.ClassInt || number.Int() < 0 {
+		return grid.Cell{Value: number, Form: grid.Native}
+	}
+	width := strings.Count(s.code, "0")
+	digits := fmt.Sprintf("%0*d", width, number.Int())
+	switch {
+	case width < len(s.code) && number.Int() <= MaxInteger:
+		return grid.Cell{Value: value.Text(divided(digits, s.code)), Form: grid.String, IsDivided: true}
+	case float64(number.Int()) < math.Pow10(width-1) && width == len(s.code):
+		return grid.Cell{Value: value.Text(digits), Form: grid.String}
 	}
 	return grid.Cell{Value: number, Form: grid.Native}
+}
+
+// divided puts digits in the place of a code's zeros. Any that are left over come first.
+func divided(digits, code string) string {
+	shown := []byte(code)
+	left := len(digits)
+	for i, c := range slices.Backward(shown) {
+		if c == '0' {
+			left--
+			shown[i] = digits[left]
+		}
+	}
+	return digits[:left] + string(shown)
 }
 
 func (s style) isNoDate(days float64, from1904 bool) bool {

@@ -78,6 +78,27 @@ func read(t *testing.T, in grid.Input) string {
 	return strings.Join(out, " ")
 }
 
+func TestACodeIsReadAsItIsShown(t *testing.T) {
+	for _, c := range []struct {
+		format string
+		number value.Value
+		want   string
+	}{
+		{`00\-00`, value.Int(102), "'01-02'"},
+		{`00"-"00`, value.Real(1234), "'12-34'"},
+		{`00-00`, value.Int(12345), "'123-45'"},
+		{`000\ 00`, value.Int(0), "'000 00'"},
+		{`00-00`, value.Int(-102), "-102"},
+		{`00-00`, value.Real(1.5), "1.5"},
+		{`0000`, value.Int(102), "'0102'"},
+		{`0000`, value.Int(1234), "1234"},
+	} {
+		if got := fmt.Sprint(styleOf(c.format).cell(c.number, false).Value); got != c.want {
+			t.Errorf("%v under %s is %s, want %s", c.number, c.format, got, c.want)
+		}
+	}
+}
+
 func TestCells(t *testing.T) {
 	formats := []string{`dd/mm/yyyy`, `[$-409]m/d/yy h:mm AM/PM`, `[h]:mm`, `000`, `0.0 "days";[Red]0\d`, `General`, `h:mm`, `mmm\-yy`, `0.00E+00`}
 	for cell, want := range map[string]string{
