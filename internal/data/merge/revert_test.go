@@ -128,6 +128,24 @@ func TestRevertAsksAboutACountThatWasTypedAgain(t *testing.T) {
 	l.want(conflictList, "cell,t,[1],n")
 }
 
+func TestChangeThatHadNotHeardOfASlipIsNotInTheWayOfItsRevert(t *testing.T) {
+	for _, story := range []struct{ slip, other, want string }{
+		{"n + 140", "n - 1", "9"},
+		{"n + 5", "n - 5", "5"},
+		{"n - 1", "n + 1", "11"},
+	} {
+		t.Run(story.slip, func(t *testing.T) {
+			l := newLab(t).exec(tallies).commit()
+			l.on("slip").exec("UPDATE t SET n = " + story.slip + " WHERE id = 1").commit()
+			l.on("other").exec("UPDATE t SET n = " + story.other + " WHERE id = 1").commit()
+			l.merge("slip")
+			l.ok(l.tryRevert("slip"))
+			l.want(conflictList, "")
+			l.want("SELECT n FROM t WHERE id = 1", story.want)
+		})
+	}
+}
+
 func TestRevertedSubtractionIsNotInTheWayOfARevert(t *testing.T) {
 	l := newLab(t).exec(tallies).commit()
 	l.on("slip").exec("UPDATE t SET n = n + 140").commit()

@@ -86,6 +86,31 @@ func (b *Book) side(work Work) (_ *side, err error) {
 // undoes reports whether the side lacks work that the base has, as theirs does in a revert.
 func (s *side) undoes() bool { return len(s.Undone) > 0 }
 
+// after returns the side's work that had heard of any of some commits, or of the held work that those write again.
+func (s *side) after(commits []*history.Commit) (span, error) {
+	book := s.gained.book
+	work, err := book.graph.WorkIn(commits)
+	if err != nil {
+		return span{}, err
+	}
+	var later []*history.Commit
+	for _, c := range s.Commits {
+		known := book.graph.Ancestry(c)
+		heard := false
+		for i := 0; i < len(work) && !heard; i++ {
+			if heard, err = known.Contains(work[i]); err != nil {
+				return span{}, err
+			}
+		}
+		if heard {
+			later = append(later, c)
+		}
+	}
+	informed, err := book.span(later)
+	informed.add(s.factsNumber)
+	return informed, err
+}
+
 // added returns the tally of the side's additions to a cell.
 func (s *side) added(cell cellHistory) (tally, error) {
 	total, err := s.gained.added(cell)
