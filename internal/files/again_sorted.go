@@ -13,6 +13,7 @@ import (
 // A file that has been sorted has its first rows anywhere. So has any other file whose rows are common ones.
 
 // sortedRows describes the sampled rows of an import, if the draft has most of them in some order, and not by chance.
+// While that import's revert waits, chance is no excuse: the file may well be the corrected sheet.
 func (im *importer) sortedRows(ctx context.Context, d *draft, i repo.Import, sample [][]value.Value, added []addedRow) (found []string, err error) {
 	columns := d.comparedColumns(i)
 	stock := rowStock{added, map[uint64]int{}}
@@ -23,6 +24,9 @@ func (im *importer) sortedRows(ctx context.Context, d *draft, i repo.Import, sam
 	}
 	if 2*len(found) <= len(i.Sample) {
 		return nil, nil
+	}
+	if waits, err := im.work.RevertWaits(ctx, i); waits || err != nil {
+		return found, err
 	}
 	shared, lacked, err := im.compareNewRows(ctx, d, i, added)
 	isSame := shared == len(added) && lacked == 0
