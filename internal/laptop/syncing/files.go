@@ -44,8 +44,8 @@ func (f *fileSync) rowsSaved(o Options) func(land.Report) {
 		w := f.watch
 		due, err := f.counting.Wait()
 		mayHaveLost := f.host.Current().Identity != known && !f.before.Metadata.Remotes[f.host.Name].Shipments.IsZero()
-		mayKnowMore := f.host.HasOtherSights(f.before.Metadata) && !f.host.Repo.Files.IsUnused()
-		f.told = due.Files == 0 && err == nil && !mayHaveLost && !mayKnowMore && !f.endsHearsay()
+		mayOweMore := (mayHaveLost || f.host.HasOtherSights(f.before.Metadata)) && !f.host.Repo.Files.IsUnused()
+		f.told = due.Files == 0 && err == nil && !mayOweMore && !f.endsHearsay()
 		w.rowsSaved = time.Since(w.began)
 		w.unsent = ship.Tally(due)
 		w.awaitsFiles = !f.told
