@@ -57,7 +57,7 @@ func (s *rewriteSearch) yieldUnheld(t table.TableDelta, holds []hold, yield func
 		for i := 0; i < len(holds) && !held && err == nil; i++ {
 			held, err = record.IsHeld(holds[i].reasons, t.To.Name, keyInBase(c))
 			if held && holds[i].isSettled && err == nil {
-				held, err = s.hasLeftNothing(c)
+				c, held, err = s.withoutOverruled(c)
 			}
 		}
 		if !held && !yield(c, err) {
@@ -73,16 +73,31 @@ type hold struct {
 	isSettled bool
 }
 
-// hasLeftNothing reports whether ours has an edited row with none of the edit's values.
-func (s *rewriteSearch) hasLeftNothing(edit table.RowChange) (bool, error) {
+// withoutOverruled returns a held edit without the values that ours lacks, and whether that leaves nothing of it.
+// A count stays beside other cells, since a different number may have the edit's addition in it.
+func (s *rewriteSearch) withoutOverruled(edit table.RowChange) (_ table.RowChange, isVoid bool, err error) {
 	ours, err := s.ourVersion(edit)
-	if edit.Old == nil || edit.New == nil || ours.New == nil || err != nil {
-		return false, err
+	if edit.Old == nil || edit.New == nil || err != nil {
+		return edit, false, err
 	}
+	if ours.New == nil {
+		return edit, !edit.Moved(), nil
+	}
+	l := s.ours.Layout
+	was, errWas := rowops.Decode(l, edit.OldKey, edit.Old)
 	written, errWritten := s.writtenColumns(edit)
 	ours.OldKey, ours.Old = edit.NewKey, edit.New
 	gone, err := s.writtenColumns(ours)
-	return !slices.ContainsFunc(written, func(i int) bool { return !slices.Contains(gone, i) }), errors.Join(errWritten, err)
+	err = errors.Join(errWas, errWritten, err)
+	isVoid = true
+	for _, i := range written {
+		if !slices.Contains(gone, i) {
+			isVoid = false
+		} else if !s.isCount(i) && err == nil {
+			edit.New, err = rowops.WithCell(l, rowops.Row{Key: edit.NewKey, Data: edit.New}, i, was[i])
+		}
+	}
+	return edit, isVoid, err
 }
 
 // findWork returns our edits that pass a filter and stand, and for each the splits that have held rows of it.
@@ -91,7 +106,11 @@ func (s *rewriteSearch) findWork(filter history.Filter) (work []*history.Commit,
 	if len(work) == 0 || err != nil {
 		return nil, nil, err
 	}
-	judges, err := s.common.MissingOf(history.Judging(work...).Or(history.Tagged(history.TagWentBack)), s.heads...)
+	made, err := s.graph.WorkIn(work)
+	if err != nil {
+		return nil, nil, err
+	}
+	judges, err := s.common.MissingOf(history.Judging(history.Union(work, made)...).Or(history.Tagged(history.TagWentBack)), s.heads...)
 	if err == nil {
 		work, err = s.graph.Standing(history.Union(work, judges), s.heads...)
 	}
@@ -112,7 +131,55 @@ func (s *rewriteSearch) findWork(filter history.Filter) (work []*history.Commit,
 			holds[c.Hash] = append(holds[c.Hash], hold{s.graph.Env.Trees.Open(first.Holding().Reasons), !slices.Contains(open, first)})
 		}
 	}
-	return withoutReverted(work), holds, nil
+	reviewed, err := s.reviewedSince(work, holds)
+	return append(withoutReverted(work), reviewed...), holds, err
+}
+
+// reviewedSince returns those of our commits that write rows again which the common history holds, and enters their holds.
+// Each stands for the edits behind it: both sides have those commits, but only ours has what they did to the rows.
+func (s *rewriteSearch) reviewedSince(commits []*history.Commit, holds map[chunk.Hash][]hold) (reviewed []*history.Commit, err error) {
+	reverted := history.RevertedAmong(commits)
+	for _, second := range commits {
+		if !second.WaitsForReview() || reverted[second.Hash] {
+			continue
+		}
+		edits, err := s.commonEditsBehind(second, reverted)
+		if err != nil {
+			return nil, err
+		}
+		if len(edits) == 0 {
+			continue
+		}
+		reviewed = append(reviewed, second)
+		holds[second.Hash] = []hold{{s.graph.Env.Trees.Open(second.Holding().Reasons), true}}
+		for _, c := range edits {
+			holds[second.Hash] = appendNewHolds(holds[second.Hash], holds[c.Hash])
+		}
+	}
+	return reviewed, nil
+}
+
+// commonEditsBehind returns the edits behind a split whose first commit is common, but for those that are reverted.
+func (s *rewriteSearch) commonEditsBehind(second *history.Commit, reverted map[chunk.Hash]bool) ([]*history.Commit, error) {
+	first, err := s.graph.Load(second.Parents[0])
+	if err != nil {
+		return nil, err
+	}
+	if isCommon, err := s.common.Contains(first); !isCommon {
+		return nil, err
+	}
+	behind, err := s.graph.WorkBehind(second)
+	return slices.DeleteFunc(withoutReverted(behind), func(c *history.Commit) bool { return reverted[c.Hash] }), err
+}
+
+func appendNewHolds(holds, more []hold) []hold {
+	for _, h := range more {
+		isSame := func(other hold) bool { return other.reasons.Root() == h.reasons.Root() && other.isSettled == h.isSettled }
+		if !slices.ContainsFunc(holds, isSame) {
+			holds = append(holds, h)
+		}
+	}
+	return holds
 }
 
 // withoutReverted returns the edits among some commits, which are given oldest first, but for those that are reverted.
