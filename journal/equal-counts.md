@@ -7,6 +7,7 @@ Two equal whole numbers may be one fact or two. A lost count is worse than a que
 - Two inserts under one key always ask. Two crews who add one new species would wait, and so would all their counts of it.
 - Ask where the two rows' children differ. The outcome would depend on how the work was cut into syncs.
 - Go by the column's type at the merge. Additions to a `COUNTER` that later became an `INTEGER` then clashed, and those to an `INTEGER` that the other side had made a `COUNTER` added up. Each addition now goes by the type that its own commit has.
+- Ask also where the key has several columns, or a time. That ends [Cav2](bugs/Cav2-equal-counts-without-a-foreign-key-become-one.md), but two people's one sheet of rainfall then clashes, and merge case 07 fails.
 
 ## What is left
 
