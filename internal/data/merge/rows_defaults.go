@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"tabletrail/internal/data/history"
@@ -161,25 +162,75 @@ func (s *step) cameAfterDefault(side Side, l *table.Layout, column *table.Column
 	return false, nil
 }
 
-// deletedAmong returns those of some rows that a side's commits have deleted, and that no revert or restore has put back.
+// deletedAmong returns those of some rows that a side's commits have deleted, unless a revert or a restore put them back
+// at once. A row that was away while others were written may have missed a correction.
 func (s *step) deletedAmong(ctx context.Context, side Side, l *table.Layout, rows map[table.RowID]bool) (map[table.RowID]bool, error) {
+	commits, err := s.workOn(side, l)
+	if err != nil {
+		return nil, err
+	}
+	deleted := map[table.RowID]bool{}
+	for n, c := range commits {
+		if len(c.Parents) != 1 || !c.MayDelete() {
+			continue
+		}
+		gone := map[table.RowID]bool{}
+		err := s.eachChange(ctx, c, l, func(change table.RowChange) {
+			if change.New == nil && rows[change.ID()] {
+				gone[change.ID()] = true
+			}
+		})
+		goesBack := false
+		if len(gone) > 0 && err == nil {
+			goesBack, err = s.goesBackAtOnce(c, commits[:n], commits[n+1:])
+		}
+		if goesBack && err == nil {
+			err = s.eachChange(ctx, commits[n+1], l, func(change table.RowChange) { delete(gone, change.ID()) })
+		}
+		if err != nil {
+			return nil, err
+		}
+		maps.Copy(deleted, gone)
+	}
+	return deleted, nil
+}
+
+// workOn returns the commits of a side in which somebody may have written to a table, each after its parents.
+func (s *step) workOn(side Side, l *table.Layout) (work []*history.Commit, _ error) {
 	commits, err := s.commitsOf(side, history.Editing(history.RefTo(l)))
 	if err == nil {
 		commits, err = s.graph.WorkIn(commits)
 	}
-	deleted := map[table.RowID]bool{}
-	for _, c := range commits {
-		mayMatter := c.MayDelete() || len(deleted) > 0 && c.Fields.WentBack()
-		if len(c.Parents) != 1 || !mayMatter || err != nil {
-			continue
-		}
-		err = s.eachChange(ctx, c, l, func(change table.RowChange) {
-			if change.New == nil && rows[change.ID()] {
-				deleted[change.ID()] = true
-			} else if change.Old == nil {
-				delete(deleted, change.ID())
-			}
-		})
+	if err != nil {
+		return nil, err
 	}
-	return deleted, err
+	for _, c := range commits {
+		edits, err := s.graph.MayEdit(c, history.RefTo(l))
+		if err != nil {
+			return nil, err
+		}
+		if edits && (len(c.Parents) == 1 || c.MayBeEditedMerge()) {
+			work = append(work, c)
+		}
+	}
+	return work, nil
+}
+
+// goesBackAtOnce reports whether the first commit after c is a revert or a restore, and none was made beside those two.
+func (s *step) goesBackAtOnce(c *history.Commit, before, after []*history.Commit) (bool, error) {
+	if len(after) == 0 || len(after[0].Parents) != 1 || !after[0].Fields.WentBack() {
+		return false, nil
+	}
+	known := s.graph.Ancestry(c)
+	for _, earlier := range before {
+		if isKnown, err := known.Contains(earlier); !isKnown || err != nil {
+			return false, err
+		}
+	}
+	for _, later := range after[1:] {
+		if knows, err := s.graph.IsAncestor(after[0], later); !knows || err != nil {
+			return false, err
+		}
+	}
+	return true, nil
 }

@@ -45,8 +45,8 @@ func (in Input) judgeDefault(ctx context.Context, side Side, t table.Table, i in
 // firstWitnesses is how many rows judgeByRows asks about at first. One is enough, and few ever come back by an answer.
 const firstWitnesses = 16
 
-// judgeByRows is judgeDefault for one that was not withdrawn. A row that came late, or that an answer brought back, says
-// nothing, since it may have that value from an answer about itself alone.
+// judgeByRows is judgeDefault for one that was not withdrawn. A row that came late, or that was away for a time, says
+// nothing. It may have that value from an answer about itself alone, or have missed a correction.
 func (in Input) judgeByRows(ctx context.Context, side Side, t table.Table, i int) (firstDefault, error) {
 	cursor := t.Rows.Cursor()
 	for most := firstWitnesses; ; most *= 4 {

@@ -210,3 +210,51 @@ ours: ALTER TABLE t ALTER year SET DEFAULT 2026
 theirs: INSERT INTO t VALUES ('p3', 30)
 conflicts:
 want: SELECT year FROM t WHERE plot = 'p3' => 2025
+
+== a row that a revert put back has missed the correction of the first default
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20)
+ours: ALTER TABLE t ADD year INT DEFAULT 2052
+ours: DELETE FROM t WHERE plot = 'p1'
+ana marks ours:
+ours: UPDATE t SET year = 2025
+ours reverts ana:
+ours: ALTER TABLE t ALTER year SET DEFAULT 2025
+theirs: INSERT INTO t VALUES ('p3', 30)
+conflicts: tangle,t,["p3"],-
+
+== the same, if the correction was made beside the revert
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20)
+ours: ALTER TABLE t ADD year INT DEFAULT 2052
+ours: DELETE FROM t WHERE plot = 'p1'
+ana marks ours:
+ours reverts ours:
+ana: UPDATE t SET n = 21
+ana: UPDATE t SET year = 2025
+ours merges ana:
+ours: ALTER TABLE t ALTER year SET DEFAULT 2025
+theirs: INSERT INTO t VALUES ('p3', 30)
+conflicts: tangle,t,["p3"],-
+
+== a row that an answer brought back doesn't speak after a reverted slip either
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10), ('p2', 20)
+ana: UPDATE t SET n = 11 WHERE plot = 'p1'
+ours: ALTER TABLE t ADD year INT DEFAULT 2052
+ours: DELETE FROM t WHERE plot = 'p1'
+ours: UPDATE t SET year = 2025; ALTER TABLE t ALTER year SET DEFAULT 2025
+ours merges ana: UPDATE trail_conflicts SET take = 'theirs'
+ours: DELETE FROM t
+ours reverts ours:
+theirs: INSERT INTO t VALUES ('p3', 30)
+conflicts: tangle,t,["p3"],-
+
+== work on another table comes between a slip and its revert
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('p1', 10); CREATE TABLE u (name TEXT PRIMARY KEY)
+ours: ALTER TABLE t ADD year INT DEFAULT 2025
+ours: DELETE FROM t
+ana marks ours:
+ours: INSERT INTO u VALUES ('weir')
+ours reverts ana:
+ours: ALTER TABLE t ALTER year SET DEFAULT 2026
+theirs: INSERT INTO t VALUES ('p3', 30)
+conflicts:
+want: SELECT * FROM t => p1,10,2025 / p3,30,2025
