@@ -36,4 +36,5 @@ A stale deletion says that the row is false, so its tangle has the copies in all
 | --- | --- |
 | The first in which the row seems to have moved | Deleted. It went by the order of the tables. |
 | The one that was filled last | Not built. A backup may be made between the copy and the deletion. |
-| The one that got the whole row from the commit that deleted it, or else the only one to which it may have moved. With several, show them and keep them | Taken. |
+| The one that got the whole row from the commit that deleted it, or else the only one to which it may have moved. With several, show them and keep them | Built. It took from a full backup that was made with the deletion (Y141). |
+| The same, but that commit must have copied no more rows than it deleted | Taken. |

@@ -49,9 +49,10 @@ func (r *rowMerger) copiesInAll(ctx context.Context, archives []*tablePlan, move
 			return nil, err
 		}
 		isChild := r.isChildTable(archive.Layout)
+		isOwned := hasParentInKey(r.merged.Catalog(), archive.Layout)
 		for n, c := range copies {
 			if isChild && len(cells[n]) == 0 {
-				c = c.amongChildren(r.plan.Layout)
+				c = c.amongChildren(r.plan.Layout, isOwned)
 			}
 			if len(c.rows) > 0 {
 				c.archive = archive
@@ -63,10 +64,12 @@ func (r *rowMerger) copiesInAll(ctx context.Context, archives []*tablePlan, move
 }
 
 // amongChildren returns those that count in a child table, whose rows may resemble a deleted parent by chance. They must
-// have its key. Every table has the same numbers, so such a key says little.
-func (c rowCopies) amongChildren(parent *table.Layout) rowCopies {
+// have its key. Every table has the same numbers, so such a key says little. Nor does a name that is only unique under one
+// parent, in a row that was made after the deletion. isOwned says that the child's key has its parent in it.
+func (c rowCopies) amongChildren(parent *table.Layout, isOwned bool) rowCopies {
 	isNumbered := len(parent.KeyColumns) == 1 && parent.Columns[parent.KeyColumns[0]].Type.Kind == value.KindInteger
-	if !c.hasKey || isNumbered && !c.hadValues {
+	keySaysLittle := isNumbered || isOwned && c.isLate
+	if !c.hasKey || keySaysLittle && !c.hadValues {
 		return rowCopies{}
 	}
 	c.isDoubted = !c.isMove || isNumbered && !c.isAtOnce
@@ -126,10 +129,11 @@ func (r *rowMerger) clashCopies(row rowops.Row, emptied []int, places []rowCopie
 }
 
 // movesAmong returns the copies that may be the row itself, which has moved, or none if no such copy is exact. A whole one
-// from the commit that deleted the row makes backups of the others. If several tables are left, all are doubted.
+// from the commit that deleted the row makes backups of the others, unless that commit may have made a backup itself.
+// If several tables are left, all are doubted.
 func movesAmong(places []rowCopies) []rowCopies {
 	isWholeAtOnce := func(c rowCopies) bool { return c.isAtOnce && c.hasAllColumns }
-	isKnown := slices.ContainsFunc(places, isWholeAtOnce)
+	isKnown := slices.ContainsFunc(places, func(c rowCopies) bool { return isWholeAtOnce(c) && !c.isAmongMore })
 	places = slices.DeleteFunc(places, func(c rowCopies) bool { return !c.isMove || isKnown && !isWholeAtOnce(c) })
 	if !slices.ContainsFunc(places, func(c rowCopies) bool { return c.isExact }) {
 		return nil

@@ -33,6 +33,10 @@ type rowCopies struct {
 	isMove bool
 	// isAtOnce says that the first of those holds.
 	isAtOnce bool
+	// isAmongMore says that a commit which made it copied more rows than it deleted, as a backup does.
+	isAmongMore bool
+	// isLate says that all were made after the row had been deleted.
+	isLate bool
 }
 
 // A pastRow is a row as a commit found it or left it.
@@ -54,6 +58,8 @@ type archiving struct {
 	inserted map[string]pastRow
 	// parents has the keys of those from which a deletion would reach rows that were not copied with them.
 	parents map[string]bool
+	// surplus has how many more rows each commit copied than it deleted.
+	surplus map[*history.Commit]int
 }
 
 // findCopies returns the possible copies of each of some rows of the base. A row has none if both sides have copied it.
@@ -107,7 +113,18 @@ func (r *rowMerger) findCopies(ctx context.Context, archive *tablePlan, mover Si
 			c.hadValues = i == 0 || made != nil
 		}
 	}
-	return copies, r.findAlteredCopies(ctx, archive, mover, work, searches, sought, copies)
+	err = r.findAlteredCopies(ctx, archive, mover, work, searches, sought, copies)
+	return copies, errors.Join(err, r.noteLate(work, rows, copies))
+}
+
+// noteLate sets isLate in the copies of some rows.
+func (r *rowMerger) noteLate(work *archiving, rows []rowops.Row, copies []rowCopies) (err error) {
+	for n, row := range rows {
+		if versions := work.changed[table.IDOf(row.Key, row.Data).First]; len(versions) > 0 && err == nil {
+			copies[n].isLate, err = r.madeAfterDeletion(work, copies[n].rows, versions[len(versions)-1])
+		}
+	}
+	return err
 }
 
 // insertedBy returns the copies as they were made, by their values in some of the archive's columns.
@@ -168,6 +185,7 @@ func (a *archiving) choose(alike []rowops.Row, isExact bool, versions []pastRow,
 	}
 	c.isAtOnce = a.madeAtOnce(c.rows, versions)
 	c.isMove = c.isAtOnce || a.madeAny(c.rows, func(maker *history.Commit) bool { return !backups[maker] })
+	c.isAmongMore = a.madeAny(c.rows, func(maker *history.Commit) bool { return a.surplus[maker] > 0 })
 	return c, alike[len(c.rows):]
 }
 
@@ -176,6 +194,20 @@ func (a *archiving) madeAtOnce(copies []rowops.Row, versions []pastRow) bool {
 	return a.madeAny(copies, func(maker *history.Commit) bool {
 		return slices.ContainsFunc(versions, func(version pastRow) bool { return version.isDeleted && version.commit == maker })
 	})
+}
+
+// madeAfterDeletion reports whether all of some rows were made by later commits than one that deleted a row for good.
+func (r *rowMerger) madeAfterDeletion(work *archiving, rows []rowops.Row, last pastRow) (bool, error) {
+	for _, row := range rows {
+		maker := work.inserted[string(row.Key)].commit
+		if !last.isDeleted || maker == nil || maker == last.commit {
+			return false, nil
+		}
+		if isLater, err := r.graph.IsAncestor(last.commit, maker); !isLater || err != nil {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // madeAny reports whether one of some rows was copied by a commit that passes a test.
@@ -205,12 +237,14 @@ func (r *rowMerger) readArchiving(ctx context.Context, archive *tablePlan, mover
 	commits = slices.DeleteFunc(slices.Clone(commits), func(c *history.Commit) bool { return len(c.Parents) != 1 })
 	work := &archiving{layout: archive.Layout, changed: map[string][]pastRow{}, inserted: map[string]pastRow{}, parents: map[string]bool{}}
 	work.id = archive.Sides[mover].ID
+	work.surplus = map[*history.Commit]int{}
 	for _, c := range commits {
 		err := r.eachChange(ctx, c, r.plan.Layout, func(change table.RowChange) { work.noteChange(c, change) })
 		if err == nil && c.Fields.Marks(history.TagReadFrom, work.id) {
 			err = r.eachChange(ctx, c, archive.Layout, func(change table.RowChange) {
 				if change.Old == nil {
 					work.inserted[string(change.NewKey)] = pastRow{Row: cloneRow(change.NewKey, change.New), commit: c}
+					work.surplus[c]++
 				}
 			})
 		}
@@ -230,6 +264,9 @@ func (r *rowMerger) readArchiving(ctx context.Context, archive *tablePlan, mover
 func (a *archiving) noteChange(c *history.Commit, change table.RowChange) {
 	id := change.ID()
 	versions := a.changed[id.First]
+	if change.New == nil {
+		a.surplus[c]--
+	}
 	if change.Old != nil {
 		a.changed[id.First] = append(versions, pastRow{cloneRow(change.OldKey, change.Old), c, change.New == nil})
 	} else if last := len(versions) - 1; last >= 0 && versions[last].Is(id) {

@@ -466,3 +466,33 @@ conflicts: delete,t,["p1"],-
 do: UPDATE trail_conflicts SET take = '{theirs}'
 done:
 want: SELECT n FROM a ORDER BY n => 10 / 20
+
+== a kept row stays in a full backup that was made with its deletion, and in the earlier archive
+main: CREATE TABLE t (plot TEXT PRIMARY KEY, n INT, note TEXT); INSERT INTO t VALUES ('p1', 10, 'x'), ('p2', 20, 'y')
+ours: CREATE TABLE a AS SELECT * FROM t WHERE plot = 'p1'
+ours: CREATE TABLE b AS SELECT * FROM t; DELETE FROM t WHERE plot = 'p1'
+ours: DELETE FROM t
+theirs: UPDATE t SET n = 11 WHERE plot = 'p1'
+conflicts: tangle,t,["p1"],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT n FROM t => 11
+want: SELECT n FROM a => 10
+want: SELECT n FROM b ORDER BY n => 10 / 20
+
+== a child that was made after a parent's deletion has its name by chance
+main: CREATE TABLE t (code TEXT PRIMARY KEY, name TEXT); INSERT INTO t VALUES ('A', 'weir'), ('B', 'ford');
+  CREATE TABLE a (site TEXT REFERENCES t, code TEXT, name TEXT, PRIMARY KEY (site, code))
+ours: DELETE FROM t WHERE code = 'A'
+ours: INSERT INTO a SELECT code, 'A', 'first plot' FROM t
+theirs: DELETE FROM t WHERE code = 'A'
+conflicts:
+want: SELECT * FROM a => B,A,first plot
+
+== a parent that becomes another's child is asked about, though it changed on the way
+main: CREATE TABLE t (code TEXT PRIMARY KEY, name TEXT); INSERT INTO t VALUES ('A', 'weir'), ('B', 'ford');
+  CREATE TABLE a (site TEXT REFERENCES t, code TEXT, name TEXT, PRIMARY KEY (site, code))
+ours: INSERT INTO a SELECT 'B', code, 'old ' || name FROM t WHERE code = 'A'
+ours: DELETE FROM t WHERE code = 'A'
+theirs: DELETE FROM t WHERE code = 'A'
+conflicts: tangle,t,["A"],-
