@@ -242,6 +242,18 @@ test("Abort lists what the curator has typed meanwhile", async (t) => {
   assert.deepEqual(query(dir, "SELECT name FROM sites WHERE id = 3"), ["Mill"]);
 });
 
+test("Abort lists what was typed, though the status that tells of it is late", async (t) => {
+  const { page, see, go, press, edit, hold } = await desk(t, "UPDATE visits SET high = 20", "UPDATE visits SET high = 15");
+  await go("sites");
+  await page.getByRole("grid", { name: "sites" }).waitFor();
+  const release = await hold("status");
+  await edit(2, 2, "Old mill");
+  await go("Review");
+  await press("Abort");
+  release();
+  await see("Old mill", page.locator("dialog ins"));
+});
+
 test("a card names the parent that was deleted", async (t) => {
   const { dir, side, see, press, page } = await desk(t, "DELETE FROM sites WHERE id = 2", "INSERT INTO visits VALUES (3, 2, 1, 2)");
   await see("Brings in 1 row of sites: id 2 (Ford)", side("In review"));

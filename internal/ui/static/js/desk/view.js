@@ -6,7 +6,7 @@ import { address, button, fill, h, placeholder, select } from "../dom.js";
 import { clashes, number, visible } from "../format.js";
 import { askCommit, sync } from "../frame/sync.js";
 import { sqlBox } from "../sql.js";
-import { changing, now } from "../state.js";
+import { changing, now, refreshStatus } from "../state.js";
 import { stopUndoAt } from "../table/undo.js";
 import { sourceName } from "./clash.js";
 import { ruledCard } from "./ruled.js";
@@ -24,7 +24,8 @@ UPDATE trail_conflicts SET value = max(ours, theirs) WHERE column_name = 'indivi
  * @param {string} seen the version of the merge that is shown
  * @param {AbortSignal} signal
  */
-function askAbort(seen, signal) {
+async function askAbort(seen, signal) {
+  await refreshStatus(); // the list is made from the status, which may be older than the merge that is shown
   const about = "The tables go back to how they were before it. Your decisions are dropped, and so is all that you have typed since it began. The work that was being merged in is not lost.";
   const lost = Boolean(now.status.tables?.length || now.status.views?.length) && [h("p", {}, "These changes leave the tables:"), showDiff({}, now.status, signal)];
   return ask({
@@ -114,6 +115,9 @@ export function deskView(_, signal) {
   /** It goes on while the list is read again, and the status then brings what it has found. */
   const check = () => changing(call("waiting", { fetch: true }, signal));
 
+  /** Its dialog goes on reading while the list is read again. */
+  const abort = (/** @type {string} */ seen) => askAbort(seen, signal);
+
   /** @returns {Promise<unknown>} */
   async function refresh() {
     const signal = next();
@@ -134,7 +138,7 @@ export function deskView(_, signal) {
     fill(head, h("h1", {}, page.total > 0 ? `${clashes(page.total)} to settle` : "Review"),
       h("small", { title: merging.join("\n") }, merging.length === 1 ? sourceName(merging[0]) : `Merging ${merging.length} branches`),
       h("span", "spacer"), page.take_back > 0 && button("Take back the last decision", () => changing(call("unsettle", { seen: page.version })), "quiet"),
-      button("Abort", () => askAbort(page.version, signal), "danger quiet"), bulk, finish);
+      button("Abort", () => abort(page.version), "danger quiet"), bulk, finish);
     filters.hidden = box.hidden = page.total === 0;
     fill(selects, Object.entries(facetNames).map(([facet, all]) => facetSelect(facet, all, page)));
     fill(bulk, page.in_bulk > 1 && button(`Settle ${page.in_bulk === page.total ? "all" : "these"} ${number(page.in_bulk)}…`, () => askBulk(filter, page)));
