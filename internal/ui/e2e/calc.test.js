@@ -40,7 +40,7 @@ async function desktop(t) {
 test("cells that Calc copied are pasted as it showed them, and come back to it as they are stored", { timeout: 180_000 }, async (t) => {
   const { database, open, ask } = await desktop(t);
   const dir = database("ana", table);
-  const { page, cell, type, inGrid, see } = await open(dir);
+  const { page, cell, type, inGrid, see, kept } = await open(dir);
   await inGrid();
   await ask({
     copy: [
@@ -54,6 +54,7 @@ test("cells that Calc copied are pasted as it showed them, and come back to it a
   await comesToHold(dir, "SELECT id, '<' || code, day, grams, sure + 0 FROM t", ["1,<007,2026-01-31,1234.5,1", "2,<=1+1,2026-05-01,-0.25,0", "3,<1-2,2026-04-03,,"]);
   assert.deepEqual(query(dir, `SELECT id FROM t WHERE note IN ('two' || char(10) || 'lines, "quoted"', '5" étang 🐟')`), ["1", "2"]);
 
+  await kept(); // until the page has the program's answer, it copies the cells as they were pasted
   await cell(0, 0).click();
   await type("{Control+a}{Control+c}");
   await see("Copied 18 cells");

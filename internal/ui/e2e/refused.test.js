@@ -56,6 +56,7 @@ test("refused values outlast a reload and a restart, and go from every tab once 
   const { page, cell, type, see, press, safety } = await open(dir);
   await safety("Not saved");
   await see("many", cell(2, 1));
+  await see("1O", cell(0, 1)); // a stored row shows its refused value only once the rows have been read again
   await cell(0, 1).click();
   await type("10{Enter}");
   await page.locator(".refused form").nth(1).waitFor({ state: "detached" });

@@ -51,11 +51,13 @@ test("a day or a site that is passed over is the same as above, and nothing else
   release();
   await page.getByRole("option", { name: "niger" }).waitFor();
   await shot("ditto");
+  const today = () => new Date().toLocaleDateString("sv");
+  const before = today(); // midnight may pass while the key is pressed
   await type("{Escape}{Escape}{Enter}{Enter}{Home}{Control+;}{Enter}");
   await saved();
-  const today = new Date().toLocaleDateString("sv");
-  assert.deepEqual(query(dir, "SELECT * FROM tally ORDER BY n"),
-    [`${today},,,,`, "2026-05-01,8,3,1,4", "2026-05-01,8,1,2,", "2026-05-01,8,2,3,", "2026-05-01,123456789012345,,4,"]);
+  const [dated, ...others] = query(dir, "SELECT * FROM tally ORDER BY n");
+  assert.ok([`${before},,,,`, `${today()},,,,`].includes(dated), dated);
+  assert.deepEqual(others, ["2026-05-01,8,3,1,4", "2026-05-01,8,1,2,", "2026-05-01,8,2,3,", "2026-05-01,123456789012345,,4,"]);
 });
 
 test("a half-typed row is not lost by leaving it", async (t) => {
