@@ -174,7 +174,9 @@ func (s *rewriteSearch) commonEditsBehind(second *history.Commit, reverted map[c
 
 func appendNewHolds(holds, more []hold) []hold {
 	for _, h := range more {
-		isSame := func(other hold) bool { return other.reasons.Root() == h.reasons.Root() && other.isSettled == h.isSettled }
+		isSame := func(other hold) bool {
+			return other.reasons.Root() == h.reasons.Root() && other.isSettled == h.isSettled
+		}
 		if !slices.ContainsFunc(holds, isSame) {
 			holds = append(holds, h)
 		}
