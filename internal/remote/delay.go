@@ -53,49 +53,12 @@ func (client *Client) keepIfLate(rec *format.Record, took time.Duration, doubt i
 		late = append(late, landingOf(l))
 	}
 	_ = client.Repo.ChangeMetadata(func(n *repo.Metadata) error { // the swap stands, whatever this disk does
-		return keepLate(n, client.Name, late)
+		list, err := n.AddLandings(chunk.Hash{}, late)
+		if err != nil {
+			return err
+		}
+		return keepLandings(n, client.Name, list)
 	})
-}
-
-func keepLate(n *repo.Metadata, name string, late []repo.Landing) error {
-	list, err := n.AddLandings(chunk.Hash{}, late)
-	if err != nil {
-		return err
-	}
-	return keepLandings(n, name, list)
-}
-
-// A reading says that a host's log ended in a record at a Unix time, by the host's own clock.
-type reading struct {
-	Last format.Mark
-	Time int64
-}
-
-// readingNote starts the name of the record of a remote's last reading.
-const readingNote = "last reading of "
-
-// noteReading keeps that of a view, if the host itself has dated it.
-func noteReading(n *repo.Metadata, name string, last format.Mark, v *View) error {
-	if v.stored.IsZero() || last.Generation != v.Generation {
-		return nil
-	}
-	return n.Remember(readingNote+name, reading{last, v.hostTime.Unix()})
-}
-
-// witnessDelays adds to the landings that follow a record the delays which only this laptop may know of, and has
-// RestateLandings tell of them. It did not find that work at its last reading, which was later than the work's time.
-func witnessDelays(n *repo.Metadata, name string, after format.Mark, landings []repo.Landing) ([]repo.Landing, error) {
-	var read reading
-	if _, err := n.Recall(readingNote+name, &read); read.Last != after || err != nil {
-		return landings, err
-	}
-	var late []repo.Landing
-	for _, l := range repo.SaidToPrecede(landings, read.Time) {
-		landings = append(landings, repo.Delay(l.Time, read.Time)...)
-		// The log is told only what differs from this laptop's list, so it gets the end of that second.
-		late = append(append(late, repo.Delay(l.Time, read.Time+1)...), l)
-	}
-	return landings, keepLate(n, name, late)
 }
 
 // withDelay adds one to some, unless it ends before it begins.

@@ -50,6 +50,9 @@ func (r *race) isOver(ctx context.Context) bool {
 	return time.Since(r.heldUpAt) > longestRace
 }
 
+// hasAsked reports whether the request has asked to be a guest. Others may then wait for its swap.
+func (r *race) hasAsked() bool { return !r.askedAt.IsZero() }
+
 func (r *race) end() {
 	if r.waiting != nil {
 		r.waiting.End()

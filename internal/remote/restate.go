@@ -29,10 +29,22 @@ func keepLandings(n *repo.Metadata, name string, list chunk.Hash) error {
 	return n.Remember(formerLandingsNote+name, lists, lists...)
 }
 
-// RestateLandings tells the home's log when the work landed first that this laptop has put back, and of its late swaps.
+// RestateLandings tells the home's log when the work landed first that this laptop has put back, of its late swaps, and
+// of those that it has witnessed.
 func (client *Client) RestateLandings(ctx context.Context) error {
+	if !client.AtHome() {
+		return nil
+	}
+	if err := client.restateKept(ctx); err != nil {
+		return err
+	}
+	return client.tellDelays(ctx)
+}
+
+// restateKept tells the log what it lacks of the lists that keepLandings has kept.
+func (client *Client) restateKept(ctx context.Context) error {
 	notes, err := client.Repo.Metadata()
-	if err != nil || !client.AtHome() {
+	if err != nil {
 		return err
 	}
 	var lists []chunk.Hash

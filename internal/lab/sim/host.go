@@ -22,6 +22,9 @@ type host struct {
 	files, stored *bucket.Memory
 	skew          time.Duration
 	swappedAt     time.Time
+	// tellsStored has it say when the manifest was stored, which is storedAt by its own clock.
+	tellsStored bool
+	storedAt    time.Time
 }
 
 func newHost(w *World, name string) *host {
@@ -90,6 +93,9 @@ func (w *World) apply(h *host, files *bucket.Memory, q request) (a answer) {
 	switch q.verb {
 	case "get":
 		a.object, a.err = files.Get(ctx, q.name, q.options)
+		if q.name == manifestName && h.tellsStored {
+			a.object.Modified = h.storedAt
+		}
 		if strings.HasPrefix(q.name, joinedFolder) {
 			w.result.Counts["joined files read"]++
 		}
@@ -115,6 +121,7 @@ func (w *World) auditWrite(from *process, q request, a answer) error {
 	switch {
 	case q.name == manifestName:
 		h.swappedAt = time.Now()
+		h.storedAt = h.swappedAt.Add(h.skew).Truncate(time.Second)
 		w.note("swaps applied", dice(0).with(string(a.object.Version)))
 		return h.audit.swapped(from, q.data)
 	case q.verb == "put" && from != nil && strings.HasPrefix(q.name, joinedFolder):
