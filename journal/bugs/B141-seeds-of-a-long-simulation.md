@@ -13,7 +13,7 @@ So a member's held row and its hold both count as writes to the table, and a cur
 In the first, a review turns one branch down whole, and then takes another that shares its commits. It asks about the shared rows, and the finished review waits with one clash, though main has not moved. Which row clashes was not traced.
 In the second, a row that was turned down is asked about again. In the third, a rule's conflict row says that a branch drops a table which it never had. These may have more than one cause.
 
-**B143: a large pack is downloaded twice** (930011545). Two packs of 8 MB had been uploaded in pieces by syncs that were cut short. A laptop on a slow link read each twice, and took 21 minutes. It resembles I41, and was not traced further.
+**B143: a large pack is downloaded twice** (930011545). Two packs of 8 MB had been uploaded in pieces by syncs that were cut short. A laptop on a slow link read each twice, and took 21 minutes. See [B143](B143-large-change-is-downloaded-twice.md).
 
 ## In the checker
 
