@@ -8,7 +8,7 @@ The tester of the clients' record, a model, found the first two. The developers 
 
 **The fix.** The commit that writes held rows again stands for the edits behind it, if its hold is common. One that was rejected or withdrawn doesn't count.
 
-**What failed (B160).** The first try asked needlessly in 3 of 20 stories, since a held row counted whole if any of its values was left, and also if the row was gone. Now only the values that ours still has count. The second try asked about a withdrawn branch.
+**What failed (B160).** The first try asked needlessly in 3 of 20 stories, since a held row counted whole if any of its values was left, and also if the row was gone. Now only the values that ours still has count. The second try asked about a withdrawn branch. The third counted such work in a review's own search too, so two branches that were reviewed one at a time asked more than both at once. That failed a story of `TestStoriesThatOnceFailed` in one order of the branches. It now counts only against a revert, or a row that has come back.
 
 **A340 is open.** A held deletion that an answer overruled still counts if somebody else has deleted the row, so the revert of that asks. The tables don't tell the two deletions apart, and reading the review's answers was not tried. The fix stays, since the old bug lost work.
 

@@ -30,7 +30,7 @@ type Revival struct {
 func (r Revival) Doubts(ctx context.Context, g *history.Graph) (doubts []bases.Doubt, err error) {
 	toOurs := rowops.NewConverters(r.Tables.Catalog())
 	for _, l := range toOurs.Catalog.Tables {
-		s := &rewriteSearch{graph: g, common: r.Common, heads: r.Others, toOurs: toOurs, onlyDeletions: true}
+		s := &rewriteSearch{graph: g, common: r.Common, heads: r.Others, toOurs: toOurs, onlyDeletions: true, withReviewed: true}
 		if s.ours, err = r.Tables.Table(l.Name); err != nil {
 			return nil, err
 		}

@@ -131,6 +131,9 @@ func (s *rewriteSearch) findWork(filter history.Filter) (work []*history.Commit,
 			holds[c.Hash] = append(holds[c.Hash], hold{s.graph.Env.Trees.Open(first.Holding().Reasons), !slices.Contains(open, first)})
 		}
 	}
+	if !s.withReviewed {
+		return withoutReverted(work), holds, nil
+	}
 	reviewed, err := s.reviewedSince(work, holds)
 	return append(withoutReverted(work), reviewed...), holds, err
 }
