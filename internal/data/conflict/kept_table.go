@@ -40,7 +40,7 @@ func (o *Open) restoreTable(ctx context.Context, c *record.Conflict, keeper Side
 	return err
 }
 
-// withEchoesOfDrops is withEchoes for a table.
+// withEchoesOfDrops is withAcceptances and withEchoes for a table.
 func (r *rescue) withEchoesOfDrops(ctx context.Context, drops []history.Ending, shared *history.Ancestry, ref history.TableRef) ([]history.Ending, error) {
 	commits, err := shared.Missing(r.past.heads[r.deleter]...)
 	if err == nil {
@@ -51,8 +51,11 @@ func (r *rescue) withEchoesOfDrops(ctx context.Context, drops []history.Ending, 
 	}
 	echoes, err := r.graph.EchoesIn(commits, shared, func(catalog *table.Catalog) bool { return ref.In(catalog) != nil })
 	for i := 0; i < len(echoes) && err == nil; i++ {
-		var unchanged bool
-		if unchanged, err = r.past.meetings.Unchanged(ctx, echoes[i].Before, drops[0], ref); unchanged {
+		counts := echoes[i].IsAnswer()
+		if !counts {
+			counts, err = r.past.meetings.Unchanged(ctx, echoes[i].Before, drops[0], ref)
+		}
+		if counts {
 			drops = append(drops, echoes[i])
 		}
 	}

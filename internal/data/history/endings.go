@@ -16,6 +16,8 @@ type Ending struct {
 	Hold *Commit
 	// Again is such a commit, if the other side has neither. The ending took effect only there.
 	Again *Commit
+	// bringsHeld says that After merges rows that waited. A turn within a review of several branches is known only by that.
+	bringsHeld bool
 }
 
 // Is reports whether two endings are one step.
@@ -32,7 +34,7 @@ func (e Ending) IsAnswer() bool {
 	case c.has(TagPulled):
 		return c.Parents[1] == e.Before.Hash
 	}
-	return c.IsReview() && c.Parents[0] == e.Before.Hash
+	return (c.IsReview() || e.bringsHeld) && c.Parents[0] == e.Before.Hash
 }
 
 // EndingsIn returns the endings that may be among some commits, which another side lacks, or in the held work behind
@@ -81,6 +83,7 @@ func (g *Graph) endingsOf(edit, bringer *Commit, other *Ancestry) (endings []End
 	parents, err := g.LoadAll(edit.Parents)
 	for _, parent := range parents {
 		e := Ending{Before: parent, After: edit}
+		e.bringsHeld = slices.ContainsFunc(parents[1:], (*Commit).WaitsForReview)
 		if shared {
 			e.Hold = bringer
 		} else if bringer.WaitsForReview() {
