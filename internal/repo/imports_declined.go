@@ -72,8 +72,8 @@ func (w *Work) splitsDeclinedBy(decision *history.Commit) ([]*history.Commit, er
 	return slices.DeleteFunc(rejected, func(c *history.Commit) bool { return slices.Contains(accepted, c) }), err
 }
 
-// taggedBehind returns the commits with a tag in a sync that was split.
-func (w *Work) taggedBehind(h *history.Holding, tag history.Tag) ([]*history.Commit, error) {
+// taggedBehind returns the commits with any of some tags in a sync that was split.
+func (w *Work) taggedBehind(h *history.Holding, tags ...history.Tag) ([]*history.Commit, error) {
 	g := w.Repo.Graph
 	bases, err := g.LoadAll(h.Bases)
 	if err != nil {
@@ -83,7 +83,7 @@ func (w *Work) taggedBehind(h *history.Holding, tag history.Tag) ([]*history.Com
 	if err != nil {
 		return nil, err
 	}
-	return g.Ancestry(bases...).MissingOf(history.Tagged(tag), tip)
+	return g.Ancestry(bases...).MissingOf(history.Tagged(tags...), tip)
 }
 
 // importsBehind returns the imports of a sync that was split.

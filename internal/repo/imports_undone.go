@@ -9,7 +9,6 @@ import (
 	"tabletrail/internal/base/seq"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
-	"tabletrail/internal/storage/chunk"
 )
 
 // A mark is a field with history.TagImportUndone. It names an import that was taken back, or else a commit: one that has
@@ -17,8 +16,8 @@ import (
 
 // takeBackImports records that the working set has lost the imports which from has and to lacks, so that their files
 // can be imported again. It regains those that such a commit took back. If tables are named, it is only about those.
-func (w *Work) takeBackImports(from, to *history.Commit, tables ...table.ID) error {
-	commits, err := w.Repo.Graph.Ancestry(to).MissingOf(history.Tagged(history.TagImport, history.TagFileAct, history.TagImportUndone), from)
+func (w *Work) takeBackImports(ctx context.Context, from, to *history.Commit, tables ...table.ID) error {
+	commits, err := w.Repo.Graph.Ancestry(to).MissingOf(history.Tagged(history.TagImport, history.TagFileAct, history.TagImportUndone, history.TagHolding), from)
 	if err != nil {
 		return err
 	}
@@ -31,7 +30,9 @@ func (w *Work) takeBackImports(from, to *history.Commit, tables ...table.ID) err
 		byCommit := c.Fields.Tagged(history.TagImportUndone)
 		if c.WaitsForReview() { // it repeats the records of whole imports, but has only their held rows
 			byCommit = slices.Concat(byCommit, marks)
-			marks = nil
+			if marks, err = w.marksAgainstHeld(ctx, c, c.Holding()); err != nil {
+				return err
+			}
 		}
 		for _, f := range byCommit {
 			marks = append(marks, history.Field{Tag: f.Tag, Table: f.Table, Bytes: c.Hash[:]})
@@ -85,6 +86,25 @@ func (w *Work) takenBackIn(ctx context.Context, commits []*history.Commit, since
 	return back, nil
 }
 
+// ImportsWhoseRevertWaits is ImportsInto for just those.
+func (w *Work) ImportsWhoseRevertWaits(ctx context.Context, l *table.Layout, since *history.Commit) (waiting []Import, _ error) {
+	if reverts, err := w.taggedSince(since, history.TagImportUndone); len(reverts) == 0 || err != nil {
+		return nil, err
+	}
+	imports, err := w.ImportsInto(ctx, l, since)
+	if err != nil {
+		return nil, err
+	}
+	for _, i := range imports {
+		if waits, err := w.RevertWaits(ctx, i); err != nil {
+			return nil, err
+		} else if waits {
+			waiting = append(waiting, i)
+		}
+	}
+	return waiting, nil
+}
+
 // RevertWaits reports whether a commit that takes an import back has rows that wait for review.
 func (w *Work) RevertWaits(ctx context.Context, i Import) (bool, error) {
 	if !i.Undone {
@@ -124,15 +144,17 @@ func (w *Work) marksInEffect(ctx context.Context, commits []*history.Commit, sin
 	if err == nil {
 		commits, err = w.Repo.Graph.Standing(append(commits, decisions...), w.Head)
 	}
-	void := map[tableOfCommit]bool{}
+	var void history.Fields
 	for i := 0; i < len(commits) && err == nil; i++ {
 		if commits[i].TurnsDown() {
-			err = w.noteVoidMarks(ctx, commits[i], void)
+			var more history.Fields
+			more, err = w.marksAgainstDeclined(ctx, commits[i])
+			void = append(void, more...)
 		}
 	}
 	for _, c := range slices.Backward(commits) {
 		for _, f := range c.Fields.Tagged(history.TagImportUndone) {
-			if !void[tableOfCommit{c.Hash, f.Table}] && !namesCommit(marks, c, f.Table) {
+			if !namesCommit(void, c, f.Table) && !namesCommit(marks, c, f.Table) {
 				marks = append(marks, f)
 			}
 		}
@@ -140,37 +162,50 @@ func (w *Work) marksInEffect(ctx context.Context, commits []*history.Commit, sin
 	return marks, err
 }
 
-type tableOfCommit struct {
-	commit chunk.Hash
-	table  table.ID
-}
-
-// noteVoidMarks adds the tables in which a decision turns down every row that a commit with marks has changed.
-func (w *Work) noteVoidMarks(ctx context.Context, decision *history.Commit, void map[tableOfCommit]bool) error {
+// marksAgainstDeclined is marksAgainstHeld for the rows that a decision turns down.
+func (w *Work) marksAgainstDeclined(ctx context.Context, decision *history.Commit) (marks history.Fields, _ error) {
 	splits, err := w.splitsDeclinedBy(decision)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for _, split := range splits {
-		work, err := w.taggedBehind(split.Holding(), history.TagImportUndone)
+		more, err := w.marksAgainstHeld(ctx, split, split.Holding())
 		if err != nil {
-			return err
+			return nil, err
 		}
-		for _, c := range work {
-			if err := w.noteHeldWhole(ctx, c, split, void); err != nil {
-				return err
-			}
-		}
+		marks = append(marks, more...)
 	}
-	return nil
+	return marks, nil
 }
 
-// noteHeldWhole adds the tables in which a split has every row that c changed.
-func (w *Work) noteHeldWhole(ctx context.Context, c, split *history.Commit, whole map[tableOfCommit]bool) error {
+// marksAgainstHeld says which reverts fall if a split's rows are turned down or withdrawn. It names each commit with marks
+// behind a holding, for the tables in which the split has every row that the commit changed.
+func (w *Work) marksAgainstHeld(ctx context.Context, split *history.Commit, h *history.Holding) (marks history.Fields, _ error) {
+	work, err := w.taggedBehind(h, history.TagImportUndone, history.TagHolding)
+	if err != nil {
+		return nil, err
+	}
+	for _, c := range work {
+		var more history.Fields
+		if c.WaitsForReview() { // a review takes rows out of the commit that wrote them again
+			more, err = w.marksAgainstHeld(ctx, split, c.Holding())
+		} else if c.Holding() == nil {
+			more, err = w.marksIfHeldWhole(ctx, c, split)
+		}
+		if err != nil {
+			return nil, err
+		}
+		marks = append(marks, more...)
+	}
+	return marks, nil
+}
+
+// marksIfHeldWhole names c for the tables in which a split has every row that it changed.
+func (w *Work) marksIfHeldWhole(ctx context.Context, c, split *history.Commit) (marks history.Fields, _ error) {
 	own, ownErr := w.Repo.Graph.OwnDelta(ctx, c)
 	held, heldErr := w.Repo.Graph.OwnDelta(ctx, split)
 	if err := errors.Join(ownErr, heldErr); err != nil {
-		return err
+		return nil, err
 	}
 	for _, t := range own.Tables {
 		id := t.Layout().ID
@@ -179,12 +214,12 @@ func (w *Work) noteHeldWhole(ctx context.Context, c, split *history.Commit, whol
 			continue
 		}
 		if isWhole, err := hasRowsOf(held.Tables[at], t); err != nil {
-			return err
+			return nil, err
 		} else if isWhole {
-			whole[tableOfCommit{c.Hash, id}] = true
+			marks = append(marks, history.Field{Tag: history.TagImportUndone, Table: id, Bytes: c.Hash[:]})
 		}
 	}
-	return nil
+	return marks, nil
 }
 
 // hasRowsOf reports whether some held changes are in every row that others are.

@@ -36,7 +36,7 @@ func (w *Work) Restore(ctx context.Context, c *history.Commit, names ...string) 
 		}
 		w.Data = data
 		w.Facts = nil
-		return w.noteRestore(c)
+		return w.noteRestore(ctx, c)
 	}
 	tables, replaced, err := restored(w.Data, from, names)
 	if err != nil {
@@ -64,7 +64,7 @@ func (w *Work) Restore(ctx context.Context, c *history.Commit, names ...string) 
 	}
 	w.Data = data
 	w.Facts = w.Facts.Without(func(f history.Field) bool { return slices.Contains(ids, f.Table) })
-	return w.noteRestore(c, ids...)
+	return w.noteRestore(ctx, c, ids...)
 }
 
 // withReserved returns a snapshot with the rules and the members of another.
@@ -90,11 +90,11 @@ func auditViews(before, after table.Snapshot) error {
 }
 
 // noteRestore records that some tables, or all of them, were restored from a commit.
-func (w *Work) noteRestore(from *history.Commit, tables ...table.ID) error {
+func (w *Work) noteRestore(ctx context.Context, from *history.Commit, tables ...table.ID) error {
 	if from.Hash != w.Head.Hash {
 		w.Facts = w.Facts.With(history.Field{Tag: history.TagWentBack})
 	}
-	return cmp.Or(w.takeBackImports(w.Head, from, tables...), w.noteUnmarkedBetween(w.Head, from, tables...))
+	return cmp.Or(w.takeBackImports(ctx, w.Head, from, tables...), w.noteUnmarkedBetween(w.Head, from, tables...))
 }
 
 // restored returns the tables of now, with the named ones as from has them, and all that it replaced
