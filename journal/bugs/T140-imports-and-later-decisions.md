@@ -1,11 +1,11 @@
 # T140 to T145, T152 and T153: imports, and what is decided about them later
 
-The tester of the operator's tools, a model, found them. Each script is in `testdata/faults/promises/merge`, and names its id.
+The tester of the operator's tools, a model, found them. Each script is in `testdata/faults/promises/merge`, and names its id. No cost was timed.
 
-**T141 and T142.** A keyed export or a download was imported while its revert waited. It changed nothing but was recorded, so its rows never came again once the revert was accepted.
+**T141 and T142.** A keyed export or a download was imported while its revert waited. It changed nothing but was recorded, so its rows never came again once the revert was accepted. F140's refusal was reached only by rows with made-up keys. Now `refuseUndecided` sees every draft, and refuses an export, a download or a plain list that repeats a keyed edit of such an import. That costs a wait for the review, for a nightly job too. Refusing every file for that table was not taken, since it stops colleagues' copies and new exports. Tests: `*-imported-while-its-revert-waits-*`.
 
-**T143 to T145.** A revert that was withdrawn, or turned down with `resolve --ours`, still counted as undoing its import.
+**T143 to T145.** A revert that was withdrawn, or turned down with `resolve --ours`, still counted as undoing its import. So the next download brought back deleted rows, and an export's edit was dropped. A withdrawal never looked at the reverts behind the held commit. A review takes rows out of that held commit, and the search stopped there. Now both ask `marksAgainstHeld`, which looks through held commits: a revert falls for each table in which all its rows do. A withdrawal writes the answer as marks, so it can itself be reverted, but one made before this fix has none. A revert that falls only in part still counts. Tests: `withdrawn-revert-*` and `revert-turned-down-by-ours-*`.
 
-**T140 and T152.** A rejected download's flags lived on, in a download that came before the decision, or if they had changed only a repeat.
+**T140 and T152.** A rejected download's flags lived on in a download that had inherited them before the decision, or if they had changed only a repeat. A record did not say which flags were its own, nor which repeats were its download's. Its JSON now has the optional members `given` and `form`, and `settleOptions` works the options out from the downloads that stand. Comparing a record with the one before needs no new member, but would forget a flag that is given again on purpose. Records of 0.5.0 keep what they inherited, and a first download keeps its flags. Tests: `*-replace-lives-on-in-the-next-download` and `rejected-download-of-a-repeat-leaves-its-flags`.
 
-**T153.** A rejected row whose key was corrected before its commit never came in again.
+**T153.** A rejected row whose key was corrected before its commit never came in again. A commit forgets such a key on purpose, so nothing pairs the two. But the commit lacks a key that the import added, and adds one that the import lacks. If all of the latter were turned down, the former now count as turned down too (`formerKeys`). Forgetting all that a commit lacks was not taken, since a row that was just deleted would come back. It still does, if the same commit also has such an added row. If only some of those are turned down, nothing says which is which, and none comes again. Test: `rejected-row-rekeyed-before-its-commit-never-comes-in`.
