@@ -30,6 +30,11 @@ func (w *Work) takeBackImports(ctx context.Context, from, to *history.Commit, ta
 		byCommit := c.Fields.Tagged(history.TagImportUndone)
 		if c.WaitsForReview() { // it repeats the records of whole imports, but has only their held rows
 			byCommit = slices.Concat(byCommit, marks)
+			marks = nil
+		}
+		// To go back to before both commits of a split withdraws nothing.
+		isFirst := func(other *history.Commit) bool { return other.Hash == c.FirstParent() }
+		if c.WaitsForReview() && !slices.ContainsFunc(commits, isFirst) {
 			if marks, err = w.marksAgainstHeld(ctx, c, c.Holding()); err != nil {
 				return err
 			}
