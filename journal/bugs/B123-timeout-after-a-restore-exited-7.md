@@ -8,4 +8,4 @@ The tester of the clients' record, a model, found it.
 
 **The fix.** A laptop whose store of files has never been written to has none to send again, and doesn't wait.
 
-**Test.** `timeout-after-a-restore-exits-7-with-no-file-left.bench`, which tries 25 timeouts and so is run by hand. No cost was seen.
+**Test.** `timeout-after-a-restore-exits-7-with-no-file-left` holds every request but the first. It replaces the finder's search through 25 timeouts, which CI could not run. No cost was seen.
