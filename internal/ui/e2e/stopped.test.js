@@ -44,6 +44,25 @@ for (const signal of ["SIGINT", "SIGKILL"]) {
   });
 }
 
+test("a status that was on its way as the program stopped doesn't take the notice away", async (t) => {
+  const { database, open } = await rig(t);
+  const { page, inGrid } = await open(database("ana", numbered(1)));
+  await inGrid();
+  const shown = await page.evaluate(async () => {
+    const status = await (await fetch("api/status", { method: "POST", body: "{}" })).json();
+    /** @type {{resolve: (answer: unknown) => void, reject: (error: Error) => void}[]} */
+    const calls = [];
+    Object.assign(globalThis, { fetch: (/** @type {string} */ url) => new Promise((resolve, reject) => url === "api/status" && calls.push({ resolve, reject })) });
+    const isShown = () => new Promise((resolve) => setTimeout(() => resolve(Boolean(document.querySelector("dialog.stopped[open]")))));
+    for (let n = 0; n < 2; n++) dispatchEvent(new Event("focus")); // which asks for the status
+    calls[0].reject(new TypeError("no connection"));
+    const atFirst = await isShown();
+    calls[1].resolve({ ok: true, json: () => status });
+    return [atFirst, await isShown()];
+  });
+  assert.deepEqual(shown, [true, true]);
+});
+
 test("a row that was half typed is listed, and is taken to the next run once, and to no other survey", async (t) => {
   const { database, open } = await rig(t);
   const dir = database("ana", numbered(1));

@@ -1,5 +1,5 @@
 // Keeps the database's status, which the command line or another tab may change at any time.
-import { call } from "./api.js";
+import { call, kindOf } from "./api.js";
 import { visible } from "./format.js";
 
 /** The last status. It is set before any view is made. */
@@ -38,6 +38,7 @@ export async function refreshStatus() {
   const [status, error] = await call("status", {}).then((s) => [s, null], (e) => [now, e]);
   if (turn < answered) return;
   [answered, now, trouble] = [turn, status, error];
+  if (kindOf(error) === "gone") answered = asked + 1; // an answer that is still on its way may be from before the end
   const latest = JSON.stringify([now, String(trouble)]);
   if (latest === shown) return;
   shown = latest;
