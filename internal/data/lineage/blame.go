@@ -75,7 +75,7 @@ func (t *trace) writers(c *course, i int, earlier [][]*history.Commit) ([]*histo
 			}
 		}
 	}
-	return list, t.nameTheRest(s, list, earlier)
+	return list, t.nameTheRest(c, s, list, earlier)
 }
 
 // rowBefore returns a parent's row in a stage's columns. If the parent lacks the row, it is the one that has its key in t, or nil.
@@ -97,10 +97,10 @@ func valuesIn(from *table.Layout, key, cells []byte, to *table.Layout) ([]value.
 
 // nameTheRest names a writer for each cell that no parent has. That is the commit itself, unless it is a decision that has
 // given back what a deletion removed.
-func (t *trace) nameTheRest(s *stage, list []*history.Commit, earlier [][]*history.Commit) (err error) {
+func (t *trace) nameTheRest(c *course, s *stage, list []*history.Commit, earlier [][]*history.Commit) (err error) {
 	for column := range list {
 		if newest := slices.Index(s.sources, column); list[column] == nil && newest >= 0 && !s.Resolutions.IsZero() {
-			if list[column], err = t.writerOfRemoved(s, newest, earlier); err != nil {
+			if list[column], err = t.writerOfRemoved(c, s, newest, earlier); err != nil {
 				return err
 			}
 		}
@@ -111,19 +111,22 @@ func (t *trace) nameTheRest(s *stage, list []*history.Commit, earlier [][]*histo
 
 // writerOfRemoved returns who had written a stage's value when its row or its column was removed, or nil. The column is
 // the newest layout's.
-func (t *trace) writerOfRemoved(s *stage, column int, earlier [][]*history.Commit) (*history.Commit, error) {
+func (t *trace) writerOfRemoved(c *course, s *stage, column int, earlier [][]*history.Commit) (*history.Commit, error) {
 	now, err := t.present(s.era, t.keys[s.era], t.states[s.place].cells)
 	seen := map[*stage]bool{}
 	for queue := slices.Clone(t.sourcesOf(s)); len(queue) > 0 && err == nil; queue = queue[1:] {
 		from := queue[0]
+		under := cmp.Or(c.at(from), t)
 		var then []value.Value
-		then, err = t.present(from.era, t.keys[from.era], t.states[from.place].cells)
+		then, err = t.present(from.era, under.keys[from.era], under.states[from.place].cells)
 		switch {
 		case seen[from]:
 		case then == nil || from.sources[column] < 0:
 			queue = append(queue, t.sourcesOf(from)...)
 		case then[column].Equal(now[column]):
 			return earlier[from.place][from.sources[column]], nil
+		case from.Holding() != nil && from.TurnsDown() && c.at(from.parents[0]) == nil: // it turns the row's deletion down
+			queue = append(queue, from.parents[0])
 		}
 		seen[from] = true
 	}

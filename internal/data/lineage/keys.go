@@ -65,7 +65,7 @@ func (c *course) at(s *stage) *trace {
 	return nil
 }
 
-// addFormerKeys adds the row's first key, and each from which a commit moved it to a known one.
+// addFormerKeys adds the row's first key, and each between which and a known one a commit moved it.
 func (c *course) addFormerKeys(ctx context.Context) error {
 	newest := c.traces[0]
 	if err := c.addKey(ctx, newest.Layout, []byte(c.id.First)); err != nil {
@@ -92,7 +92,32 @@ func (c *course) addFormerKeys(ctx context.Context) error {
 			}
 		}
 	}
+	return c.addNextKeys(ctx)
+}
+
+func (c *course) addNextKeys(ctx context.Context) error {
+	for _, s := range c.traces[0].stages {
+		if err := c.addNextKey(ctx, s); err != nil {
+			return err
+		}
+	}
 	return nil
+}
+
+// addNextKey adds the key to which a stage moves the row from a known one. A merge of two such moves has the key of neither.
+func (c *course) addNextKey(ctx context.Context, s *stage) error {
+	if len(s.parents) != 1 || s.Holding() != nil || !s.sameKeys || c.at(s) != nil {
+		return nil
+	}
+	t := c.at(s.parents[0])
+	if t == nil || t.states[s.place].edit == nil {
+		return nil
+	}
+	key, err := t.movedBy(ctx, s, func(change tree.Change) bool { return hasID(change.Key, change.New, c.idIn(s)) })
+	if key == nil || err != nil {
+		return err
+	}
+	return c.addKey(ctx, s.layout, key)
 }
 
 // noteReplaced is for a stage that adds the row. If another ended there under the same key, the row's past goes on with that one's.
