@@ -10,7 +10,7 @@ import (
 	"tabletrail/internal/repo/inspect"
 )
 
-// heldTable provides trail_held: the rows that wait for review, as of the last fetch from origin.
+// heldTable provides trail_held: the rows that wait for review, as of the last fetch from origin, once for each author.
 func heldTable(name string, _ *table.Catalog) *Virtual {
 	if name != "trail_held" {
 		return nil
@@ -28,16 +28,21 @@ func waitingRows(ctx context.Context, s *State, _ []value.Value, emit emitter) e
 		if err != nil {
 			return err
 		}
-		var values []value.Value
-		for _, text := range [...]string{row.Name, row.RowKey, row.Author, row.Held, row.Shared, row.Reason, row.Branch, row.Since.Format(time.DateTime)} {
-			values = append(values, value.Value{})
-			if text != "" {
-				values[len(values)-1] = value.Text(text)
+		for _, author := range row.Authors() {
+			if err := emit(heldValues(row, author)...); err != nil {
+				return err
 			}
-		}
-		if err := emit(values...); err != nil {
-			return err
 		}
 	}
 	return nil
+}
+
+func heldValues(row inspect.HeldRow, author string) (values []value.Value) {
+	for _, text := range [...]string{row.Name, row.RowKey, author, row.Held, row.Shared, row.Reason, row.Branch, row.Since.Format(time.DateTime)} {
+		values = append(values, value.Value{})
+		if text != "" {
+			values[len(values)-1] = value.Text(text)
+		}
+	}
+	return values
 }

@@ -28,6 +28,11 @@ type authors struct {
 	ofTable, ofTip string
 	// undone says that the branch has rejected work of its own. Those rows have an empty author in byKey.
 	undone bool
+	// crewed has, for each row that several people edited, who last wrote each column. A COUNTER has all who added to it.
+	crewed map[string]map[table.ID][]string
+	// judged has the rows that a merge decided about or turned down, and inMerge says that one is being entered.
+	judged  map[string]bool
+	inMerge bool
 }
 
 // of returns the author of a row or, for a nil key, of the definition.
@@ -36,10 +41,13 @@ func (a *authors) of(key []byte) string { return cmp.Or(a.byKey[string(key)], a.
 // authorsIn reads the work on the branch, unless that has only one author and is all that can wait.
 func (l *listing) authorsIn(ctx context.Context, name string, layout *table.Layout) (a *authors, err error) {
 	a = &authors{listing: l, name: name, layout: layout, byKey: map[string]string{}, ofTip: l.review.Author}
+	a.crewed = map[string]map[table.ID][]string{}
+	a.judged = map[string]bool{}
 	if !l.virtualBase && !slices.ContainsFunc(l.work, func(c *history.Commit) bool { return c.Author != l.review.Author }) {
 		return a, nil
 	}
 	for i := 0; i < len(l.work) && err == nil; i++ {
+		a.inMerge = len(l.work[i].Parents) > 1
 		err = a.add(ctx, l.work[i], l.work[i].Author)
 	}
 	return a, err
@@ -50,6 +58,9 @@ func (l *listing) authorsOfChanges(ctx context.Context, t table.TableDelta) (*au
 	a, err := l.authorsIn(ctx, t.Layout().Name, t.Layout())
 	if err == nil && (l.virtualBase || a.undone) {
 		err = a.addEarlierWriters(ctx, t)
+	}
+	if err == nil && len(a.crewed) > 0 {
+		err = a.addCoauthors(ctx)
 	}
 	return a, err
 }
@@ -186,6 +197,11 @@ func (a *authors) enter(author string, l *table.Layout, keys ...[]byte) {
 		return
 	}
 	for _, key := range keys {
+		if a.inMerge {
+			a.judged[string(key)] = true
+		} else if earlier := a.byKey[string(key)]; earlier != "" && earlier != author {
+			a.crewed[string(key)] = nil
+		}
 		a.byKey[string(key)] = author
 	}
 }

@@ -33,7 +33,12 @@ type Row struct {
 	// Held and Shared are what waits and what the shared branch has: a row as a JSON object, a definition as SQL, or nothing.
 	Held, Shared   string
 	Author, Reason string
+	// Coauthors wrote others of the cells that wait, before Author wrote to the row.
+	Coauthors []string
 }
+
+// Authors returns everyone whose work waits in the row.
+func (r Row) Authors() []string { return append([]string{r.Author}, r.Coauthors...) }
 
 // Count returns how many rows and definitions wait on a review branch. untried and below are as for [Rows].
 func Count(ctx context.Context, g *history.Graph, shared, review *history.Commit, untried bool, below ...*history.Commit) (int, error) {
@@ -261,6 +266,9 @@ func (l *listing) eachIn(ctx context.Context, t table.TableDelta, shared *table.
 		}
 		row := Row{Name: layout.Name, Table: layout, Key: change.Key, Author: authors.of(change.Key)}
 		if row.Values, err = rowops.Decode(layout, change.Key, change.New); err != nil {
+			return err
+		}
+		if row.Coauthors, err = authors.beside(row, change); err != nil {
 			return err
 		}
 		row.Held = string(rowops.RowAsJSON(layout, row.Values))

@@ -63,7 +63,7 @@ func countOwn(ctx context.Context, w *repo.Work, review inspect.Review, self rep
 		if err != nil {
 			return 0, err
 		}
-		if self.Is(row.Author) {
+		if slices.ContainsFunc(row.Authors(), self.Is) {
 			own++
 		}
 	}

@@ -46,7 +46,7 @@ func tellHeld(ctx context.Context, l *laptop.Laptop, report *Report, was *histor
 		if err != nil {
 			return err
 		}
-		own := self.Is(row.Author)
+		own := slices.ContainsFunc(row.Authors(), self.Is)
 		if !own && row.Branch != report.ReviewBranch { // a crew's laptops have each other's work
 			continue
 		}

@@ -180,14 +180,24 @@ func (t *tally) addWaiting(ctx context.Context, w *repo.Work) (held map[string]i
 			held[members.Address(review.Head.Author)] += rows
 			continue
 		}
-		for row, err := range inspect.HeldRows(ctx, g, []inspect.Review{review}, "") {
-			if err != nil {
-				return nil, err
-			}
-			held[members.Address(row.Author)]++
+		if err := countByAuthor(ctx, w, review, held); err != nil {
+			return nil, err
 		}
 	}
 	return held, nil
+}
+
+// countByAuthor adds each row that waits on a branch to the counts of its authors.
+func countByAuthor(ctx context.Context, w *repo.Work, review inspect.Review, held map[string]int) error {
+	for row, err := range inspect.HeldRows(ctx, w.Repo.Graph, []inspect.Review{review}, "") {
+		if err != nil {
+			return err
+		}
+		for _, author := range row.Authors() {
+			held[members.Address(author)]++
+		}
+	}
+	return nil
 }
 
 // Newcomers returns rows that admit each unlisted person who has signed with just one key, which has signed under no
