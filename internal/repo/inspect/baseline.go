@@ -96,7 +96,7 @@ func (b *Baseline) CellLog(ctx context.Context, key []byte, column int) ([]CellE
 			return nil, err
 		}
 		v := judged.Item
-		standing, err := judged.OfRow(ctx, v.Commit, history.RefTo(followed.Layout), v.Key, followed.Layout.Names([]int{source}))
+		standing, err := judged.OfRow(ctx, v.Commit, followed.Layout, v.Key, []int{source})
 		if err != nil {
 			return nil, err
 		}

@@ -210,7 +210,7 @@ func EachEvent(ctx context.Context, w *repo.Work, head *history.Commit, followed
 			e.Key = append(e.Key, v.Row()[i])
 		}
 		e.findColumns()
-		if e.Standing, err = judged.OfRow(ctx, v.Commit, history.RefTo(e.Layout), v.Key, e.Layout.Names(e.Columns)); err != nil {
+		if e.Standing, err = judged.OfRow(ctx, v.Commit, e.Layout, v.Key, e.Columns); err != nil {
 			return err
 		}
 		if err := visit(e); err != nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/repo"
@@ -32,13 +33,16 @@ type Standings struct {
 	closed map[chunk.Hash]bool
 	// takers counts, for a commit, the merges in the history of head that took it in and settled clashes.
 	takers map[chunk.Hash]int
-	head   *history.Commit
+	// reviews has the earliest of those.
+	reviews map[chunk.Hash]*history.Commit
+	head    *history.Commit
 }
 
 // standingsOf is for some of the ancestors of a head. What waits on the host counts as of the last fetch.
 func standingsOf(w *repo.Work, head *history.Commit, commits []*history.Commit) (*Standings, error) {
 	g := w.Repo.Graph
 	s := &Standings{graph: g, head: head, whole: map[chunk.Hash]Standing{}, claims: map[chunk.Hash][]*claim{}, closed: map[chunk.Hash]bool{}, takers: map[chunk.Hash]int{}}
+	s.reviews = map[chunk.Hash]*history.Commit{}
 	if len(commits) == 0 {
 		return s, nil
 	}
@@ -106,12 +110,16 @@ func (s *Standings) markAll(commits []*history.Commit, standing Standing) error 
 
 func (s *Standings) claimHeld(first *history.Commit, standing Standing) error {
 	work, err := s.graph.WorkBehind(first)
-	s.add(work, &claim{standing: standing, by: first, isSole: len(work) == 1, load: func(ctx context.Context) (places, error) { return heldBy(ctx, s.graph, first) }})
+	s.add(work, s.reviews[first.Hash], &claim{standing: standing, by: first, isSole: len(work) == 1, load: func(ctx context.Context) (places, error) { return heldBy(ctx, s.graph, first) }})
 	return err
 }
 
-func (s *Standings) add(work []*history.Commit, c *claim) {
+// add enters a claim on some work. review is the merge that decided about it, or nil.
+func (s *Standings) add(work []*history.Commit, review *history.Commit, c *claim) {
 	c.work = work
+	if review != nil && c.standing == TurnedDown {
+		c.intake = &intake{graph: s.graph, review: review, work: work, missed: map[table.ID]map[write][]int{}}
+	}
 	for _, made := range work {
 		s.claims[made.Hash] = append(s.claims[made.Hash], c)
 	}
@@ -164,6 +172,7 @@ func (s *Standings) claimLost(merge *history.Commit) error {
 			return err
 		}
 		s.takers[parent]++
+		s.reviews[parent] = merge
 		work := []*history.Commit{theirs}
 		if !theirs.WaitsForReview() {
 			work, err = known.Missing(theirs)
@@ -174,7 +183,7 @@ func (s *Standings) claimLost(merge *history.Commit) error {
 		if err != nil {
 			return err
 		}
-		s.add(work, &claim{standing: TurnedDown, by: merge, load: func(context.Context) (places, error) { return lost.of(parent) }})
+		s.add(work, merge, &claim{standing: TurnedDown, by: merge, load: func(ctx context.Context) (places, error) { return lost.of(ctx, parent) }})
 	}
 	return nil
 }
@@ -184,30 +193,25 @@ func (s *Standings) Of(ctx context.Context, c *history.Commit) (Standing, error)
 	return s.find(c, func(held *claim) (bool, error) { return held.bearsOn(ctx, s.graph, c) })
 }
 
-// OfRow is Of for what a commit did to one row of a table, whose key is as that commit encodes it. If columns are named,
-// it is only about those cells.
-func (s *Standings) OfRow(ctx context.Context, c *history.Commit, of history.TableRef, key []byte, columns []string) (Standing, error) {
+// OfRow is Of for what a commit did to one row of a table, whose key is as that commit encodes it. If columns are given,
+// it is only about those cells. The table and the columns may be of a later version.
+func (s *Standings) OfRow(ctx context.Context, c *history.Commit, of *table.Layout, key []byte, columns []int) (Standing, error) {
 	return s.find(c, func(held *claim) (bool, error) {
 		catalog, err := s.graph.Catalog(c)
 		if err != nil {
 			return false, err
 		}
-		l := of.In(catalog)
+		l := history.RefTo(of).In(catalog)
 		if err := held.read(ctx, s.graph); l == nil || err != nil {
 			return false, err
 		}
-		return held.in(ctx, l).has(key, positionsIn(l, columns))
+		return held.in(ctx, c, l).has(key, positionsIn(l, of, columns))
 	})
 }
 
-// positionsIn returns those of the named columns that a table has.
-func positionsIn(l *table.Layout, names []string) (positions []int) {
-	for _, name := range names {
-		if i := l.Position(name); i >= 0 {
-			positions = append(positions, i)
-		}
-	}
-	return positions
+// positionsIn returns where a table has some columns of a later version, if it has them.
+func positionsIn(l, later *table.Layout, columns []int) []int {
+	return slices.DeleteFunc(rowops.Pick(table.MatchColumns(l, later), columns), func(i int) bool { return i < 0 })
 }
 
 func (s *Standings) find(c *history.Commit, bears func(*claim) (bool, error)) (Standing, error) {
