@@ -21,6 +21,7 @@ type style struct {
 	elapsed     bool // the clock goes past 24 hours
 	percent     bool
 	code        string // for a code such as 007 or 01-02, its zeros and what divides them
+	prefix      string // the zeros that are written before a code, as text
 	decimals    uint8  // the digits that are always shown after the point
 }
 
@@ -69,13 +70,19 @@ var (
 	// unseen is what shows nothing in a format: a language, a colour or a gap.
 	unseen       = regexp.MustCompile(`\[\$-\w+\]|\[[A-Za-z]{3,}\]|_.`)
 	paddedFormat = regexp.MustCompile(`^0((\\?[- ]|"[- ]")?0){1,19}$`)
-	fixedFormat  = regexp.MustCompile(`^[#,]*0\.(0{1,30})$`)
+	// prefixedFormat has zeros as literal text before a number's digits.
+	prefixedFormat = regexp.MustCompile(`^((?:\\0|"0+")+)((?:[#0](?:\\?[- ]|"[- ]")?){0,19}[#0]|General)$`)
+	fixedFormat    = regexp.MustCompile(`^[#,]*0\.(0{1,30})$`)
+	unquoted       = strings.NewReplacer(`\`, "", `"`, "")
 )
 
 func styleOf(code string) style {
 	shown, _, _ := strings.Cut(unseen.ReplaceAllString(code, ""), ";")
 	if paddedFormat.MatchString(shown) {
-		return style{code: strings.NewReplacer(`\`, "", `"`, "").Replace(shown)}
+		return style{code: unquoted.Replace(shown)}
+	}
+	if match := prefixedFormat.FindStringSubmatch(shown); match != nil {
+		return style{prefix: unquoted.Replace(match[1]), code: unquoted.Replace(strings.Replace(match[2], "General", "0", 1))}
 	}
 	if match := fixedFormat.FindStringSubmatch(shown); match != nil {
 		return style{decimals: uint8(len(match[1]))}
@@ -147,12 +154,24 @@ func (s style) paddedCell(number value.Value) grid.Cell {
 	width := strings.Count(s.code, "0")
 	digits := fmt.Sprintf("%0*d", width, number.Int())
 	switch {
+	case s.prefix != "" && number.Int() <= MaxInteger:
+		return s.prefixedCell(number.Int())
 	case width < len(s.code) && number.Int() <= MaxInteger:
 		return grid.Cell{Value: value.Text(divided(digits, s.code)), Form: grid.String, IsDivided: true}
 	case float64(number.Int()) < math.Pow10(width-1) && width == len(s.code):
 		return grid.Cell{Value: value.Text(digits), Form: grid.String}
 	}
 	return grid.Cell{Value: number, Form: grid.Native}
+}
+
+// prefixedCell is the text that is shown. Its code may have a # in the place of a digit that is not always there.
+func (s style) prefixedCell(number int64) grid.Cell {
+	places := strings.ReplaceAll(s.code, "#", "0")
+	digits := fmt.Sprintf("%0*d", strings.Count(s.code, "0"), number)
+	for missing := strings.Count(places, "0") - len(digits); missing > 0; missing-- {
+		places = strings.Replace(places, "0", "", 1)
+	}
+	return grid.Cell{Value: value.Text(s.prefix + divided(digits, places)), Form: grid.String, IsDivided: strings.ContainsAny(places, "- ")}
 }
 
 // divided puts digits in the place of a code's zeros. Any that are left over come first.

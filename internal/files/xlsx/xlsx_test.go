@@ -92,6 +92,14 @@ func TestACodeIsReadAsItIsShown(t *testing.T) {
 		{`00-00`, value.Real(1.5), "1.5"},
 		{`0000`, value.Int(102), "'0102'"},
 		{`0000`, value.Int(1234), "1234"},
+		{`\0000000000`, value.Int(712345678), "'0712345678'"},
+		{`\0000`, value.Int(7), "'0007'"},
+		{`\0000`, value.Int(12345), "'012345'"},
+		{`"0"#########`, value.Int(7123), "'07123'"},
+		{`"00"General`, value.Real(44), "'0044'"},
+		{`\0###\ ###\-##0`, value.Int(712345678), "'0712 345-678'"},
+		{`\0000`, value.Real(1.5), "1.5"},
+		{`\0\.00`, value.Int(110), "110"},
 	} {
 		if got := fmt.Sprint(styleOf(c.format).cell(c.number, false).Value); got != c.want {
 			t.Errorf("%v under %s is %s, want %s", c.number, c.format, got, c.want)
