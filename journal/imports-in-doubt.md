@@ -13,7 +13,7 @@ The history has nothing of a file's values, since they may be corrected or dropp
 
 A commit for each import would make the diff exact. It was rejected, since it would publish what was corrected before the commit.
 
-Keeping a plain file's rows on the laptop would show just which cells were corrected. It would also keep dropped values from cleanup, so only a hash of the table is kept. The price is a question about any cell of such a commit.
+Keeping a plain file's rows on the laptop would show just which cells were corrected. It would also keep dropped values from cleanup, so only a hash of the table is kept. The price is a question about any cell of such a commit. A correction that leaves no cell in the commit is found by [a note of which cells the import changed](bugs/T146-T148-corrections-that-wrote-nothing.md).
 
 ## What is left
 

@@ -16,12 +16,62 @@ import (
 
 // The rows that an import left are not kept. Checksums tell in which columns they were edited before their commit.
 
-func (im *importer) noteWritten(ctx context.Context, r *origin.Record) error {
+func (im *importer) noteWritten(ctx context.Context, d *draft, r *origin.Record) error {
 	now, err := im.work.Data.Table(im.table.Name)
 	if err == nil {
 		r.Written, err = im.sumWritten(ctx, im.work.Head, now)
 	}
+	if err == nil {
+		err = cmp.Or(im.noteCells(ctx, d, r, now), im.noteEdited(ctx, d, r))
+	}
 	return err
+}
+
+// noteEdited names the columns that were edited after another file's uncommitted import. This one's checksums include those edits.
+func (im *importer) noteEdited(ctx context.Context, d *draft, r *origin.Record) error {
+	last := im.records.Last(func(last *origin.Record) bool {
+		return last.Overwrote && last.Written != nil && last.Commit == r.Commit && last.Table == r.Table
+	})
+	if last == nil {
+		return nil
+	}
+	committed, err := im.rowsAt(ctx, im.work.Head, table.Table{Layout: d.layout})
+	if err != nil || committed.Root() == d.current.Root() { // it was discarded
+		return err
+	}
+	r.Edited = slices.Clone(last.Edited)
+	if last.Held == d.current.Root() || im.isOfThisFile(last) {
+		return nil
+	}
+	written, err := im.sumChanges(ctx, committed, table.Table{Layout: d.layout, Rows: d.current})
+	for _, c := range d.layout.Columns {
+		if was, ok := last.Written[c.ID]; ok && was != written[c.ID] && !slices.Contains(r.Edited, c.ID) {
+			r.Edited = append(r.Edited, c.ID)
+		}
+	}
+	return err
+}
+
+func (im *importer) isOfThisFile(r *origin.Record) bool {
+	return slices.Contains(im.records.AtPath(im.path), r)
+}
+
+// plainImports returns the records of this laptop's imports of files without a base, whatever the table was called then.
+func (im *importer) plainImports() (imports origin.Records, err error) {
+	for _, r := range im.records {
+		isOfTable := r.Overwrote && r.Table == im.table.Name
+		if _, hasColumn := r.Written[im.table.Columns[0].ID]; hasColumn && !isOfTable {
+			own, err := im.ownRecord(r)
+			if err != nil {
+				return nil, err
+			}
+			isOfTable = own != nil
+		}
+		if isOfTable {
+			imports = append(imports, r)
+		}
+	}
+	return imports, nil
 }
 
 // sumWritten returns a checksum, for each column, of what a table has gained and lost since a commit.
@@ -30,6 +80,10 @@ func (im *importer) sumWritten(ctx context.Context, since *history.Commit, now t
 	if err != nil {
 		return nil, err
 	}
+	return im.sumChanges(ctx, before, now)
+}
+
+func (im *importer) sumChanges(ctx context.Context, before tree.Tree, now table.Table) (map[table.ID]uint64, error) {
 	gained, lost := newColumnSums(now.Layout), newColumnSums(now.Layout)
 	for change, err := range tree.Diff(before, now.Rows) {
 		if err != nil {
@@ -49,7 +103,7 @@ func (im *importer) sumWritten(ctx context.Context, since *history.Commit, now t
 // rowsAt returns a table's rows at a commit. There are none if it was made or given another key since.
 func (im *importer) rowsAt(ctx context.Context, c *history.Commit, now table.Table) (tree.Tree, error) {
 	none := im.work.Repo.Env.Trees.Open(chunk.Hash{})
-	version, err := origin.At(ctx, im.work, c, now.Layout)
+	version, err := origin.At(ctx, im.work, c, im.table.Layout)
 	if version == nil {
 		return none, err
 	}
@@ -90,7 +144,7 @@ func (c *columnSums) add(key, cells []byte) error {
 
 // isEditedSince reports whether a table differs, in a column that the file has, from what an import left.
 func (o *overwriting) isEditedSince(ctx context.Context, r *origin.Record, t table.Table) (bool, error) {
-	if r.Held == t.Rows.Root() {
+	if r.Held == t.Rows.Root() && len(r.Edited) == 0 {
 		return false, nil
 	}
 	since, err := o.im.work.Repo.Graph.Load(r.Commit)
@@ -100,7 +154,7 @@ func (o *overwriting) isEditedSince(ctx context.Context, r *origin.Record, t tab
 	written, err := o.im.sumWritten(ctx, since, t)
 	isInFile, isElsewhere := false, false
 	for i, c := range o.layout.Columns {
-		differs := written[c.ID] != r.Written[c.ID]
+		differs := written[c.ID] != r.Written[c.ID] || slices.Contains(r.Edited, c.ID)
 		isInFile = isInFile || differs && slices.Contains(o.places, i)
 		isElsewhere = isElsewhere || differs && !slices.Contains(o.places, i) && !invented(o.layout, i)
 	}

@@ -12,4 +12,4 @@ The tester of those fixes, a model, found them. Each script names its id. No cos
 
 **F144.** Deletions in a new `sites` clashed, since a prefix matched `sites.2026`. A linked file's former names now have an optional `table_name`. Test: `new-table-is-taken-for-one-with-a-dotted-name`.
 
-**T130 is open.** Any later import ends the doubt about a corrected large load, so a list can undo the correction. No fix was built. Keeping the doubt would ask each night that a list first changes a loaded cell. Script: `unrelated-import-lets-a-list-undo-a-correction`.
+**T130.** Any later import ended the doubt about a corrected large load, so a list could undo the correction. Keeping the doubt would ask each night that a list first changes a loaded cell. It was [mended later](T146-T148-corrections-that-wrote-nothing.md), for the load's own file.
