@@ -26,7 +26,9 @@ func TestFormats5And6(t *testing.T) {
 		t.Run(archive+" has a stick that gives its work", func(t *testing.T) { wantSticksWork(t, apitest.UnpackReleased(t, archive)) })
 		t.Run(archive+" has holds that can be written again", func(t *testing.T) {
 			ana := openAsOwner(t, apitest.UnpackReleased(t, archive), "ana")
-			must.Do(ana.DB.SetHome(t.Context(), "origin", tabletrail.HomeOptions{})) // unpacking has made a copy of it
+			if archive == "6.zip" { // unpacking has made a copy of its home, which only format 6 can tell
+				must.Do(ana.DB.SetHome(t.Context(), "origin", tabletrail.HomeOptions{}))
+			}
 			wantSameHoldsOn(t, ana)
 		})
 	}

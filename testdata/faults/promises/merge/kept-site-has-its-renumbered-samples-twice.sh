@@ -7,5 +7,11 @@ start "CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO sites
 ! triggered || edit ana "INSERT INTO samples SELECT id + 100, site, n FROM samples; DELETE FROM samples WHERE id < 100"
 save ana "DELETE FROM samples; DELETE FROM sites"
 edit ben "UPDATE sites SET name = 'Weir'"; exits 3 on ben sync
-hears office; exits 3 on office review; run on office resolve --theirs; run on office resolve --theirs; must on office sync -m review
-want "the herons" "$(ask office "SELECT sum(n) FROM samples")" 16
+hears office; exits 3 on office review
+must on office resolve --theirs
+if triggered; then
+  given "the conflict rows" "$(ask office "SELECT count(*) FROM trail_conflicts")" 1
+  must on office resolve --theirs
+fi
+must on office sync -m review
+want "the samples and their herons" "$(ask office "SELECT count(*), sum(n) FROM samples")" 1,16

@@ -7,5 +7,9 @@ must on ana sql "INSERT INTO samples SELECT id + 100, site, n FROM samples"
 edit ana "DELETE FROM samples WHERE id < 100"
 save ana "DELETE FROM samples; DELETE FROM sites"
 clash ben "UPDATE sites SET name = 'Weir'"
-must on office sync; exits 3 on office review; run on office resolve --theirs; run on office resolve --theirs; must on office sync -m review
-want "the herons" "$(ask office "SELECT sum(n) FROM samples")" 16
+must on office sync; exits 3 on office review
+must on office resolve --theirs
+given "the conflict rows" "$(ask office "SELECT count(*) FROM trail_conflicts")" 1
+must on office resolve --theirs
+must on office sync -m review
+want "the samples and their herons" "$(ask office "SELECT count(*), sum(n) FROM samples")" 1,16
