@@ -42,7 +42,7 @@ func (o *Open) finishDeletion(ctx context.Context, c *record.Conflict, chosen ch
 }
 
 // asBranchLeft returns what deletes an orphan or empties its reference, if the whole branch has. It returns nil for one
-// that anybody else has added or changed.
+// that anybody else has added or moved, and doesn't delete one that has been edited.
 func (o *Open) asBranchLeft(ctx context.Context, rest, whole *versionReader, orphan *placement) (*placement, error) {
 	l := orphan.table
 	now, errNow := o.rowAt(l, orphan.Now.Key)
@@ -50,17 +50,22 @@ func (o *Open) asBranchLeft(ctx context.Context, rest, whole *versionReader, orp
 	left, errLeft := o.rowThen(ctx, whole, l, orphan.Now)
 	values, err := rowops.Decode(l, left.Key, left.Data)
 	rows, _ := whole.table(l)
-	if err := errors.Join(errNow, errBack, errLeft, err); err != nil || rows == nil || now.Data == nil || !now.Equal(putBack) {
+	if err := errors.Join(errNow, errBack, errLeft, err); err != nil || rows == nil || now.Data == nil || putBack.Data == nil {
 		return nil, err
 	}
 	p := &placement{table: l, Change: rowops.Change{Was: now}}
-	if left.Data == nil {
+	if left.Data == nil && now.Equal(putBack) {
 		return p, nil
+	}
+	nowValues, errNow := rowops.Decode(l, now.Key, now.Data)
+	backValues, errBack := rowops.Decode(l, putBack.Key, putBack.Data)
+	if err := errors.Join(errNow, errBack); err != nil || left.Data == nil {
+		return nil, err
 	}
 	var emptied []int
 	_, err = o.redirected(l, now, func(to reference) ([]value.Value, error) {
 		isSet := func(i int) bool {
-			return whole.column(l, i) == nil || !values[i].Equal(emptiedBy(to.link.OnDelete, l.Columns[i]))
+			return whole.column(l, i) == nil || !nowValues[i].Equal(backValues[i]) || !values[i].Equal(emptiedBy(to.link.OnDelete, l.Columns[i]))
 		}
 		parent, err := rest.parentRow(ctx, to)
 		if parent.Data == nil || err != nil || slices.ContainsFunc(to.link.ChildColumns, isSet) {
