@@ -2,10 +2,12 @@ package dispute
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 )
@@ -44,7 +46,8 @@ func Repeats(ctx context.Context, g *history.Graph, parent, c *history.Commit, l
 
 // markWithdrawals marks the held rows that one side has withdrawn, and the other has chosen to have.
 func (m Merge) markWithdrawals(ctx context.Context, side record.Side) error {
-	if !slices.ContainsFunc(m.Commits[side.Other()], (*history.Commit).IsChosen) {
+	decides := func(c *history.Commit) bool { return c.IsChosen() || len(c.Parents) == 2 && !c.Resolutions.IsZero() }
+	if !slices.ContainsFunc(m.Commits[side.Other()], decides) {
 		return nil
 	}
 	reverts, err := m.Own(side, history.Tagged(history.TagWentBack))
@@ -57,7 +60,7 @@ func (m Merge) markWithdrawals(ctx context.Context, side record.Side) error {
 }
 
 // markIfWithdrawn is for a revert that was made on a review branch. If it is of somebody else's work, it is a curator's
-// decision against those rows, and meets the other side's choice to have them.
+// decision against those rows, and meets the other side's choice to have them, or its answer that may keep one.
 func (m Merge) markIfWithdrawn(ctx context.Context, revert *history.Commit, side record.Side) error {
 	review, err := m.Graph.Load(revert.Parents[0])
 	if err != nil || !review.WaitsForReview() {
@@ -67,9 +70,19 @@ func (m Merge) markIfWithdrawn(ctx context.Context, revert *history.Commit, side
 	if err != nil || history.AddressOf(reverted.Author) == history.AddressOf(revert.Author) {
 		return err
 	}
-	if chose, err := m.chose(m.Commits[side.Other()], review, []*history.Commit{review}); !chose {
+	work := []*history.Commit{review}
+	isChosen := slices.ContainsFunc(m.Commits[side.Other()], (*history.Commit).IsChosen)
+	if isChosen {
+		if isChosen, err = m.chose(m.Commits[side.Other()], review, work); err != nil {
+			return err
+		}
+	}
+	decided, errAnswers := m.answersBy[side.Other()]()
+	catalog, errCatalog := m.Base.Catalog(m.Graph)
+	if err := errors.Join(errAnswers, errCatalog); !isChosen && len(decided) == 0 || err != nil {
 		return err
 	}
+	toBase := rowops.NewConverters(catalog)
 	held, err := HoldingsOf(m.Graph, review)
 	if err != nil {
 		return err
@@ -77,6 +90,15 @@ func (m Merge) markIfWithdrawn(ctx context.Context, revert *history.Commit, side
 	return m.eachWrite(ctx, revert, func(ctx context.Context, w write) error {
 		if waits, err := held.has(ctx, w.Doubt); !waits {
 			return err
+		}
+		if !isChosen {
+			d, ok := w.In(toBase)
+			if !ok {
+				return nil
+			}
+			if kept, err := m.mayKeep(decided, d, work); !kept {
+				return err
+			}
 		}
 		return m.markAlways(ctx, w)
 	})
