@@ -29,6 +29,9 @@ type authorFinder struct {
 	// moved has the rows that are found by their IDs, and followed their places: see authors_moved.go.
 	moved    map[rowName][]movedRow
 	followed map[string]bool
+	// ended has the rows that a side lacks and that may have moved first, and endedAt their places.
+	ended   map[rowName][]movedRow
+	endedAt map[string]bool
 	// commit is the one being read, and source the one that brought it, or ourCommits.
 	commit *history.Commit
 	source int
@@ -38,6 +41,8 @@ type authorFinder struct {
 // findAuthors fills in the authors of the conflicts.
 func (o *Open) findAuthors(ctx context.Context, merged merge.Result) error {
 	f := &authorFinder{Open: o, related: map[string][][]byte{}, moved: map[rowName][]movedRow{}, followed: map[string]bool{}}
+	f.ended = map[rowName][]movedRow{}
+	f.endedAt = map[string]bool{}
 	commits, sole, err := f.commitsOfMovedRows(merged)
 	if err != nil {
 		return err
@@ -161,7 +166,7 @@ func (f *authorFinder) disputed() (keys [][]byte, tables []history.TableRef, err
 		for _, key := range keysOfMembers(c) {
 			keys = append(keys, key)
 		}
-		if c.Table != nil && (c.Key == nil || f.followed[string(record.RowPlace(c.Table.Name, c.Key))]) {
+		if c.Table != nil && (c.Key == nil || f.isFoundByID(record.RowPlace(c.Table.Name, c.Key))) {
 			tables = append(tables, history.RefTo(c.Table))
 		}
 	}
@@ -287,7 +292,7 @@ func (f *authorFinder) readTable(t table.TableDelta) error {
 	if err != nil || !wanted || t.To == nil {
 		return err
 	}
-	if len(f.moved) > 0 {
+	if len(f.moved)+len(f.ended) > 0 {
 		err = f.readMovedRows(t, to)
 	}
 	return errors.Join(err, f.readRows(t, to))
@@ -352,10 +357,17 @@ func (f *authorFinder) assignRow(l *table.Layout, key []byte, was, now *table.Ro
 			return false, false
 		case side == Ours && landed != nil && (len(landed) == 0 || c.InCell() && !landed[c.Column]):
 			return false, false
+		case lacksRow(c, side):
+			return now == nil, !f.endedAt[string(place)] // it may only have left this key
 		default:
 			return wroteIn(c, side, l, was, now, key)
 		}
 	})
+}
+
+// lacksRow reports whether a side of a delete conflict has no row. No edit has written that.
+func lacksRow(c *record.Conflict, side Side) bool {
+	return c.Kind == record.Delete && c.Sides[side].Data == nil
 }
 
 // wroteIn judges a change of the row under a key as assign wants it.
@@ -414,6 +426,8 @@ func (f *authorFinder) readResolutions() error {
 		case err != nil:
 		case string(r.Values[record.KindColumn].Bytes()) == record.Delete.String() && typed:
 			err = f.assign(r.Place[:max(0, len(r.Place)-record.DeleteSuffix)], func(*record.Conflict, Side) (bool, bool) { return true, false })
+		case string(r.Values[record.KindColumn].Bytes()) == record.Delete.String() && r.Values[record.ResultColumn].IsNull():
+			err = f.assign(r.RowPlace(), func(c *record.Conflict, side Side) (bool, bool) { return lacksRow(c, side), false })
 		default:
 			err = f.assign(r.Place, func(c *record.Conflict, side Side) (bool, bool) {
 				stands := c.InCell() && bytes.Equal(c.Sides[side].Data, rowops.EncodeCell(r.Values[record.ResultColumn]))
@@ -441,6 +455,9 @@ func (f *authorFinder) assign(place []byte, judge func(*record.Conflict, Side) (
 		}
 		wrote, sure := judge(c, side)
 		if wrote && c.Kind != record.Rule && f.source <= c.Source && (sure || !c.SureAuthor[side]) {
+			if c.Kind == record.Cell && !isCount(c) && c.SureAuthor[side] && c.Authors[side] != f.commit.Author {
+				f.Reaching = true // the conflict row names only one of them, so the other needs a consequence
+			}
 			c.Authors[side] = f.commit.Author
 			c.SureAuthor[side] = sure
 			if err := f.conflicts.UpdateHeading(c); err != nil {

@@ -86,7 +86,7 @@ func (f *consequenceFinder) find(ctx context.Context) error {
 		}
 		for _, t := range delta.Tables {
 			if to := opened.From(t.To); to != nil {
-				if err := f.readEdits(c.Author, to, t.Rows); err != nil {
+				if err := f.readEdits(c, to, t.Rows); err != nil {
 					return err
 				}
 			}
@@ -283,8 +283,12 @@ func (t *tableOutcome) findMoves() error {
 }
 
 // readEdits notes what became of one commit's edits to a table.
-func (f *consequenceFinder) readEdits(author string, to *table.Converter, edits tree.Changes) error {
+func (f *consequenceFinder) readEdits(c *history.Commit, to *table.Converter, edits tree.Changes) error {
 	t, err := f.outcome(to.To)
+	if err != nil {
+		return err
+	}
+	before, err := cellsBeforeMoves(c, to, edits)
 	if err != nil {
 		return err
 	}
@@ -293,13 +297,33 @@ func (f *consequenceFinder) readEdits(author string, to *table.Converter, edits 
 			return nil // these rows were never in the merged table
 		}
 		if err == nil && (t.changed == nil || t.changed[string(edit.Key)] || f.decided[string(record.RowPlace(t.Name, edit.Key))]) {
-			err = f.readEdit(author, t, edit)
+			if old, moved := before[string(edit.Key)]; moved {
+				edit.Old = old
+			}
+			err = f.readEdit(c.Author, t, edit)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// cellsBeforeMoves returns, by their new keys, the old cells of the rows that a commit moved. It did not write those.
+func cellsBeforeMoves(c *history.Commit, to *table.Converter, edits tree.Changes) (map[string][]byte, error) {
+	before := map[string][]byte{}
+	if !c.MovesRows() {
+		return before, nil
+	}
+	for change, err := range table.DiffByID(rowops.Fitting(rowops.ConvertChanges(to, edits))) {
+		if err != nil {
+			return nil, err
+		}
+		if change.Moved() {
+			before[string(change.NewKey)] = bytes.Clone(change.Old)
+		}
+	}
+	return before, nil
 }
 
 // readEdit notes what became of one row that an author edited.
@@ -319,10 +343,24 @@ func (f *consequenceFinder) readEdit(author string, t *tableOutcome, edit tree.C
 	if err := f.notes.Delete(consequenceKey(c, author)); err != nil { // an earlier edit of theirs may have left one
 		return err
 	}
+	if opened == nil {
+		opened, err = t.cellsBeforeReturn(edit, final)
+	}
 	if opened == nil || final == nil || edit.New == nil {
-		return nil
+		return err
 	}
 	return f.readCells(author, t, edit, opened, final)
+}
+
+// cellsBeforeReturn is for an edited row to which an answer has given its old key again. It returns its cells as the merge
+// opened, and nil for any other row.
+func (t *tableOutcome) cellsBeforeReturn(edit tree.Change, final []byte) ([]byte, error) {
+	from := t.came[string(edit.Key)]
+	if from == nil || !table.SameID(edit.New, final) {
+		return nil, nil
+	}
+	cells, _, err := t.Rows.Get(from)
+	return cells, err
 }
 
 // versionsOf is that of the table, but also finds a row that an answer kept under another key, which makes no move to follow.

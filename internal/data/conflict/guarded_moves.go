@@ -77,7 +77,7 @@ func (r *rescue) askAboutRelinking(ctx context.Context, p *placement, parent ref
 		clash.Sides[Base].Data = rowops.EncodeCell(values[i])
 		clash.Sides[Theirs].Data = rowops.EncodeCell(parent.values[n])
 		kept.clashes[i] = clash
-		_, err = r.askAbout(kept, i, values[i], values[i])
+		_, err = r.askAbout(ctx, kept, i, values[i], values[i])
 	}
 	if p.Now.Equal(p.Was) || err != nil {
 		return nil, err

@@ -269,7 +269,7 @@ func (r *rescue) restoreWork(ctx context.Context, p *placement, keepers rowops.R
 		case clash == nil && values[i].Equal(asKeeper[i]):
 			values[i] = kept.values[i]
 		default:
-			if values[i], err = r.askAbout(kept, i, asKeeper[i], values[i]); err != nil {
+			if values[i], err = r.askAbout(ctx, kept, i, asKeeper[i], values[i]); err != nil {
 				return now, nil, err
 			}
 		}
@@ -294,7 +294,7 @@ func (p *placement) withBirthsOf(row rowops.Row, kept table.RowID) rowops.Row {
 
 // askAbout gives cell i of a kept row a conflict row, unless it has had one, and returns what the cell holds meanwhile.
 // The keeper has changed it too, or it was edited by hand in this merge.
-func (r *rescue) askAbout(kept keptRow, i int, keepers, stands value.Value) (value.Value, error) {
+func (r *rescue) askAbout(ctx context.Context, kept keptRow, i int, keepers, stands value.Value) (value.Value, error) {
 	if asked, err := r.isAskedAbout(kept.table, kept.Key, i); asked || err != nil {
 		return stands, err
 	}
@@ -312,6 +312,13 @@ func (r *rescue) askAbout(kept keptRow, i int, keepers, stands value.Value) (val
 	c.Mark = table.WithID(nil, []byte{}, kept.ID()) // another row may have had the key when the merge opened
 	c.Revision = 1
 	c.Authors[r.deleter.Other()] = r.answering.Authors[r.deleter.Other()]
+	if removers := kept.merged[i][r.deleter]; len(removers) > 0 {
+		writer, err := r.writerIn(ctx, removers[len(removers)-1].Before, kept.table, kept.Row, i)
+		if err != nil {
+			return stands, err
+		}
+		c.Authors[r.deleter] = writer
+	}
 	r.rescued = true
 	if ours, misfit := kept.table.Columns[i].Type.Coerce(rowops.DecodeCell(c.Sides[Ours].Data)); misfit == nil {
 		stands = ours
