@@ -177,6 +177,7 @@ func (r *rowMerger) mergeVersions(ctx context.Context, key []byte, row moves.Ver
 	if err := errors.Join(r.ourRow.Reset(row[Ours].Key, row[Ours].Data), r.reader.Now.Reset(row[Theirs].Key, row[Theirs].Data)); err != nil {
 		return nil, err
 	}
+	r.inserter = Base
 	if err := r.mergeValues(ctx, key, was, r.reader.Now); err != nil {
 		return nil, err
 	}
