@@ -20,7 +20,7 @@ type NewsKind string
 // The kinds of news.
 const (
 	NewsDecided  NewsKind = news.Decided  // clashes were settled
-	NewsAccepted NewsKind = news.Accepted // work that a rule held was taken
+	NewsAccepted NewsKind = news.Accepted // work that a rule held, or that no longer clashed, was taken
 	NewsRejected NewsKind = news.Rejected // work was turned down
 	NewsReopened NewsKind = news.Reopened // an upgrade has put edits in an open merge on a branch
 	NewsUnknown  NewsKind = news.Unknown  // the commits could not be read

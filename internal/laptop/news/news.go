@@ -144,6 +144,11 @@ func KeepReopened(w *repo.Work, author, branch, note string) {
 // newsFor returns one person's news. A failure is only mentioned, since it must not keep a branch from moving.
 func newsFor(self repo.Self, g *history.Graph, was, now *history.Commit) []Item {
 	news, err := decisionNews(self, g, was, now)
+	if err == nil {
+		var clean []Item
+		clean, err = cleanReviewNews(self, g, was, now)
+		news = append(news, clean...)
+	}
 	var rejected []Rejection
 	if err == nil {
 		rejected, err = OwnRejections(g, was, now, self)

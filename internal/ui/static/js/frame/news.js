@@ -12,7 +12,7 @@ function line({ kind, commit, count: decisions, why, notes }) {
   const who = h("b", { title: commit.author }, person(commit.author));
   return h("p", {}, {
     rejected: [who, " turned down work of yours: ", h("q", {}, visible(why ?? ""))],
-    accepted: [who, " accepted work of yours that a rule held."],
+    accepted: [who, " accepted work of yours that waited for review."],
     decided: [who, ` settled ${clashes(decisions)} over your work.`],
     reopened: `Note that ${visible(notes?.[0] ?? "")}.`,
     unknown: "Something may have been decided about your work, which couldn't be read.",
