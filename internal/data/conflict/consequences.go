@@ -343,21 +343,18 @@ func (f *consequenceFinder) readEdit(author string, t *tableOutcome, edit tree.C
 	if err := f.notes.Delete(consequenceKey(c, author)); err != nil { // an earlier edit of theirs may have left one
 		return err
 	}
-	if opened == nil {
-		opened, err = t.cellsBeforeReturn(edit, final)
-	}
+	opened, err = t.cellsAsOpened(edit, opened, final)
 	if opened == nil || final == nil || edit.New == nil {
 		return err
 	}
 	return f.readCells(author, t, edit, opened, final)
 }
 
-// cellsBeforeReturn is for an edited row to which an answer has given its old key again. It returns its cells as the merge
-// opened, and nil for any other row.
-func (t *tableOutcome) cellsBeforeReturn(edit tree.Change, final []byte) ([]byte, error) {
+// cellsAsOpened returns opened, or for an edited row to which an answer has given its old key again, its cells under the other.
+func (t *tableOutcome) cellsAsOpened(edit tree.Change, opened, final []byte) ([]byte, error) {
 	from := t.came[string(edit.Key)]
-	if from == nil || !table.SameID(edit.New, final) {
-		return nil, nil
+	if opened != nil || from == nil || !table.SameID(edit.New, final) {
+		return opened, nil
 	}
 	cells, _, err := t.Rows.Get(from)
 	return cells, err
