@@ -164,21 +164,8 @@ func (o *overwriting) weighUnwritten(ctx context.Context, r *origin.Record, note
 	if work == nil || err != nil {
 		return err
 	}
-	written, err := o.im.sumChanges(ctx, work.before, table.Table{Layout: o.layout, Rows: work.after})
-	if err != nil {
-		return err
-	}
-	isEdited := func(i int) bool { return written[o.layout.Columns[i].ID] != r.Written[o.layout.Columns[i].ID] }
-	hasSameRows := o.hasKeys() && !slices.ContainsFunc(o.layout.KeyColumns, isEdited)
 	mayBeImported := func(c changedCell) bool { return r.Cells.IsZero() || hasHash(noted, c.hash) }
-	unwritten := map[uint64]bool{}
-	err = o.eachChangedCell(ctx, o.current, o.rows, func(c changedCell) error {
-		isOfWholeRow := c.before == nil || c.after == nil
-		if mayBeImported(c) && isEdited(c.column) && !(isOfWholeRow && hasSameRows) {
-			unwritten[c.hash] = true
-		}
-		return nil
-	})
+	unwritten, err := o.draftedInEditedColumns(ctx, r, work, mayBeImported)
 	if len(unwritten) == 0 || err != nil {
 		return err
 	}
@@ -198,6 +185,25 @@ func (o *overwriting) weighUnwritten(ctx context.Context, r *origin.Record, note
 		}
 		return o.noteUnwritten(work, c)
 	})
+}
+
+// draftedInEditedColumns returns the hashes of the draft's wanted cells, in the columns that were edited after an import.
+func (o *overwriting) draftedInEditedColumns(ctx context.Context, r *origin.Record, work *importsWork, wanted func(changedCell) bool) (map[uint64]bool, error) {
+	written, err := o.im.sumChanges(ctx, work.before, table.Table{Layout: o.layout, Rows: work.after})
+	if err != nil {
+		return nil, err
+	}
+	isEdited := func(i int) bool { return written[o.layout.Columns[i].ID] != r.Written[o.layout.Columns[i].ID] }
+	mayHaveOtherRows := !o.hasKeys() || slices.ContainsFunc(o.layout.KeyColumns, isEdited)
+	hashes := map[uint64]bool{}
+	err = o.eachChangedCell(ctx, o.current, o.rows, func(c changedCell) error {
+		keepsRow := c.before != nil && c.after != nil
+		if wanted(c) && isEdited(c.column) && (keepsRow || mayHaveOtherRows) {
+			hashes[c.hash] = true
+		}
+		return nil
+	})
+	return hashes, err
 }
 
 // noteUnwritten counts a loss, unless the cell has been changed since the correction.

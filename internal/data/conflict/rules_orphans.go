@@ -7,6 +7,7 @@ import (
 
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 )
 
@@ -48,22 +49,29 @@ func (o *Open) asBranchLeft(ctx context.Context, rest, whole *versionReader, orp
 	now, errNow := o.rowAt(l, orphan.Now.Key)
 	putBack, errBack := o.rowThen(ctx, rest, l, orphan.Now)
 	left, errLeft := o.rowThen(ctx, whole, l, orphan.Now)
-	values, err := rowops.Decode(l, left.Key, left.Data)
 	rows, _ := whole.table(l)
-	if err := errors.Join(errNow, errBack, errLeft, err); err != nil || rows == nil || now.Data == nil || putBack.Data == nil {
+	if err := errors.Join(errNow, errBack, errLeft); err != nil || rows == nil || now.Data == nil || putBack.Data == nil {
 		return nil, err
 	}
-	p := &placement{table: l, Change: rowops.Change{Was: now}}
-	if left.Data == nil && now.Equal(putBack) {
-		return p, nil
+	switch {
+	case left.Data != nil:
+		return o.asBranchEmptied(ctx, rest, whole, l, now, putBack, left)
+	case now.Equal(putBack):
+		return &placement{table: l, Change: rowops.Change{Was: now}}, nil
 	}
+	return nil, nil
+}
+
+// asBranchEmptied is asBranchLeft for an orphan that the whole branch still has.
+func (o *Open) asBranchEmptied(ctx context.Context, rest, whole *versionReader, l *table.Layout, now, putBack, left rowops.Row) (*placement, error) {
+	values, errLeft := rowops.Decode(l, left.Key, left.Data)
 	nowValues, errNow := rowops.Decode(l, now.Key, now.Data)
 	backValues, errBack := rowops.Decode(l, putBack.Key, putBack.Data)
-	if err := errors.Join(errNow, errBack); err != nil || left.Data == nil {
+	if err := errors.Join(errLeft, errNow, errBack); err != nil {
 		return nil, err
 	}
 	var emptied []int
-	_, err = o.redirected(l, now, func(to reference) ([]value.Value, error) {
+	_, err := o.redirected(l, now, func(to reference) ([]value.Value, error) {
 		isSet := func(i int) bool {
 			return whole.column(l, i) == nil || !nowValues[i].Equal(backValues[i]) || !values[i].Equal(emptiedBy(to.link.OnDelete, l.Columns[i]))
 		}
@@ -79,6 +87,7 @@ func (o *Open) asBranchLeft(ctx context.Context, rest, whole *versionReader, orp
 	if len(emptied) == 0 || err != nil {
 		return nil, err
 	}
+	p := &placement{table: l, Change: rowops.Change{Was: now}}
 	p.Now, err = withColumnsOf(l, rowops.Change{Was: now, Now: left}, emptied)
 	return p, err
 }

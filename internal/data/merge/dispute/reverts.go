@@ -71,15 +71,10 @@ func (m Merge) markIfWithdrawn(ctx context.Context, revert *history.Commit, side
 		return err
 	}
 	work := []*history.Commit{review}
-	isChosen := slices.ContainsFunc(m.Commits[side.Other()], (*history.Commit).IsChosen)
-	if isChosen {
-		if isChosen, err = m.chose(m.Commits[side.Other()], review, work); err != nil {
-			return err
-		}
-	}
+	isChosen, errChosen := m.choseByName(side.Other(), review)
 	decided, errAnswers := m.answersBy[side.Other()]()
 	catalog, errCatalog := m.Base.Catalog(m.Graph)
-	if err := errors.Join(errAnswers, errCatalog); !isChosen && len(decided) == 0 || err != nil {
+	if err := errors.Join(errChosen, errAnswers, errCatalog); !isChosen && len(decided) == 0 || err != nil {
 		return err
 	}
 	toBase := rowops.NewConverters(catalog)
@@ -102,4 +97,12 @@ func (m Merge) markIfWithdrawn(ctx context.Context, revert *history.Commit, side
 		}
 		return m.markAlways(ctx, w)
 	})
+}
+
+// choseByName reports whether a side has a merge that somebody asked for, and chose to have a review's rows.
+func (m Merge) choseByName(side record.Side, review *history.Commit) (bool, error) {
+	if !slices.ContainsFunc(m.Commits[side], (*history.Commit).IsChosen) {
+		return false, nil
+	}
+	return m.chose(m.Commits[side], review, []*history.Commit{review})
 }
