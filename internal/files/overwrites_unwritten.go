@@ -43,7 +43,8 @@ func (d *draft) eachChangedCell(ctx context.Context, from, to tree.Tree, visit f
 		if err := cmp.Or(err, errBefore, errAfter, ctx.Err()); err != nil {
 			return err
 		}
-		was, is, content := before, after, after
+		was, is := before, after
+		content := after
 		if before == nil {
 			was = none
 		}
