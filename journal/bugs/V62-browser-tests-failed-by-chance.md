@@ -17,7 +17,7 @@
 | browser | delay | failures |
 | --- | --- | --- |
 | Chromium, twice | none | none |
-| Firefox, twice | none | none |
+| Firefox, three times | none | none |
 | Chromium | random, up to 600 ms | `calc`, `desk`, `refused`, and one queue of saves |
 | Chromium | random, up to 1,500 ms | two queues of saves |
 | Chromium | random, up to 300 ms, and 60 ms in each step of the driver | none |
