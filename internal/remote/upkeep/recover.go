@@ -108,7 +108,7 @@ func (r *recovery) try(ctx context.Context) error {
 		r.result.Renewed = true
 		return nil
 	}
-	rewound, err := hasLost(client, v, records)
+	rewound, err := hasLost(ctx, client, v, records)
 	if err != nil {
 		return err
 	}
@@ -266,14 +266,14 @@ func readAsFound(ctx context.Context, client *remote.Client) (*remote.View, []*f
 }
 
 // hasLost reports whether a host with these records needs recovery before this laptop can go on with it.
-func hasLost(client *remote.Client, v *remote.View, records []*format.Record) (bool, error) {
+func hasLost(ctx context.Context, client *remote.Client, v *remote.View, records []*format.Record) (bool, error) {
 	ours := v.Generation == 0 || v.Identity == client.Identity || v.Follows(client.Identity, client.Mirror.Epoch)
-	shared := slices.ContainsFunc(records, func(rec *format.Record) bool {
-		return slices.ContainsFunc(rec.Moves, func(m format.Move) bool { return client.Repo.Store.Has(m.Head) })
-	})
+	if !ours && !v.Holds(client.Identity) {
+		if err := requireShared(ctx, client, v, records); err != nil {
+			return false, err
+		}
+	}
 	switch {
-	case !ours && !shared && !v.Holds(client.Identity):
-		return false, fmt.Errorf("%w, which shares no commit with this one", remote.ErrOtherDatabase)
 	case client.IsOtherHost(v.Manifest):
 		return false, client.ErrOtherHost()
 	case !ours || len(records) == 0: // the backup may be from before an earlier recovery
@@ -282,6 +282,50 @@ func hasLost(client *remote.Client, v *remote.View, records []*format.Record) (b
 		return false, nil
 	}
 	return !client.ContinuesWhatWasSeen(v, records), nil
+}
+
+// requireShared refuses a host that has none of the laptop's commits. One that was filled from a laptop with later work
+// names no head that this one has, so its packs must be read.
+func requireShared(ctx context.Context, client *remote.Client, v *remote.View, records []*format.Record) error {
+	unrelated := fmt.Errorf("%w, which shares no commit with this one", remote.ErrOtherDatabase)
+	if len(records) == 0 {
+		return unrelated
+	}
+	isKnown := func(m format.Move) bool { return client.Repo.Store.Has(m.Head) }
+	if slices.ContainsFunc(records, func(rec *format.Record) bool { return slices.ContainsFunc(rec.Moves, isKnown) }) {
+		return nil
+	}
+	scratch, err := client.Repo.Scratch()
+	if err != nil {
+		return err
+	}
+	defer scratch.Close()
+	a := newAudit(client, scratch) // with no donor, it changes nothing on the host
+	stranger := client.Stranger(client.Repo)
+	log, err := readWholeLog(ctx, stranger, v.Manifest)
+	if err == nil {
+		err = a.readAll(ctx, stranger, log)
+	}
+	if errors.Is(err, bucket.ErrNotFound) { // cleanup has moved a file
+		return errTryAgain
+	}
+	if err != nil {
+		return err
+	}
+	for hash := a.refs[repo.MainBranch]; !hash.IsZero(); {
+		if client.Repo.Store.Has(hash) {
+			return nil
+		}
+		c, err := scratch.Graph.Load(hash)
+		if err != nil {
+			return err
+		}
+		if len(c.Parents) == 0 {
+			break
+		}
+		hash = c.Parents[0]
+	}
+	return unrelated
 }
 
 // reborn returns the successor of v under the new identity. It has v's log if that could be read, with the records
