@@ -46,6 +46,8 @@ func (a *app) tellRowsSaved(report tabletrail.SyncReport, remote string) {
 	}
 	if report.UnsentFiles.Files > 0 {
 		a.tell("rows saved%s, with %s still to send: keep this laptop open", where, countFiles(report.UnsentFiles))
+	} else if report.AwaitsFiles {
+		a.tell("rows saved%s, with files still to check, since the host may lack some: keep this laptop open", where)
 	}
 }
 
