@@ -114,21 +114,43 @@ func (client *Client) Convert(ctx context.Context) error {
 // Upgrade converts a home of an earlier format, if this laptop's author is one of its curators. The others'
 // work waits for that, and a curator may have nothing of their own to send.
 func (client *Client) Upgrade(ctx context.Context) error {
-	refs := client.Mirror.Refs
-	if !client.Current().Outdated || !client.AtHome() || refs[repo.MainBranch].IsZero() {
-		return nil
-	}
-	inForce, err := client.rulesAt(ctx, refs)
-	if !inForce.Guarded() || err != nil {
-		return err
-	}
-	if may, err := client.mayUpgrade(inForce); !may || err != nil {
+	if due, err := client.owesUpgrade(ctx, client.Mirror.Refs); !due || err != nil {
 		return err
 	}
 	if err := client.Convert(ctx); err != nil {
-		return fmt.Errorf("%s was not upgraded to format %d, so upgraded laptops can't save their work yet: %w", client.Name, format.Version, err)
+		return client.errNotUpgraded(err)
 	}
 	return nil
+}
+
+// MissedUpgrade returns the error of Upgrade for a sync that a failure has kept from calling it, or nil if the home
+// doesn't wait for this laptop. It goes by the laptop's own rules, and asks nothing of the host.
+func (client *Client) MissedUpgrade(ctx context.Context, failure error) error {
+	w, err := client.Repo.View()
+	if err != nil || client.Current() == nil {
+		return err
+	}
+	own := history.Refs{repo.MainBranch: w.Branches[repo.MainBranch]}
+	if due, err := client.owesUpgrade(context.WithoutCancel(ctx), own); !due || err != nil {
+		return err
+	}
+	return client.errNotUpgraded(failure)
+}
+
+func (client *Client) errNotUpgraded(cause error) error {
+	return fmt.Errorf("%s was not upgraded to format %d, so upgraded laptops can't save their work yet: %w", client.Name, format.Version, cause)
+}
+
+// owesUpgrade reports whether the host is a home of an earlier format that, by the rules at refs, waits for this laptop.
+func (client *Client) owesUpgrade(ctx context.Context, refs history.Refs) (bool, error) {
+	if !client.Current().Outdated || !client.AtHome() || refs[repo.MainBranch].IsZero() {
+		return false, nil
+	}
+	inForce, err := client.rulesAt(ctx, refs)
+	if !inForce.Guarded() || err != nil {
+		return false, err
+	}
+	return client.mayUpgrade(inForce)
 }
 
 // mayUpgrade reports whether this laptop's author is a curator, and its key is neither revoked nor somebody else's. One
