@@ -79,7 +79,9 @@ func (o *Open) asTwoInserts(ctx context.Context, l *table.Layout, a, b rowops.Ro
 
 // areUnaware reports whether each row is new, and unknown to the other's side. It fills in the endings.
 func (t *twoInserts) areUnaware(ctx context.Context) (_ bool, err error) {
-	l, kept, removed := t.table, t.rows[t.keeper], t.rows[t.deleter]
+	l := t.table
+	kept := t.rows[t.keeper]
+	removed := t.rows[t.deleter]
 	for _, side := range [...]Side{Ours, Theirs} {
 		hasKept, errKept := t.rowThen(ctx, t.sides[side], l, kept)
 		hasRemoved, err := t.rowThen(ctx, t.sides[side], l, removed)
