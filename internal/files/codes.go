@@ -165,9 +165,6 @@ func (s *sheet) isCode(cell *grid.Cell, column int) bool {
 	if !isNumeric(kind) && !isDated(kind) || s.isNull(cell, false) {
 		return false
 	}
-	if cell.IsDivided && isNumeric(kind) {
-		return true
-	}
 	var shape spelling.Shape
 	if cell.Form > grid.String {
 		shape, _ = typedShape(cell)

@@ -3,7 +3,6 @@ package files
 import (
 	"bytes"
 	"context"
-	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -86,11 +85,10 @@ type tally struct {
 	// headings are the file's, and headerAgain is the first line that has them again, as where two files were joined.
 	headings    []string
 	headerAgain int64
-	// otherHeaders has the first line of each row that has them in any order or spelling, by its values in the given columns.
-	anyOrder     grid.Headings
-	otherHeaders map[string]int64
-	given        []int
-	firstLine    int64
+	// otherHeader is the first line that has them in any order or spelling.
+	anyOrder    grid.Headings
+	otherHeader int64
+	firstLine   int64
 	// ordinary sums up the rows that are not named, once the file has been read again.
 	ordinary []sum
 }
@@ -100,9 +98,7 @@ type tally struct {
 func (s *sheet) newTally() *tally {
 	// With room to spare, two cores' sums share no cache line.
 	t := &tally{headings: s.Names, anyOrder: grid.NewHeadings(s.Names), columns: make([]columnTally, 0, len(s.places)+2)}
-	t.given = s.given()
-	t.otherHeaders = map[string]int64{}
-	for _, i := range t.given {
+	for _, i := range s.given() {
 		kind := s.layout.Columns[i].Type.Kind
 		if (isNumeric(kind) || s.fresh && kind == value.KindText) && !slices.Contains(s.layout.KeyColumns, i) {
 			t.columns = append(t.columns, columnTally{column: i})
@@ -131,27 +127,15 @@ func (t *tally) add(line int64, cells []grid.Cell, row []value.Value) {
 	if t.headerAgain == 0 && grid.HasNames(cells, t.headings) {
 		t.headerAgain = line
 	}
-	if t.anyOrder.AreIn(cells) {
-		values := t.encode(func(i int) value.Value { return row[i] })
-		t.otherHeaders[values] = firstOf(t.otherHeaders[values], line)
+	if t.otherHeader == 0 && t.anyOrder.AreIn(cells) {
+		t.otherHeader = line
 	}
-}
-
-// encode returns a row's values in the given columns as one text.
-func (t *tally) encode(column func(int) value.Value) string {
-	var cells []byte
-	for _, i := range t.given {
-		cells = value.AppendCell(cells, column(i))
-	}
-	return string(cells)
 }
 
 func (t *tally) join(other *tally) {
 	t.named = append(t.named, other.named...)
 	t.headerAgain = firstOf(t.headerAgain, other.headerAgain)
-	for values, line := range other.otherHeaders {
-		t.otherHeaders[values] = firstOf(t.otherHeaders[values], line)
-	}
+	t.otherHeader = firstOf(t.otherHeader, other.otherHeader)
 	t.firstLine = firstOf(t.firstLine, other.firstLine)
 	for i, c := range other.columns {
 		t.columns[i].add(c.sum)
@@ -215,8 +199,9 @@ func (s *sheet) refuseTotals(ctx context.Context, old tree.Tree) error {
 		return setting.Errorf("%s %d repeats the header: leave it out with %v, or keep it with %v",
 			s.Unit, whole.headerAgain, setting.Skip.To(whole.headerAgain), setting.Verbatim)
 	}
-	if err := s.refuseOtherHeaders(ctx, whole, old); err != nil {
-		return err
+	if whole.otherHeader > 0 {
+		return setting.Errorf("%s %d looks like a second header, with the names in another order or spelling: "+
+			"import the rows below it as a file of their own, or keep it as a row with %v", s.Unit, whole.otherHeader, setting.Verbatim)
 	}
 	if lines := s.withoutSkipped(slices.Compact(s.Sums)); len(lines) > 0 {
 		return s.totalsError("its formula", lines...)
@@ -225,27 +210,6 @@ func (s *sheet) refuseTotals(ctx context.Context, old tree.Tree) error {
 		return err
 	}
 	return s.refuseSummaries(ctx, whole, old)
-}
-
-// refuseOtherHeaders refuses a row that looks like a second header, unless the table has that row already.
-func (s *sheet) refuseOtherHeaders(ctx context.Context, whole *tally, old tree.Tree) error {
-	if len(whole.otherHeaders) == 0 {
-		return nil
-	}
-	stored := s.layout.NewRow()
-	cursor := old.Cursor()
-	for len(whole.otherHeaders) > 0 && ctx.Err() == nil && cursor.Next() {
-		if err := stored.Reset(cursor.Key(), cursor.Value()); err != nil {
-			return err
-		}
-		delete(whole.otherHeaders, whole.encode(stored.Column))
-	}
-	if err := errors.Join(cursor.Err(), ctx.Err()); err != nil || len(whole.otherHeaders) == 0 {
-		return err
-	}
-	line := slices.Min(slices.Collect(maps.Values(whole.otherHeaders)))
-	return setting.Errorf("%s %d looks like a second header, with the names in another order or spelling: "+
-		"import the rows below it as a file of their own, or keep it as a row with %v", s.Unit, line, setting.Verbatim)
 }
 
 func (s *sheet) withoutSkipped(lines []int64) []int64 {

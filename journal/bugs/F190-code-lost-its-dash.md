@@ -4,7 +4,7 @@
 
 **Cause.** A format's dashes and spaces were left out, so that the cell would still fit an INTEGER.
 
-**Fix.** The cell is the text that is shown, and is marked `IsDivided`. A column of numbers reads just its digits. A column whose type was only guessed asks, as it does about 007.
+**Fix.** The cell carries what is shown beside its number, and only a `TEXT` gets that. The first fix made the cell itself text, which caused [F200 to F204](F200-F208-codes-and-headers.md).
 
 **Test.** `workbooks-code-loses-its-dash.sh` and `TestACodeIsReadAsItIsShown`.
 

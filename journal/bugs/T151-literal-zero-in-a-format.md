@@ -4,7 +4,7 @@
 
 **Cause.** Before the fix of F160, the marks around literal text were stripped, so that zero passed for padding by chance. Since then the format matched nothing.
 
-**Fix.** Literal zeros before a number's digits are a prefix, and the cell is the text that is shown. Stripping the marks again would be wrong for a number that fills its places: 12345 under `\0000` shows 012345.
+**Fix.** Literal zeros before a number's digits are a prefix, and a `TEXT` gets what is shown. Stripping the marks again would be wrong for a number that fills its places: 12345 under `\0000` shows 012345.
 
 **Test.** `literal-zero-in-a-format-is-lost` and `TestACodeIsReadAsItIsShown`.
 

@@ -39,8 +39,8 @@ type Cell struct {
 	IsPercent bool
 	// Decimals is how many digits a spreadsheet always shows after the number's point.
 	Decimals uint8
-	// IsDivided says that the text is a whole number, with the dashes or spaces that a spreadsheet shows between its digits.
-	IsDivided bool
+	// Shown is a whole number as a spreadsheet shows it, if that is a code such as 01-02. Only a TEXT gets it.
+	Shown string
 }
 
 // Blank reports whether a person would see nothing in the cell, and its writer did not insist that it is text.

@@ -42,23 +42,34 @@ func (r Row) isRemark(below []Row) bool {
 	case !r.isComment() && !r.hasLabelCell():
 		return false
 	case r.isNumbered():
-		return r.begins("# ") && r.standsOut(below, isSpaced)
+		return r.begins("# ") && r.isSpacedUnlike(below)
 	case r.Filled() == 1, r.begins("# "), r.Filled() <= 2*r.count(endsWithColon):
 		return true
 	}
-	return r.standsOut(below, isFigure) || r.standsOut(below, isSpaced)
+	return len(below) > 0 && !slices.ContainsFunc(below, r.resembles)
 }
 
-// standsOut reports whether one of a row's cells, from the second on, differs in some trait from all the values below it.
-func (r Row) standsOut(below []Row, trait func(*Cell) bool) bool {
+// resembles reports whether two rows have their figures in the same columns, and their spaces after separators, from the second on.
+func (r Row) resembles(other Row) bool {
+	for i := 1; i < min(len(r.Cells), len(other.Cells)); i++ {
+		a, b := &r.Cells[i], &other.Cells[i]
+		if isWord(a) && isWord(b) && (isFigure(a) != isFigure(b) || isSpaced(a) != isSpaced(b)) {
+			return false
+		}
+	}
+	return true
+}
+
+// isSpacedUnlike reports whether one of a row's cells, from the second on, is spaced unlike all the values below it.
+func (r Row) isSpacedUnlike(below []Row) bool {
 	for i := 1; i < len(r.Cells); i++ {
 		seen := map[bool]bool{}
 		for _, other := range below {
 			if i < len(other.Cells) && isWord(&other.Cells[i]) {
-				seen[trait(&other.Cells[i])] = true
+				seen[isSpaced(&other.Cells[i])] = true
 			}
 		}
-		if isWord(&r.Cells[i]) && len(seen) > 0 && !seen[trait(&r.Cells[i])] {
+		if isWord(&r.Cells[i]) && len(seen) > 0 && !seen[isSpaced(&r.Cells[i])] {
 			return true
 		}
 	}

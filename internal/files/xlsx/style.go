@@ -151,27 +151,29 @@ func (s style) paddedCell(number value.Value) grid.Cell {
 	if number.Class() != value.ClassInt || number.Int() < 0 {
 		return grid.Cell{Value: number, Form: grid.Native}
 	}
+	if s.prefix != "" && number.Int() <= MaxInteger {
+		return s.prefixedCell(number.Int())
+	}
 	width := strings.Count(s.code, "0")
 	digits := fmt.Sprintf("%0*d", width, number.Int())
-	switch {
-	case s.prefix != "" && number.Int() <= MaxInteger:
-		return s.prefixedCell(number.Int())
-	case width < len(s.code) && number.Int() <= MaxInteger:
-		return grid.Cell{Value: value.Text(divided(digits, s.code)), Form: grid.String, IsDivided: true}
-	case float64(number.Int()) < math.Pow10(width-1) && width == len(s.code):
-		return grid.Cell{Value: value.Text(digits), Form: grid.String}
+	cell := grid.Cell{Value: number, Form: grid.Native}
+	if float64(number.Int()) < math.Pow10(width-1) {
+		cell = grid.Cell{Value: value.Text(digits), Form: grid.String}
 	}
-	return grid.Cell{Value: number, Form: grid.Native}
+	if strings.Contains(s.code, "-") && number.Int() <= MaxInteger { // spaces alone divide thousands
+		cell.Shown = divided(digits, s.code)
+	}
+	return cell
 }
 
-// prefixedCell is the text that is shown. Its code may have a # in the place of a digit that is not always there.
+// prefixedCell has the digits that are shown. Its code may have a # in the place of a digit that is not always there.
 func (s style) prefixedCell(number int64) grid.Cell {
 	places := strings.ReplaceAll(s.code, "#", "0")
 	digits := fmt.Sprintf("%0*d", strings.Count(s.code, "0"), number)
 	for missing := strings.Count(places, "0") - len(digits); missing > 0; missing-- {
 		places = strings.Replace(places, "0", "", 1)
 	}
-	return grid.Cell{Value: value.Text(s.prefix + divided(digits, places)), Form: grid.String, IsDivided: strings.ContainsAny(places, "- ")}
+	return grid.Cell{Value: value.Text(s.prefix + digits), Form: grid.String, Shown: s.prefix + divided(digits, places)}
 }
 
 // divided puts digits in the place of a code's zeros. Any that are left over come first.

@@ -87,7 +87,8 @@ func TestACodeIsReadAsItIsShown(t *testing.T) {
 		{`00\-00`, value.Int(102), "'01-02'"},
 		{`00"-"00`, value.Real(1234), "'12-34'"},
 		{`00-00`, value.Int(12345), "'123-45'"},
-		{`000\ 00`, value.Int(0), "'000 00'"},
+		{`000\ 00`, value.Int(0), "'00000'"},
+		{`0\ 000`, value.Int(25000), "25000"},
 		{`00-00`, value.Int(-102), "-102"},
 		{`00-00`, value.Real(1.5), "1.5"},
 		{`0000`, value.Int(102), "'0102'"},
@@ -101,7 +102,11 @@ func TestACodeIsReadAsItIsShown(t *testing.T) {
 		{`\0000`, value.Real(1.5), "1.5"},
 		{`\0\.00`, value.Int(110), "110"},
 	} {
-		if got := fmt.Sprint(styleOf(c.format).cell(c.number, false).Value); got != c.want {
+		cell := styleOf(c.format).cell(c.number, false)
+		if cell.Shown != "" {
+			cell.Value = value.Text(cell.Shown)
+		}
+		if got := fmt.Sprint(cell.Value); got != c.want {
 			t.Errorf("%v under %s is %s, want %s", c.number, c.format, got, c.want)
 		}
 	}
