@@ -16,6 +16,8 @@
 
 **Fix.** The cell is again what it was before that fix. It carries the shown form in `Cell.Shown`, which only a `TEXT` gets, after the check for no value. Spaces alone divide thousands and make no code, unless the format starts with a literal zero.
 
+The fix of T151 lost a first row in the same way, under a format with a literal zero. So a cell with a shown form counts as a number in the search for the header. `first-row-with-a-literal-zero-is-taken-for-the-header` shows it.
+
 **Cost.** A new column whose codes all lack a first zero, such as `12-34`, is an `INTEGER` unless `--type` says otherwise. A postcode under `000 00` keeps its zeros, but not its space. A cell takes 16 more bytes while it is read, and the time for that was not measured.
 
 ## Three fixes of refusals are undone
