@@ -80,8 +80,9 @@ func (s *rewriteSearch) withoutOverruled(edit table.RowChange) (_ table.RowChang
 	if edit.Old == nil || edit.New == nil || err != nil {
 		return edit, false, err
 	}
-	if ours.New == nil {
-		return edit, !edit.Moved(), nil
+	if ours.New == nil { // the row is surely gone only if nothing can have given it another key
+		movers, err := s.graph.Ancestry(s.writer).MissingOf(history.Reshaping().Or(history.Moving()), s.heads...)
+		return edit, !edit.Moved() && len(movers) == 0, err
 	}
 	l := s.ours.Layout
 	was, errWas := rowops.Decode(l, edit.OldKey, edit.Old)
