@@ -47,8 +47,11 @@ func (im *importer) askAddedAgain(ctx context.Context, d *draft) error {
 		if len(r.shown) == 0 {
 			continue
 		}
-		if err := im.refuseWhileRevertWaits(ctx, i); err != nil {
+		if waits, err := im.work.RevertWaits(ctx, i); err != nil {
 			return err
+		} else if waits {
+			return fmt.Errorf("%w; if it is a separate file that has those rows by chance, import it with --same-as %s",
+				revertWaits(i), separateFile(known).Answer.SameAs)
 		}
 		earlier := save{imports: []repo.Import{i}}
 		why := fmt.Sprintf("the file has the rows that came in with %s, and would add them again: if it has grown, import only its new rows", earlier.describe())
