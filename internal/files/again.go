@@ -47,11 +47,8 @@ func (im *importer) askAddedAgain(ctx context.Context, d *draft) error {
 		if len(r.shown) == 0 {
 			continue
 		}
-		if waits, err := im.work.RevertWaits(ctx, i); err != nil {
+		if err := im.refuseSheetWhileRevertWaits(ctx, i, known); err != nil {
 			return err
-		} else if waits {
-			return fmt.Errorf("%w; if it is a separate file that has those rows by chance, import it with --same-as %s",
-				revertWaits(i), separateFile(known).Answer.SameAs)
 		}
 		earlier := save{imports: []repo.Import{i}}
 		why := fmt.Sprintf("the file has the rows that came in with %s, and would add them again: if it has grown, import only its new rows", earlier.describe())
@@ -62,6 +59,15 @@ func (im *importer) askAddedAgain(ctx context.Context, d *draft) error {
 		return &Question{Kind: AskRepeat, Why: why, Rows: r.shown, Choices: []Choice{separateFile(known)}}
 	}
 	return nil
+}
+
+// refuseSheetWhileRevertWaits is refuseWhileRevertWaits for a file that may be a separate one.
+func (im *importer) refuseSheetWhileRevertWaits(ctx context.Context, i repo.Import, known []string) error {
+	if waits, err := im.work.RevertWaits(ctx, i); !waits || err != nil {
+		return err
+	}
+	return fmt.Errorf("%w; if it is a separate file that has those rows by chance, import it with --same-as %s",
+		revertWaits(i), separateFile(known).Answer.SameAs)
 }
 
 // mayAddAgain reports whether a draft adds rows without a key, and nothing but their values says if they are new.
