@@ -1,11 +1,9 @@
-# T149: `theirs` kept a free visit whose bird had been edited
+# T149: `theirs` keeps a free visit whose bird has been edited
 
-**Found by** the tester of the operator's tools, a model. After a rule's rows were turned down, `resolve --theirs` left a visit that it was to delete, if its bird had another cell edited.
+**Found by** the tester of the operator's tools, a model. After a rule's rows are turned down, `resolve --theirs` leaves a visit that it was to delete, if its bird had another cell edited. It is open.
 
 **Cause.** G180's fix empties an orphan's reference only if the whole row is as it was put back.
 
-**Fix.** Emptying writes only the reference, so only that must be as it was put back (`asBranchLeft` in `rules_orphans.go`). The other cells stay. A deletion still takes along only an unedited row.
+**What failed (A360).** 6a809ee7 asked only that the reference be as it was put back. The tester of the answers' fixes, a model, then added a CHECK that the emptied reference breaks. The same answer settled that with the deleter's old row, and so undid a colleague's landed count. T149 loses no data, so the fix was undone.
 
-**Test.** `theirs-keeps-a-free-visit-whose-bird-its-deleter-edited`.
-
-**Cost.** None was seen.
+**Tests.** `theirs-keeps-a-free-visit-whose-bird-its-deleter-edited` is expected to fail. `theirs-for-a-deletion-undoes-a-colleagues-count` fails on 6a809ee7.

@@ -7,7 +7,6 @@ import (
 
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
-	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 )
 
@@ -43,37 +42,25 @@ func (o *Open) finishDeletion(ctx context.Context, c *record.Conflict, chosen ch
 }
 
 // asBranchLeft returns what deletes an orphan or empties its reference, if the whole branch has. It returns nil for one
-// that anybody else has added or moved, and doesn't delete one that has been edited.
+// that anybody else has added or changed.
 func (o *Open) asBranchLeft(ctx context.Context, rest, whole *versionReader, orphan *placement) (*placement, error) {
 	l := orphan.table
 	now, errNow := o.rowAt(l, orphan.Now.Key)
 	putBack, errBack := o.rowThen(ctx, rest, l, orphan.Now)
 	left, errLeft := o.rowThen(ctx, whole, l, orphan.Now)
+	values, err := rowops.Decode(l, left.Key, left.Data)
 	rows, _ := whole.table(l)
-	if err := errors.Join(errNow, errBack, errLeft); err != nil || rows == nil || now.Data == nil || putBack.Data == nil {
+	if err := errors.Join(errNow, errBack, errLeft, err); err != nil || rows == nil || now.Data == nil || !now.Equal(putBack) {
 		return nil, err
 	}
-	switch {
-	case left.Data != nil:
-		return o.asBranchEmptied(ctx, rest, whole, l, now, putBack, left)
-	case now.Equal(putBack):
-		return &placement{table: l, Change: rowops.Change{Was: now}}, nil
-	}
-	return nil, nil
-}
-
-// asBranchEmptied is asBranchLeft for an orphan that the whole branch still has.
-func (o *Open) asBranchEmptied(ctx context.Context, rest, whole *versionReader, l *table.Layout, now, putBack, left rowops.Row) (*placement, error) {
-	values, errLeft := rowops.Decode(l, left.Key, left.Data)
-	nowValues, errNow := rowops.Decode(l, now.Key, now.Data)
-	backValues, errBack := rowops.Decode(l, putBack.Key, putBack.Data)
-	if err := errors.Join(errLeft, errNow, errBack); err != nil {
-		return nil, err
+	p := &placement{table: l, Change: rowops.Change{Was: now}}
+	if left.Data == nil {
+		return p, nil
 	}
 	var emptied []int
-	_, err := o.redirected(l, now, func(to reference) ([]value.Value, error) {
+	_, err = o.redirected(l, now, func(to reference) ([]value.Value, error) {
 		isSet := func(i int) bool {
-			return whole.column(l, i) == nil || !nowValues[i].Equal(backValues[i]) || !values[i].Equal(emptiedBy(to.link.OnDelete, l.Columns[i]))
+			return whole.column(l, i) == nil || !values[i].Equal(emptiedBy(to.link.OnDelete, l.Columns[i]))
 		}
 		parent, err := rest.parentRow(ctx, to)
 		if parent.Data == nil || err != nil || slices.ContainsFunc(to.link.ChildColumns, isSet) {
@@ -87,7 +74,6 @@ func (o *Open) asBranchEmptied(ctx context.Context, rest, whole *versionReader, 
 	if len(emptied) == 0 || err != nil {
 		return nil, err
 	}
-	p := &placement{table: l, Change: rowops.Change{Was: now}}
 	p.Now, err = withColumnsOf(l, rowops.Change{Was: now, Now: left}, emptied)
 	return p, err
 }
