@@ -121,8 +121,9 @@ func (im *importer) withImport(ctx context.Context, rows tree.Tree, i repo.Impor
 		return whole, err
 	}
 	if !i.Undone {
-		after, before, err := standingEdits(ctx, im.work, i, im.table.Layout, whole, rows)
-		if err != nil {
+		before, beforeErr := withoutDeclined(ctx, im.table.Layout, rows, i.Declined)
+		after, afterErr := withoutDeclined(ctx, im.table.Layout, whole, i.Declined)
+		if err := errors.Join(beforeErr, afterErr); err != nil {
 			return rows, err
 		}
 		if rows, err = rows.Patch(ctx, tree.Diff(before, after)); err != nil || !i.Unkeyed {

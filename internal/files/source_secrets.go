@@ -48,9 +48,6 @@ func (j *sourceImport) recallSecrets() error {
 		return secrets.Types[name] != "" && j.given.Types[name] == "" && !isPrivateType(declared)
 	})
 	secrets.addTo(&j.ImportOptions)
-	own := j.given
-	secrets.addTo(&own)
-	j.uninherited = optionsOf(&own)
 	if recalled := joinLists(known, j.secrets())[len(known):]; len(recalled) > 0 {
 		j.notes = append(j.notes, setting.Messagef("kept %s private or left out, as in an earlier download; %v or %v changes that",
 			some(recalled), setting.Type, setting.Column))

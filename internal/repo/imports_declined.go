@@ -11,15 +11,9 @@ import (
 // The record of a download shares the fate of its rows. What a curator has turned down counts as never downloaded, so the
 // next download brings it again.
 
-// A Download is a field with history.TagDownload. Commit is nil if it is uncommitted.
-type Download struct {
-	history.Field
-	Commit *history.Commit
-}
-
-// Downloads returns them, oldest first, without those of commits that were rejected whole.
+// Downloads returns the fields with history.TagDownload, oldest first, without those of commits that were rejected whole.
 // declined has, by the ID of an import, the held changes of its sync that were turned down.
-func (w *Work) Downloads(ctx context.Context) (all []Download, declined map[string][]table.TableDelta, err error) {
+func (w *Work) Downloads(ctx context.Context) (fields history.Fields, declined map[string][]table.TableDelta, err error) {
 	commits, err := w.taggedSince(nil, history.TagDownload, history.TagTurnsDown)
 	if err == nil {
 		commits, err = w.Repo.Graph.Standing(commits, w.Head)
@@ -29,19 +23,14 @@ func (w *Work) Downloads(ctx context.Context) (all []Download, declined map[stri
 	}
 	declined = map[string][]table.TableDelta{}
 	for _, c := range commits {
-		for _, f := range c.Fields.Tagged(history.TagDownload) {
-			all = append(all, Download{f, c})
-		}
-		if len(all) > 0 && c.TurnsDown() {
+		fields = append(fields, c.Fields.Tagged(history.TagDownload)...)
+		if len(fields) > 0 && c.TurnsDown() {
 			if err := w.noteDeclined(ctx, c, declined); err != nil {
 				return nil, nil, err
 			}
 		}
 	}
-	for _, f := range w.Facts.Tagged(history.TagDownload) {
-		all = append(all, Download{Field: f})
-	}
-	return all, declined, nil
+	return fields.With(w.Facts.Tagged(history.TagDownload)...), declined, nil
 }
 
 // noteDeclined adds the held changes that one commit turns down.
