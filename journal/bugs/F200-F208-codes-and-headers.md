@@ -34,3 +34,11 @@ The fix of T151 lost a first row in the same way, under a format with a literal 
 **Cost.** F161, F163 and F164 are open again.
 
 **Limit.** A row such as F208's is still passed over with a note if every row below has a number where it has a word, as it was before these fixes.
+
+## F220 to F225
+
+The tester of the last fixes, a model, found six regressions in the fixes above and in Y160's.
+
+**F221 and F222.** Counting every cell with a shown form as a number lost a row of words above dashed codes. Only a cell whose format writes its own zeros counts now, so the search for the header sees numbers where it did before these fixes. **F220.** `--null` is compared with the shown form too. Their tests are `row-above-the-header-is-lost-above-dashed-codes`, `first-row-of-words-above-dashed-codes-is-taken-for-the-header` and `null-misses-a-code-as-it-is-shown`. No cost was seen.
+
+**F223, F224 and F225 are open,** and only refuse or ask. Headings ignore the shown form (F223). A code with a first zero is a word, and one without is a number (F224). Y160's fix doubts a missing row after any change of definition (F225). No cure was tried.

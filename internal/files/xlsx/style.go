@@ -173,7 +173,7 @@ func (s style) prefixedCell(number int64) grid.Cell {
 	for missing := strings.Count(places, "0") - len(digits); missing > 0; missing-- {
 		places = strings.Replace(places, "0", "", 1)
 	}
-	return grid.Cell{Value: value.Text(s.prefix + digits), Form: grid.String, Shown: s.prefix + divided(digits, places)}
+	return grid.Cell{Value: value.Text(s.prefix + digits), Form: grid.String, IsPrefixed: true, Shown: s.prefix + divided(digits, places)}
 }
 
 // divided puts digits in the place of a code's zeros. Any that are left over come first.
