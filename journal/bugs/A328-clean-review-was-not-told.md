@@ -6,7 +6,7 @@
 
 **Cause.** The news told only of answers and rejections.
 
-**Fix.** `news/clean_review.go` tells whoever synced a branch that a review merged with no answer about it.
+**Fix.** `news/clean_review.go` tells whoever synced a branch that a review merged with no answer about it. [Q101](Q101-overruled-author-was-told-of-a-clean-review.md) narrowed that to reviews with no answer at all.
 
 **Test.** `author-is-not-told-that-a-clean-review-let-his-row-in`.
 

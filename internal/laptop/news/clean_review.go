@@ -4,9 +4,7 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/history"
-	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/repo"
-	"tabletrail/internal/storage/chunk"
 )
 
 // Rows that wait may no longer clash by the time of their review. They land then with no answer, and their authors are told.
@@ -19,6 +17,9 @@ func cleanReviewNews(self repo.Self, g *history.Graph, was, now *history.Commit)
 	reviews, err := g.Ancestry(was).MissingOf(history.Tagged(history.TagReviewed), now)
 	for _, c := range reviews {
 		own, err := letsInOwnRows(self, g, c)
+		if own && err == nil {
+			own, err = isUnanswered(g, c, was, now)
+		}
 		if own && err == nil {
 			own, err = landedWhole(g, c, was, now)
 		}
@@ -33,7 +34,7 @@ func cleanReviewNews(self repo.Self, g *history.Graph, was, now *history.Commit)
 	return news, err
 }
 
-// letsInOwnRows reports whether a review merges a branch with someone's work, and has no answer about that branch.
+// letsInOwnRows reports whether a review merges a branch with someone's work.
 func letsInOwnRows(self repo.Self, g *history.Graph, c *history.Commit) (bool, error) {
 	if !c.IsReview() || c.TurnsDown() || len(c.Parents) < 2 {
 		return false, nil
@@ -42,21 +43,16 @@ func letsInOwnRows(self repo.Self, g *history.Graph, c *history.Commit) (bool, e
 	if err != nil {
 		return false, err
 	}
-	var own []chunk.Hash
-	for _, branch := range slices.DeleteFunc(branches, func(b *history.Commit) bool { return !b.WaitsForReview() }) {
-		if self.Is(branch.Author) {
-			own = append(own, branch.Hash)
-		}
-	}
-	if len(own) == 0 {
-		return false, nil
-	}
-	for r, err := range record.Resolutions(g, c) {
-		if err != nil || slices.Contains(own, r.TheirCommit) {
-			return false, err
-		}
-	}
-	return true, nil
+	isOwn := func(branch *history.Commit) bool { return branch.WaitsForReview() && self.Is(branch.Author) }
+	return slices.ContainsFunc(branches, isOwn), nil
+}
+
+// isUnanswered reports whether neither a review nor any commit above it has an answer. One about any branch may have
+// overruled the others, or the review itself.
+func isUnanswered(g *history.Graph, review, was, now *history.Commit) (bool, error) {
+	deciding, err := g.Ancestry(was).MissingOf(history.Deciding(), now)
+	mayOverrule := func(c *history.Commit) bool { return c.Hash == review.Hash || c.Height > review.Height }
+	return err == nil && !slices.ContainsFunc(deciding, mayOverrule), err
 }
 
 // landedWhole reports whether no split or rejection has taken anything out of a review itself.
