@@ -18,7 +18,7 @@ import (
 type outcome struct {
 	// lost is what the branch is known to have lost.
 	lost places
-	// left leads from the branch's base to the review.
+	// left leads from the branch's base to the review. It has no Tables if no row can have moved in between.
 	left table.Delta
 	// deleted has the rows that the review noted as deleted.
 	deleted places
@@ -39,7 +39,7 @@ func (l *losses) addAlong(ctx context.Context, head chunk.Hash, lost places) err
 		return err
 	}
 	o := outcome{lost: lost}
-	if o.left, err = l.graph.Delta(ctx, base, l.merge); err != nil {
+	if o.left, err = l.leftSince(ctx, base); err != nil {
 		return err
 	}
 	if o.deleted, err = deletedBy(l.graph, l.merge); err != nil {
@@ -51,6 +51,22 @@ func (l *losses) addAlong(ctx context.Context, head chunk.Hash, lost places) err
 		}
 	}
 	return err
+}
+
+// leftSince returns an outcome's left. Its rows include all other branches' work, so they are read only to follow moves.
+func (l *losses) leftSince(ctx context.Context, base *history.Commit) (table.Delta, error) {
+	if base == nil {
+		return l.graph.Delta(ctx, nil, l.merge)
+	}
+	movers, err := l.graph.Ancestry(base).MissingOf(history.Reshaping().Or(history.Moving()), l.merge)
+	if err != nil {
+		return table.Delta{}, err
+	}
+	if len(movers) > 0 {
+		return l.graph.Delta(ctx, base, l.merge)
+	}
+	catalog, err := l.graph.Catalog(l.merge)
+	return table.Delta{To: catalog}, err
 }
 
 func deletedBy(g *history.Graph, review *history.Commit) (places, error) {
