@@ -6,8 +6,8 @@
 
 **Cause.** The merge never saw the two inserts together. An answer took them for two rows that wanted one key.
 
-**Fix.** `conflict/put_inserts.go` joins them as a merge would, whichever an answer puts first. It does so only if both had one first key, and neither side knew the other's row or an older one under that key. The first try also asked that the review's base lack the row, and never applied: that base has a placeholder there. The second missed the order in which the visit is answered first.
+**What was tried.** c029ca06 joined them as a merge would, whichever an answer put first. It did so only if both had one first key, and neither side knew the other's row or an older one under that key. The first try also asked that the review's base lack the row, and never applied: that base has a placeholder there. The second missed the order in which the visit is answered first.
 
-**Test.** `kept-visit-loses-a-landed-count-that-is-told-as-brought-back` and `returning-count-meets-a-new-one`.
+**That was undone, and the bug is open.** With it, answers deleted landed rows whose UNIQUE value had been reused (A363, A364), and A29's story had no answer that kept the colleague's sample. Without it, the conflict row at least shows the count that goes.
 
-**Cost.** One lookup for each row that comes back. The old conflict row or refusal remains if the row was edited by hand in the merge, if a rule holds it, or if several deletions disagree on it. `both` can't part the joined row.
+**Tests.** `kept-visit-loses-a-landed-count-that-is-told-as-brought-back` and `returning-count-meets-a-new-one` are expected to fail.

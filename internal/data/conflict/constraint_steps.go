@@ -266,7 +266,7 @@ func (e *enforcer) putAlone(ctx context.Context, l *table.Layout, key []byte, th
 	if err := e.mindEdits(ctx, p); err != nil {
 		return nil, err
 	}
-	return e.placeOrJoin(ctx, p, typesFrom(e.from))
+	return e.place(ctx, []*placement{p}, typesFrom(e.from))
 }
 
 // mindEdits makes a placement keep what was added to its counts by hand, unless it would then change nothing. Any other

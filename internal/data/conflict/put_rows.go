@@ -43,7 +43,7 @@ func (o *Open) putRows(ctx context.Context, stored *record.Conflict, chosen choi
 	if err := o.takeOutForerunner(ctx, c, placements[0]); err != nil {
 		return err
 	}
-	placed, err := o.placeChosen(ctx, c, chosen, placements)
+	placed, err := o.place(ctx, placements, o.typesOf(ctx, chosen.side))
 	if err != nil {
 		return err
 	}
@@ -54,14 +54,6 @@ func (o *Open) putRows(ctx context.Context, stored *record.Conflict, chosen choi
 		return err
 	}
 	return refuseGuessedParent(c, chosen, placed[len(placements):])
-}
-
-// placeChosen places the rows of a choice. Those of a tangle, and a typed row, are meant as they are.
-func (o *Open) placeChosen(ctx context.Context, c *record.Conflict, chosen choice, placements []*placement) ([]*placement, error) {
-	if c.Kind == record.Delete && chosen.how != record.ByValue {
-		return o.placeOrJoin(ctx, placements[0], o.typesOf(ctx, chosen.side))
-	}
-	return o.place(ctx, placements, o.typesOf(ctx, chosen.side))
 }
 
 // takeOutForerunner is for a row that was typed in again, and is to replace ours. An answer about its child may have put
