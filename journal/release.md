@@ -1,3 +1,23 @@
+# The long checks of 0.6.0
+
+These ran once each at c27462eb, on fresh seeds, side by side on one busy machine.
+
+| check | seeds | failed |
+| --- | --- | --- |
+| `.ci/promises long`, and six more of its storms | 9301 to 9314, 9321 to 9326 | 4 of 20 |
+| `lab model sweep` | 20,000 from 5100000 | 14 |
+| `lab simulate seeds` | 3,000 from 950000000 | 3 |
+| the README's two commands, in a fresh clone on two cores | | none; they took 4 and 10 minutes |
+
+All four storms with dropping links passed, three of them with linked files and photos. These four failed:
+
+- **9312.** A sync said `landed` for work that had been rejected. The fix of B170 made that, and was undone.
+- **9307.** Three laptops merged the same two heads with no conflict row in one cell, where the ledger demands one. Five other cells did clash. Whether the ledger or the merge is wrong was not found out.
+- **9306.** A `sync --timeout 243ms` on an encrypted host exited 1 with "context deadline exceeded".
+- **9324.** In an upgrade from 0.5.0, a sync that exited 3 reported another head than its host had.
+
+The model's stories are [M240](bugs/M240-stories-of-a-long-sweep.md). The simulation's seeds are 950001864, 950002135 and 950002970. Each has a conflict row for a rule that holds nothing, as B141 and B144 do, and their traces were not read.
+
 # The outside check before 0.5.0
 
 [The long checks](long-checks.md) has the simulation and the crashes.

@@ -6,8 +6,8 @@ The tester of the clients' record, a model, found it.
 
 **The cause.** The report kept the verdict's outcome, though the laptop had moved to a later head that had the review.
 
-**The fix.** Once the laptop has moved, work whose review branch is gone counts as landed, as carried work already did. The first try stopped there. But rows can be held again on another branch, and a false exit 0 is worse than a false exit 3. So the verdict stands while any review branch builds on the work.
+**What was tried.** Once the laptop has moved, work whose review branch is gone counts as landed, as carried work already did. The first try stopped there. But rows can be held again on another branch, and a false exit 0 is worse than a false exit 3. So the verdict stands while any review branch builds on the work.
 
-**What is left.** Exit 3 stays if, within the same stall, the rows are reviewed and somebody's later work is held. It also stays for work that waited whole and was rejected whole. Both are by reading.
+**That was undone, and the bug is open.** In the long storm 9312, a sync then reported `landed` and exited 0 for work that a curator had rejected. A branch that is gone doesn't say what was decided.
 
-**Test.** `sync-says-that-rows-wait-after-their-review-has-landed`. The fix adds no request.
+**Test.** `sync-says-that-rows-wait-after-their-review-has-landed` is expected to fail.

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/history"
-	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
@@ -136,22 +135,6 @@ func (r *Report) setOutcome(outcome Outcome, v format.Verdict) {
 	r.HeldRows = v.Held
 	r.WaitsWhole = v.Whole
 	r.ByRule = v.ByRule
-}
-
-// dropEndedReview takes back the word that rows wait, if the refs that the laptop has moved to have their review.
-// The word stands while another review branch builds on this work, since the rows may have been held again there.
-func (s *syncer) dropEndedReview(refs history.Refs) {
-	r := &s.report
-	if r.Outcome != InReview || r.WaitsWhole || !refs[r.ReviewBranch].IsZero() {
-		return
-	}
-	reviews := history.Refs{}
-	for _, name := range remote.Reviews(refs, s.branch) {
-		reviews[name] = refs[name]
-	}
-	if mayWait, err := s.client.Reaches(reviews, s.tip.Hash); !mayWait && err == nil {
-		r.setOutcome(Landed, format.Verdict{})
-	}
 }
 
 // notePutBack takes the verdict on a commit that the host had lost. If that is the laptop's own, and some of it is

@@ -49,7 +49,6 @@ func (s *syncer) update(ctx context.Context, refs history.Refs, sent *submission
 	s.report.WaitsWhole = waitsWhole
 	s.report.WentOn = wentOn
 	s.report.Unread = unreadIn(s.client.Current())
-	s.dropEndedReview(refs)
 	s.countCarried(refs)
 	s.reach(upToDate)
 	return nil
