@@ -1,11 +1,8 @@
 package proc
 
 import (
-	"errors"
-	"fmt"
 	"io"
 	"net"
-	"sync"
 	"time"
 )
 
@@ -18,30 +15,6 @@ const (
 	Holding              // bytes wait, and arrive after the cut
 	Losing               // bytes are lost, and their connection breaks after the cut
 )
-
-// Steady ports lie below those that the system and `bucket cluster` hand out.
-const firstSteadyPort, steadyPorts = 12000, 8000
-
-// claims holds a UDP socket on each steady port that this program has taken. Programs which run side by side thereby
-// leave the port alone, even before its server has started or while it is down.
-var claims sync.Map
-
-// SteadyAddress returns a free loopback address that nobody is given by chance while its server is down.
-func SteadyAddress() (string, error) {
-	for port := range steadyPorts {
-		addr := fmt.Sprint("127.0.0.1:", firstSteadyPort+port)
-		claim, err := net.ListenPacket("udp", addr)
-		if err != nil {
-			continue
-		}
-		if listener, err := net.Listen("tcp", addr); err == nil {
-			claims.Store(addr, claim)
-			return addr, listener.Close()
-		}
-		claim.Close()
-	}
-	return "", errors.New("no port is free")
-}
 
 // wire carries one node's connections to another, and returns the address to dial.
 func (h *Host) wire(from, to *Node) (string, error) {
