@@ -26,7 +26,7 @@ import (
 )
 
 // Version is the version of this module, and of the program.
-const Version = "0.6.0"
+const Version = "0.7.0"
 
 // StoredFormat is the version of what this module writes, on a laptop and on a host. It reads every earlier one.
 const StoredFormat = format.Version

@@ -49,7 +49,7 @@ func TestLaptopOfFormat1OpensWholeAndFinishesItsMerge(t *testing.T) {
 	if report := must.Get(db.Sync(t.Context(), tabletrail.SyncOptions{Message: "Caz is right"})); report.Outcome != tabletrail.Landed || report.Behind != nil {
 		t.Fatalf("%+v", report)
 	}
-	if manifest := must.Get(os.ReadFile(filepath.Join(host, "manifest"))); string(manifest[:5]) != "TTMF\x06" {
+	if manifest := must.Get(os.ReadFile(filepath.Join(host, "manifest"))); string(manifest[:5]) != "TTMF\x07" {
 		t.Errorf("after a sync the manifest starts with %q", manifest[:5])
 	}
 	apitest.WantAnswers(t, db, map[string]string{"SELECT name FROM sites WHERE code = 'fen'": "Caz's fen", "SELECT count(*) FROM seen": "3"})

@@ -16,7 +16,7 @@ import (
 )
 
 // format is the version of an open merge's chunk and of its trees.
-const format = 6
+const format = 7
 
 // An Open is a merge that has, or had, conflict rows. It holds no working set: each method is given the tables as
 // they are by then. It is not safe for concurrent use.

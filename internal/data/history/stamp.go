@@ -1,7 +1,7 @@
 package history
 
 // Format is the stamp of each commit that this release makes. Its rules of merging and splitting go by that number.
-const Format = 6
+const Format = 7
 
 // formatWithIDs is the first format in which a row carries its ID.
 const formatWithIDs = 5
@@ -26,6 +26,9 @@ func (c *Commit) IsStamped() bool { return c.Stamp() > 0 }
 
 // IsBeforeIDs reports whether a commit is from before format 5. The rows that it inserts or moves have no marks.
 func (c *Commit) IsBeforeIDs() bool { return c.Stamp() < formatWithIDs }
+
+// IsBefore6 reports whether a commit is from before format 6, and so lacks the records that began with that.
+func (c *Commit) IsBefore6() bool { return c.Stamp() < 6 }
 
 // HasEarlierRules reports whether an earlier release made a commit. If it is a merge or a split, it may come out
 // otherwise when it is made again, though its maker was honest.

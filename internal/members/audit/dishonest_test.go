@@ -289,8 +289,8 @@ func TestALanderThatIsNoMemberMayOnlyPutRowsBack(t *testing.T) {
 }
 
 func TestAFalseMergeIsFoundThoughItClaimsEarlierRules(t *testing.T) {
-	const stamp = "\x28\x00\x00\x01\x06"
-	for claimed, field := range map[int]string{0: "\x29\x00\x00\x01\x06", 4: "\x28\x00\x00\x01\x04", 5: "\x28\x00\x00\x01\x05"} {
+	const stamp = "\x28\x00\x00\x01\x07"
+	for claimed, field := range map[int]string{0: "\x29\x00\x00\x01\x07", 4: "\x28\x00\x00\x01\x04", 5: "\x28\x00\x00\x01\x05", 6: "\x28\x00\x00\x01\x06"} {
 		g := apitest.NewGuild(t, nil)
 		ana := g.Member(apitest.AnaName)
 		f := g.Member(apitest.MalloryName).TurnsForger()

@@ -76,7 +76,7 @@ func TestNoValueIsOnTheHomeOrAStick(t *testing.T) {
 		}
 		// Compression would hide a value from that search, so no file may be one that the protocol wrote.
 		for name, data := range filesOf(host) {
-			isPlain := slices.ContainsFunc([]string{"TTMF\x05", "TTPK\x05", "TTIX\x05", "TTPL\x05", "TTSH\x03"}, func(mark string) bool { return bytes.HasPrefix(data, []byte(mark)) })
+			isPlain := slices.ContainsFunc([]string{"TTMF" + string(rune(tabletrail.StoredFormat)), "TTPK", "TTIX", "TTPL", "TTSH"}, func(mark string) bool { return bytes.HasPrefix(data, []byte(mark)) })
 			if isPlain || !strings.HasPrefix(name, "keys/") && len(compressor.EncodeAll(data, nil)) < len(data) {
 				t.Errorf("%s is not encrypted", name)
 			}

@@ -9,7 +9,7 @@ cloned ben caz
 edit ben "INSERT INTO visits VALUES ('ben', 1)"
 P=
 must on ben sql "INSERT INTO visits VALUES ('ben', 2)"
-want "refusals of Ben" "$(on ben sync -m early 2>&1 | grep -c 'only a curator can upgrade the survey to format 6')" 1
+want "refusals of Ben" "$(on ben sync -m early 2>&1 | grep -c 'only a curator can upgrade the survey to format 7')" 1
 P=$old edit caz "INSERT INTO visits VALUES ('caz', 1)"
 must on office sync
 P=$old must on caz sql "INSERT INTO visits VALUES ('caz', 2)"

@@ -92,7 +92,7 @@ func (b *Book) readDecisions(c *history.Commit) error {
 		if !won.theirs && take != record.Ours.String() || r.Get("row_key").IsNull() {
 			continue
 		}
-		if won.theirs && onlyAddsToOurs(r) || keepsDeletedRow(r, take) && !c.HasEarlierRules() {
+		if won.theirs && onlyAddsToOurs(r) || keepsDeletedRow(r, take) && !c.IsBefore6() {
 			continue
 		}
 		if losers[won] == nil {
