@@ -37,10 +37,11 @@ func auditLinks(ctx context.Context, before, now table.Snapshot) error {
 	return nil
 }
 
-// auditParents is for data, in which some tables are as commit c has them in from. Where a foreign key leads from one of those
-// to a table that stays, or the other way, it checks that no reference comes to mean another row.
-func (w *Work) auditParents(ctx context.Context, c *history.Commit, from, data table.Snapshot, restoring func(*table.Layout) bool) error {
-	old, err := w.unmarkedBetween(w.Head, c)
+// auditParents is for data, which is now with some tables as they are in from. Those two are the tables of head and of c.
+// Where a foreign key leads from one of those tables to one that stays, or the other way, it checks that no reference comes
+// to mean another row.
+func (w *Work) auditParents(ctx context.Context, head, c *history.Commit, now, from, data table.Snapshot, restoring func(*table.Layout) bool) error {
+	old, err := w.unmarkedBetween(head, c)
 	if err != nil {
 		return err
 	}
@@ -48,7 +49,7 @@ func (w *Work) auditParents(ctx context.Context, c *history.Commit, from, data t
 		if link.Broken != nil || restoring(link.Child) == restoring(link.Target) {
 			continue
 		}
-		meant := w.Data
+		meant := now
 		if restoring(link.Child) {
 			meant = from
 		}

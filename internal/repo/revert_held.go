@@ -144,23 +144,24 @@ func (w *Work) withdraw(ctx context.Context, review *history.Commit, who Authors
 	for _, c := range work {
 		authors = append(authors, c.Author)
 	}
-	return w.revertHeld(ctx, review, first, review, authors, who)
+	return w.revertHeld(ctx, undoing{commit: review, parent: first, version: merge.Version{Commit: first}}, review, authors, who)
 }
 
 // revertHeld reverts a commit of which some rows wait for review. It does so on the review branch and merges that, so
 // that what has landed is undone, and what waits is withdrawn. authors made what waits.
-func (w *Work) revertHeld(ctx context.Context, c, parent, review *history.Commit, authors []string, who Authorship) (MergeOutcome, error) {
+func (w *Work) revertHeld(ctx context.Context, u undoing, review *history.Commit, authors []string, who Authorship) (MergeOutcome, error) {
+	c := u.commit
 	entangled := fmt.Errorf("rows of %s wait for review, with others that clash: it can be reverted once those are settled", c.Hash.Short())
 	// Held definitions are put back as they were. If others have changed some since, the withdrawal may undo nothing.
 	held, err := w.Repo.Graph.Load(review.Parents[0])
-	if err != nil || c.Catalog != parent.Catalog && held.Catalog != w.Head.Catalog {
+	if err != nil || c.Catalog != u.parent.Catalog && held.Catalog != w.Head.Catalog {
 		return MergeOutcome{}, cmp.Or(err, entangled)
 	}
 	aside := *w
 	if err := aside.MoveTo(ctx, review); err != nil {
 		return MergeOutcome{}, err
 	}
-	outcome, err := aside.revertTo(ctx, c, parent, who)
+	outcome, err := aside.revertTo(ctx, u, who)
 	if outcome.Kind == Conflicted {
 		return MergeOutcome{}, entangled
 	}

@@ -3,16 +3,23 @@ package history
 import (
 	"slices"
 
+	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
 )
 
-// Reverting returns the field which records that a commit reverts another.
-func Reverting(c *Commit) Field { return Field{Tag: TagWentBack, Bytes: c.Hash[:]} }
+// Reverting returns the fields which record that a commit reverts another in some tables, or in all if none is given.
+func Reverting(c *Commit, only ...table.ID) Fields {
+	fields := Fields{{Tag: TagWentBack, Bytes: c.Hash[:]}}
+	for _, id := range only {
+		fields = fields.WithMark(TagRevertedIn, id)
+	}
+	return fields
+}
 
 // WentBack reports whether they record a revert or a restore.
 func (fields Fields) WentBack() bool { return len(fields.Tagged(TagWentBack)) > 0 }
 
-// Reverted returns the commit that c reverts, or zero.
+// Reverted returns the commit that c reverts, in whole or in part, or zero.
 func (c *Commit) Reverted() chunk.Hash {
 	for _, f := range c.Fields {
 		if f.Tag == TagWentBack && len(f.Bytes) == chunk.HashSize {
@@ -22,12 +29,25 @@ func (c *Commit) Reverted() chunk.Hash {
 	return chunk.Hash{}
 }
 
-// RevertedAmong returns the commits that some others, which are given oldest first, leave reverted.
+// RevertedTables returns the only tables in which c reverts a commit, or nil if it is not limited to any.
+func (c *Commit) RevertedTables() (ids []table.ID) {
+	for _, f := range c.Fields.Tagged(TagRevertedIn) {
+		ids = append(ids, f.Table)
+	}
+	return ids
+}
+
+// RevertedAmong returns the commits that some others, which are given oldest first, leave reverted in all their tables.
 func RevertedAmong(commits []*Commit) map[chunk.Hash]bool {
-	reverted := map[chunk.Hash]bool{}
+	reverted, inPart := map[chunk.Hash]bool{}, map[chunk.Hash]bool{}
 	for _, c := range slices.Backward(commits) {
-		if !reverted[c.Hash] && !c.Reverted().IsZero() {
+		if reverted[c.Hash] || c.Reverted().IsZero() {
+			continue
+		}
+		if c.RevertedTables() == nil && !inPart[c.Hash] {
 			reverted[c.Reverted()] = true
+		} else {
+			inPart[c.Reverted()] = true
 		}
 	}
 	return reverted

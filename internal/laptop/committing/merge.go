@@ -47,14 +47,14 @@ func Merge(ctx context.Context, l *laptop.Laptop, message string, revisions ...s
 	})
 }
 
-// Revert undoes one commit with a new one, and keeps all later work.
-func Revert(ctx context.Context, l *laptop.Laptop, revision string, parent int) (Merged, error) {
+// Revert undoes one commit with a new one, in some tables or in all, and keeps all later work.
+func Revert(ctx context.Context, l *laptop.Laptop, revision string, parent int, tables ...string) (Merged, error) {
 	return MergeBy(ctx, l, func(w *repo.Work, who repo.Authorship) (repo.MergeOutcome, error) {
 		c, err := w.Resolve(revision)
 		if err != nil {
 			return repo.MergeOutcome{}, err
 		}
-		return w.Revert(ctx, c, parent, who)
+		return w.Revert(ctx, c, parent, who, tables...)
 	})
 }
 

@@ -53,10 +53,25 @@ func (b *Book) readOmissions() error {
 
 func (b *Book) readRevert(c *history.Commit) error {
 	reverted, err := b.graph.Ancestry(c).Find(c.Reverted())
-	if reverted != nil {
-		b.omit(nil, omission{by: c, left: func() ([]*history.Commit, error) { return []*history.Commit{reverted}, nil }})
+	if reverted == nil {
+		return err
 	}
-	return err
+	o := omission{by: c, left: func() ([]*history.Commit, error) { return []*history.Commit{reverted}, nil }}
+	only := c.RevertedTables()
+	if only == nil {
+		b.omit(nil, o)
+		return nil
+	}
+	catalog, err := b.graph.Catalog(reverted)
+	if err != nil {
+		return err
+	}
+	for _, l := range catalog.Tables {
+		if slices.Contains(only, l.ID) {
+			b.omit(record.TablePlace(l.Name), o)
+		}
+	}
+	return nil
 }
 
 func (b *Book) readHolding(c *history.Commit) error {
