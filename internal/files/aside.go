@@ -3,12 +3,14 @@ package files
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"strings"
 
+	"tabletrail/internal/base/disk"
 	"tabletrail/internal/files/origin"
 	"tabletrail/internal/repo"
 )
@@ -87,6 +89,9 @@ func setAside(ctx context.Context, r *repo.Repo, path, next string) (aside strin
 	aside = asideName(path)
 	if err := os.Rename(path, aside); err != nil {
 		return "", fmt.Errorf("%s may hold work that is not in the database, and can't be moved (is it open in another program?): %w", path, err)
+	}
+	if err := disk.SyncMove(disk.OS, path, aside); !errors.Is(err, os.ErrPermission) { // a drop box can't be opened
+		return aside, err
 	}
 	return aside, nil
 }

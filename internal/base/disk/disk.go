@@ -1,6 +1,6 @@
 // Package disk is the narrow way to local files, so that tests can swap in a disk that fails or loses power.
 //
-// Nothing is durable until it is synced: a file's bytes by File.Sync, and its name by FS.SyncDir.
+// Nothing is durable until it is synced: a file's bytes by File.Sync, a new file's name by FS.SyncDir, and a rename by SyncMove.
 package disk
 
 import (
@@ -26,7 +26,7 @@ type FS interface {
 	Edit(path string) (File, error)
 	// Create makes a file, which must not exist, and opens it for reading and writing.
 	Create(path string) (File, error)
-	// Rename moves a file, and replaces any file at the new path in the same step.
+	// Rename moves a file, and replaces any file at the new path in the same step. Move does that durably.
 	Rename(from, to string) error
 	// Link gives a file a second name. Many file systems can't.
 	Link(from, to string) error
@@ -36,8 +36,11 @@ type FS interface {
 	Mkdir(path string) error
 	// ReadDir returns the names in a folder, sorted.
 	ReadDir(path string) ([]string, error)
-	// SyncDir makes the names in a folder durable.
+	// SyncDir makes the names in a folder durable. A file that was renamed into it needs SyncRenamed first.
 	SyncDir(path string) error
+	// SyncRenamed saves the part of a rename that belongs to the file. On FAT32, Linux renames by making an empty entry,
+	// which it fills in only when it writes the file itself. A sync of the folder alone would save an empty file.
+	SyncRenamed(path string) error
 	// Lock waits for an exclusive lock on the file at path, which it makes if need be. The lock holds against other
 	// goroutines, other processes and a file server's clients, and ends with the process. Only its holder may remove the file.
 	Lock(ctx context.Context, path string) (unlock func(), err error)
@@ -122,7 +125,7 @@ func WriteAtomic(fsys FS, path string, data []byte) error {
 		_ = fsys.RemoveAll(temp)
 		return err
 	}
-	return fsys.SyncDir(filepath.Dir(path))
+	return SyncMove(fsys, temp, path)
 }
 
 // PutInPlace durably gives a file that something else has written a new name, and replaces any file there.
@@ -137,7 +140,7 @@ func PutInPlace(fsys FS, from, to string) error {
 	if err := fsys.Rename(from, to); err != nil {
 		return err
 	}
-	if err := fsys.SyncDir(filepath.Dir(to)); !errors.Is(err, fs.ErrPermission) { // a drop box can't be opened
+	if err := SyncMove(fsys, from, to); !errors.Is(err, fs.ErrPermission) { // a drop box can't be opened
 		return err
 	}
 	return nil

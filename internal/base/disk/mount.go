@@ -37,6 +37,18 @@ func checkShareable(dir string) error {
 	return nil
 }
 
+// IsOnSMB reports whether a folder is known to be on an SMB share.
+func IsOnSMB(dir string) bool {
+	m, err := mountOf(nearestFolder(dir))
+	return err == nil && (m.isSMB || m.kind == "cifs" || m.kind == "smb3")
+}
+
+// IsOnFAT reports whether a folder is known to be on Linux's FAT32, where a rename needs all of SyncMove.
+func IsOnFAT(dir string) bool {
+	m, err := mountOf(nearestFolder(dir))
+	return err == nil && (m.kind == "vfat" || m.kind == "msdos")
+}
+
 // ownKinds are those of Linux that have no block device, and yet keep their files on this machine.
 var ownKinds = []string{"btrfs", "zfs", "bcachefs", "overlay", "fuse.fuse-overlayfs", "ecryptfs", "tmpfs", "ramfs"}
 

@@ -53,6 +53,7 @@ func (osFS) RemoveAll(path string) error  { return os.RemoveAll(path) }
 func (osFS) Mkdir(path string) error      { return os.Mkdir(path, 0o777) }
 func (osFS) SyncDir(path string) error    { return syncDir(path) }
 
+func (osFS) SyncRenamed(path string) error        { return syncRenamed(path) }
 func (osFS) Identity(path string) (string, error) { return identity(path) }
 
 func (osFS) Stat(path string) (int64, time.Time, error) {

@@ -48,7 +48,11 @@ func syncFile(f *os.File) error {
 	return nil
 }
 
-func syncDir(path string) error {
+func syncDir(path string) error     { return syncPath(path) }
+func syncRenamed(path string) error { return syncPath(path) }
+
+// syncPath syncs a file or a folder, for which it needs only the right to read.
+func syncPath(path string) error {
 	f, err := os.Open(path)
 	if err != nil {
 		return err

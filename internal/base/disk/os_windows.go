@@ -65,7 +65,7 @@ func openLock(path string) (f *os.File, err error) {
 	return f, err
 }
 
-// rename writes through, which stands in for syncing the folder.
+// rename writes through, which stands in for syncing the file and the folders.
 func rename(from, to string) error {
 	source, fromErr := windows.UTF16PtrFromString(from)
 	target, toErr := windows.UTF16PtrFromString(to)
@@ -97,7 +97,8 @@ func identity(path string) (string, error) {
 
 func syncFile(f *os.File) error { return f.Sync() }
 
-func syncDir(string) error { return nil }
+func syncDir(string) error     { return nil }
+func syncRenamed(string) error { return nil }
 
 func lockFile(f *os.File, wait bool) error {
 	how := uint32(windows.LOCKFILE_EXCLUSIVE_LOCK)

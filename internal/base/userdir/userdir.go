@@ -92,7 +92,7 @@ func WritePrivate(path string, data []byte) error {
 		_ = os.Remove(f.Name())
 		return err
 	}
-	return disk.OS.SyncDir(filepath.Dir(path))
+	return disk.SyncMove(disk.OS, f.Name(), path)
 }
 
 // Remove removes a file, if it is there.

@@ -49,6 +49,8 @@ type Bucket struct {
 	sawAside atomic.Pointer[time.Time] // when a file at the top was last read while a swap had it aside
 
 	checkSafe func() error
+	// isKnownShare reports whether the folder is on SMB, and had been written to when it was opened.
+	isKnownShare func() bool
 }
 
 // Open touches nothing on the disk.
@@ -63,6 +65,7 @@ func Open(dir string, o Options) (*Bucket, error) {
 	b := &Bucket{dir: dir, fs: cmp.Or(o.FS, disk.OS), stats: cmp.Or(o.Stats, new(bucket.Stats))}
 	b.existing.Store(o.Existing)
 	b.checkSafe = sync.OnceValue(func() error { return cmp.Or(b.fs.CheckUnsynced(dir), b.fs.CheckShareable(dir)) })
+	b.isKnownShare = sync.OnceValue(func() bool { return o.Existing && disk.IsOnSMB(dir) })
 	return b, nil
 }
 
@@ -106,7 +109,7 @@ func (b *Bucket) Get(ctx context.Context, name string, opt bucket.GetOptions) (b
 	if isAtTop(name) {
 		// The manifest's writer may not have synced its rename yet, and nobody
 		// may act on a manifest that pulling the stick would take back.
-		_ = b.fs.SyncDir(b.dir) // a drive that can't be written has nothing pending
+		_ = disk.SyncName(b.fs, b.path(name)) // a drive that can't be written has nothing pending
 	}
 	obj.Size = int64(len(data))
 	start, end := opt.Clip(obj.Size)
@@ -116,44 +119,6 @@ func (b *Bucket) Get(ctx context.Context, name string, opt bucket.GetOptions) (b
 }
 
 func isAtTop(name string) bool { return !strings.Contains(name, "/") }
-
-// read returns a file's bytes, also while a swap has it aside.
-func (b *Bucket) read(name string) ([]byte, error) {
-	for looks := 0; ; looks++ {
-		data, err := b.readInPlace(name)
-		if !errors.Is(err, bucket.ErrNotFound) || !b.looksAgain(name, looks) {
-			return data, err
-		}
-		if data, err := b.readAside(name); !errors.Is(err, bucket.ErrNotFound) {
-			if isAtTop(name) {
-				b.sawAside.Store(new(time.Now()))
-			}
-			return data, err
-		}
-	}
-}
-
-const (
-	// mostLooks is how often the manifest is sought. Each look misses it only if one swap ends during it, and the next begins.
-	mostLooks = 8
-	// missMemory is a little longer than an SMB client remembers that a file was missing.
-	missMemory = 6 * time.Second
-)
-
-// looksAgain reports whether a file may be there though so many looks have missed it. It may pause first.
-func (b *Bucket) looksAgain(name string, looks int) bool {
-	if !isAtTop(name) {
-		return looks == 0
-	}
-	if looks < mostLooks {
-		return true
-	}
-	if at := b.sawAside.Load(); at == nil || time.Since(*at) > missMemory {
-		return false
-	}
-	time.Sleep(50 * time.Millisecond)
-	return true
-}
 
 func (b *Bucket) readInPlace(name string) ([]byte, error) {
 	if err := b.refuseLinks(name); err != nil {

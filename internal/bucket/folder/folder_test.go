@@ -153,6 +153,9 @@ func (s *stick) Link(string, string) error { return errors.ErrUnsupported }
 func (s *stick) SyncDir(dir string) error {
 	return s.step("sync", dir, func() error { return s.FS.SyncDir(dir) })
 }
+func (s *stick) SyncRenamed(path string) error {
+	return s.step("sync renamed", path, func() error { return s.FS.SyncRenamed(path) })
+}
 func (s *stick) Rename(from, to string) error {
 	return s.step("rename", to, func() error { return s.FS.Rename(from, to) })
 }
@@ -163,14 +166,18 @@ func (s *stick) Create(path string) (disk.File, error) {
 func (f stickFile) Sync() error { return f.stick.step("sync bytes", "", f.File.Sync) }
 
 func TestWriteIsDurableAndFailsHonestly(t *testing.T) {
-	want := []string{"sync .", "sync remote", "sync remote", "sync bytes", "rename remote/.work/lock", "rename remote/packs/1", "sync remote/packs"}
+	want := []string{
+		"sync .", "sync remote", "sync remote", "sync bytes", "rename remote/.work/lock",
+		"rename remote/packs/1", "sync renamed remote/packs/1", "sync remote/packs", "sync remote/.work/lock",
+	}
+	tidied := append(slices.Clone(want), "sync remote/.work")
 	for failAt := range len(want) + 1 {
 		s := &stick{FS: disk.OS, root: t.TempDir(), failAt: failAt}
 		b := opened(t, filepath.Join(s.root, "remote"), Options{})
 		b.fs = s
 		_, err := b.Swap(t.Context(), "packs/1", "", []byte("whole"))
 		data, readErr := os.ReadFile(b.path("packs/1"))
-		if (err == nil) != (failAt == 0) || readErr == nil && (bucket.NotApplied(err) || string(data) != "whole") || err == nil && !slices.Equal(s.steps, want) {
+		if (err == nil) != (failAt == 0) || readErr == nil && (bucket.NotApplied(err) || string(data) != "whole") || err == nil && !slices.Equal(s.steps, tidied) {
 			t.Errorf("failing step %d of %q: %v, leaving %q", failAt, s.steps, err, data)
 		}
 	}

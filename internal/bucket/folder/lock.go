@@ -67,6 +67,7 @@ func (s swap) lock(ctx context.Context, data []byte) error {
 func (s swap) unlock() {
 	if s.end() == nil { // or else the next swap does
 		_ = syscall.Rmdir(s.path(lockName))
+		_ = s.fs.SyncDir(s.path(workDir)) // a stick that is pulled now should name nothing that has been freed
 	}
 }
 
@@ -177,10 +178,6 @@ func (b *Bucket) listLock() ([]os.DirEntry, error) {
 }
 
 func (b *Bucket) clearLock(swaps []swap, litter []string) error {
-	// Opening the host's folder makes an NFS client forget the names that it has cached there.
-	if err := b.present(); err != nil {
-		return err
-	}
 	for _, name := range litter {
 		if err := b.fs.RemoveAll(b.path(name)); err != nil {
 			return err

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 
+	"tabletrail/internal/base/disk"
 	"tabletrail/internal/bucket"
 )
 
@@ -120,10 +121,14 @@ func (s swap) finish(name string) (placed string, err error) {
 	} else if err != nil {
 		return "", err
 	}
+	// From here on a pulled drive may lack the file in its place, and must then have it aside.
+	if err := disk.SyncName(s.fs, s.path(s.aside(name))); err != nil && !missing(err) {
+		return "", err
+	}
 	if placed, err = s.fill(name, winner); err != nil {
 		return "", err
 	}
-	if err := s.fs.SyncDir(filepath.Dir(s.path(name))); err != nil {
+	if err := disk.SyncMove(s.fs, s.path(winner), s.path(name)); err != nil {
 		return "", err
 	}
 	// On a share, a file that somebody has open stays in its folder after it is removed.
@@ -137,6 +142,10 @@ func (s swap) finish(name string) (placed string, err error) {
 
 // fill moves winner to name, and returns it. It leaves a file that is there, which another laptop or a restore has brought.
 func (s swap) fill(name, winner string) (placed string, err error) {
+	// An NFS client opens a file by a name that it has cached, even after the move aside. Listing the folder makes it ask.
+	if _, err := s.fs.ReadDir(filepath.Dir(s.path(name))); err != nil {
+		return "", err
+	}
 	if f, err := s.fs.Open(s.path(name)); err == nil {
 		return "", f.Close()
 	} else if !missing(err) {
@@ -199,7 +208,7 @@ func (b *Bucket) readAside(name string) ([]byte, error) {
 		var data []byte
 		winner, err := s.winner(name)
 		if err == nil {
-			_ = b.fs.SyncDir(b.path(s.oldFolder())) // as Get does for a file that is in its place
+			_ = disk.SyncName(b.fs, b.path(s.aside(name))) // as Get does for a file that is in its place
 			data, err = b.readInPlace(winner)
 		}
 		if !errors.Is(err, bucket.ErrNotFound) {

@@ -33,6 +33,7 @@ func (s share) change(do func() error) error {
 
 func (s share) TryLock(string) (func(), error) { return func() {}, nil }
 func (s share) SyncDir(string) error           { return nil }
+func (s share) SyncRenamed(string) error       { return nil }
 func (s share) CheckUnsynced(string) error     { return nil }
 func (s share) CheckShareable(string) error    { return nil }
 

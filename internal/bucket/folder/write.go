@@ -31,7 +31,7 @@ func (b *Bucket) Put(ctx context.Context, name string, data []byte) error {
 	}
 	if b.has(name, data) { // to replace it on a share could lose it
 		_ = b.fs.Touch(b.path(name)) // cleanup's grace goes by this time, but its safety doesn't
-		return b.fs.SyncDir(filepath.Dir(b.path(name)))
+		return disk.SyncName(b.fs, b.path(name))
 	}
 	temp := b.tempPath()
 	if err := b.stage(temp, data); err != nil {
@@ -130,10 +130,7 @@ func (b *Bucket) publish(temp, name string) error {
 	if isDir(file) {
 		return fmt.Errorf("%w: %s is a folder", bucket.ErrDenied, file)
 	}
-	if err := b.fs.Rename(temp, file); err != nil {
-		return err
-	}
-	return b.fs.SyncDir(filepath.Dir(file))
+	return disk.Move(b.fs, temp, file)
 }
 
 // sweep removes what killed writers left over a day ago, by this machine's clock and by the file server's. It may still

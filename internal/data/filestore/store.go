@@ -183,7 +183,7 @@ func (s *Store) move(from string, p Place, f value.File) error {
 	}
 	if p == Held {
 		_ = s.keepCRC(f) // only a repair would miss it
-		return s.fs.SyncDir(filepath.Dir(to))
+		return disk.SyncMove(s.fs, from, to)
 	}
 	_ = s.fs.Touch(to) // it only goes sooner
 	return s.makeRoom(f)
@@ -244,7 +244,7 @@ func (s *Store) SetAside(p Place, f value.File) (string, error) {
 		return "", err
 	}
 	s.dropCRC(f)
-	return to, s.fs.SyncDir(filepath.Dir(to))
+	return to, disk.SyncMove(s.fs, s.path(p, f), to)
 }
 
 // A Reader reads a file that has been checked.

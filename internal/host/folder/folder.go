@@ -17,6 +17,8 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+
+	"tabletrail/internal/base/disk"
 )
 
 const (
@@ -28,6 +30,8 @@ const (
 type Folder struct {
 	*os.Root
 	lock io.Closer
+	// isOnFAT spares every other disk two syncs for each file, which a storm would feel.
+	isOnFAT bool
 }
 
 // Open locks dir, making it if need be. format is a line that names the kind
@@ -40,7 +44,7 @@ func Open(dir, format string) (*Folder, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Folder{Root: root}
+	f := &Folder{Root: root, isOnFAT: disk.IsOnFAT(dir)}
 	if f.lock, err = lock(dir); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s is in use by another process: %w", dir, err), root.Close())
 	}
@@ -160,7 +164,11 @@ func (d *Draft) Publish(name string) error {
 	if err := d.folder.Rename(d.name, name); err != nil {
 		return err
 	}
+	from := d.name
 	d.name = ""
+	if dir := d.folder.Name(); d.folder.isOnFAT {
+		return disk.SyncMove(disk.OS, filepath.Join(dir, from), filepath.Join(dir, name))
+	}
 	return d.folder.SyncDir(path.Dir(name))
 }
 

@@ -143,8 +143,9 @@ type unsynced struct{ disk.FS }
 
 type unsyncedFile struct{ disk.File }
 
-func (unsynced) SyncDir(string) error { return nil }
-func (unsyncedFile) Sync() error      { return nil }
+func (unsynced) SyncDir(string) error     { return nil }
+func (unsynced) SyncRenamed(string) error { return nil }
+func (unsyncedFile) Sync() error          { return nil }
 
 func (u unsynced) Edit(path string) (disk.File, error)   { return skipSync(u.FS.Edit(path)) }
 func (u unsynced) Create(path string) (disk.File, error) { return skipSync(u.FS.Create(path)) }

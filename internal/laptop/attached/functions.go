@@ -80,5 +80,5 @@ func writeOut(path string, r io.Reader) error {
 	if err != nil {
 		return err
 	}
-	return os.Rename(draft, path)
+	return disk.PutInPlace(disk.OS, draft, path)
 }

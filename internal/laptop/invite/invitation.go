@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 
+	"tabletrail/internal/base/disk"
 	"tabletrail/internal/base/userdir"
 	"tabletrail/internal/data/filestore"
 	"tabletrail/internal/members"
@@ -112,7 +113,7 @@ func (inv Invitation) SaveAside(path string) (end func(keep bool) error, err err
 	aside := filepath.Join(filepath.Dir(path), ".tabletrail-"+rand.Text()+".tmp")
 	return func(keep bool) error {
 		if keep {
-			return os.Rename(aside, path)
+			return disk.Move(disk.OS, aside, path)
 		}
 		return os.Remove(aside)
 	}, userdir.WritePrivate(aside, inv.Text())

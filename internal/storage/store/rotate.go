@@ -82,7 +82,7 @@ func (s *Store) switchTo(number uint64, next *journal, bring []string) (shown bo
 		}
 		moved = append(moved, name)
 	}
-	if err := s.fs.SyncDir(s.dir); err != nil {
+	if err := s.syncBrought(bring); err != nil {
 		return false, err
 	}
 	if err := s.fs.Rename(temp, path); err != nil {
@@ -90,12 +90,25 @@ func (s *Store) switchTo(number uint64, next *journal, bring []string) (shown bo
 		newest, listErr := newestJournal(s.fs, s.dir)
 		return listErr != nil || newest == number, err
 	}
-	if err := s.fs.SyncDir(s.dir); err != nil {
+	if err := disk.SyncMove(s.fs, temp, path); err != nil {
 		return true, err
 	}
 	prove(s.fs, path, next)
 	s.remove(s.unusedFiles(number, next.packs))
 	return true, nil
+}
+
+// syncBrought is disk.SyncMove for all the files that have come from the scratch folder. The store's folder is synced in any case.
+func (s *Store) syncBrought(names []string) error {
+	for _, name := range names {
+		if err := s.fs.SyncRenamed(filepath.Join(s.dir, name)); err != nil {
+			return err
+		}
+	}
+	if err := s.fs.SyncDir(s.dir); err != nil || len(names) == 0 {
+		return err
+	}
+	return s.fs.SyncDir(s.scratch.dir)
 }
 
 // prove adds a receipt and a mirror to a new journal whose name is durable. If that fails, the first append makes up for it.
@@ -113,7 +126,7 @@ func prove(fsys disk.FS, path string, j *journal) {
 func (s *Store) sweep(number uint64, packs []packInfo) {
 	s.scratch.removeAbandoned()
 	// The current journal's name may not be durable yet, and then a power cut would bring back the one before.
-	if names := s.unusedFiles(number, packs); len(names) > 0 && s.fs.SyncDir(s.dir) == nil {
+	if names := s.unusedFiles(number, packs); len(names) > 0 && disk.SyncName(s.fs, filepath.Join(s.dir, journalName(number))) == nil {
 		s.remove(names)
 	}
 }

@@ -188,7 +188,7 @@ func (s *Store) write(v *view, root chunk.Hash, fresh []*draft) (rotated, shown 
 // appendBatch publishes a small update, with one sync.
 func (s *Store) appendBatch(j *journal, root chunk.Hash, from sources) error {
 	if j.proven == 0 { // whoever named this journal may have died before syncing the folder
-		if err := s.fs.SyncDir(s.dir); err != nil {
+		if err := disk.SyncName(s.fs, j.file); err != nil {
 			return err
 		}
 	}

@@ -123,7 +123,8 @@ func (f *FS) Link(from, to string) error {
 	return f.existing("link", from, func(p place) error { return f.add(to, p.node) })
 }
 
-// Rename implements disk.FS. Between two folders, a power cut may keep either half.
+// Rename implements disk.FS. Between two folders, a power cut may keep either half. As on FAT32, it leaves the file empty
+// if the folder has been synced since and the file has not.
 func (f *FS) Rename(from, to string) error {
 	return f.existing("rename", from, func(source place) error {
 		target, err := f.find(to)
@@ -136,6 +137,7 @@ func (f *FS) Rename(from, to string) error {
 		if err := f.point(); err != nil || source == target {
 			return err
 		}
+		source.node.renamed = source.node.names == nil
 		if source.dir == target.dir {
 			source.dir.change(change{source.name: nil, target.name: source.node})
 			return nil
@@ -178,6 +180,11 @@ func (f *FS) ReadDir(name string) (names []string, err error) {
 
 // SyncDir implements disk.FS.
 func (f *FS) SyncDir(name string) error {
+	return f.existing("sync", name, func(p place) error { return f.sync(p.node) })
+}
+
+// SyncRenamed implements disk.FS.
+func (f *FS) SyncRenamed(name string) error {
 	return f.existing("sync", name, func(p place) error { return f.sync(p.node) })
 }
 

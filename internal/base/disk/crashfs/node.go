@@ -25,6 +25,8 @@ type node struct {
 	failed, lost []undo
 	// spoilt are the offsets of the sectors that can't be read.
 	spoilt []int
+	// renamed is set from a file's rename until its next sync, and hollow if its new folder is synced in between.
+	renamed, hollow bool
 }
 
 // change is one atomic step in a folder. A nil node removes the name.
@@ -56,7 +58,13 @@ func (n *node) change(c change) {
 func (n *node) sync() {
 	for _, c := range n.changes {
 		c.applyTo(n.durable)
+		for _, child := range c {
+			if child != nil && child.renamed {
+				child.hollow = true
+			}
+		}
 	}
+	n.renamed, n.hollow = false, false
 	n.lost = append(n.lost, n.failed...)
 	n.changes = nil
 	n.undo = nil
@@ -146,6 +154,9 @@ func (c powerCut) survivor(n *node) *node {
 }
 
 func (c powerCut) content(n *node) []byte {
+	if n.hollow {
+		return nil
+	}
 	data := bytes.Clone(n.withoutLost())
 	if len(n.undo) == 0 {
 		return data
