@@ -460,13 +460,25 @@ want: SELECT n FROM t => 18 / 4
 want: SELECT take, result FROM trail_resolutions => add,18
 
 == two new rows with one key can be added up, but not their other cells, nor NULL
-main: CREATE TABLE t (species TEXT PRIMARY KEY, n COUNTER, plain INTEGER)
+main: CREATE TABLE t (species TEXT PRIMARY KEY, n COUNTER, plain REAL)
 ours: INSERT INTO t VALUES ('heron', 1, 1), ('egret', NULL, 0)
 theirs: INSERT INTO t VALUES ('heron', 1, 2), ('egret', 4, 0)
 conflicts: cell,t,["egret"],n / cell,t,["heron"],n / cell,t,["heron"],plain
 do: UPDATE trail_conflicts SET take = 'add'
 want: SELECT n FROM t WHERE species = 'heron' => 2
 want: SELECT row_key, column_name FROM trail_conflicts => ["egret"],n / ["heron"],plain
+
+== equal counts under one key clash in a table without a foreign key, but not where another table refers to them
+main: CREATE TABLE counts (site TEXT, day DATE, n INTEGER, nests INTEGER, PRIMARY KEY (site, day));
+  CREATE TABLE birds (ring TEXT PRIMARY KEY, mother TEXT REFERENCES birds, eggs INTEGER);
+  CREATE TABLE species (name TEXT PRIMARY KEY, legs INTEGER); CREATE TABLE seen (id INTEGER PRIMARY KEY, species TEXT REFERENCES species)
+ours: INSERT INTO counts VALUES ('weir', '2026-01-01', 3, 0); INSERT INTO birds VALUES ('R1', NULL, 4); INSERT INTO species VALUES ('heron', 2)
+theirs: INSERT INTO counts VALUES ('weir', '2026-01-01', 3, 0); INSERT INTO birds VALUES ('R1', NULL, 4); INSERT INTO species VALUES ('heron', 2);
+  INSERT INTO seen VALUES (1, 'heron')
+conflicts: cell,birds,["R1"],eggs / cell,counts,["weir","2026-01-01"],n
+do: UPDATE trail_conflicts SET take = iif(table_name = 'counts', 'add', 'ours')
+done:
+want: SELECT n, nests, eggs, legs FROM counts, birds, species => 6,0,4,2
 
 == one answer adds up the new rows of many branches
 main: CREATE TABLE t (species TEXT PRIMARY KEY, n COUNTER)

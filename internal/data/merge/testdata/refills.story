@@ -57,7 +57,9 @@ main: CREATE TABLE s (id INTEGER PRIMARY KEY, site TEXT, n INTEGER); INSERT INTO
   CREATE TABLE t (site TEXT PRIMARY KEY, total INTEGER); INSERT INTO t SELECT site, sum(n) FROM s GROUP BY site; INSERT INTO s VALUES (3, 'weir', 5)
 ours: DELETE FROM t; INSERT INTO t SELECT site, sum(n) FROM s GROUP BY site
 theirs: DELETE FROM t; INSERT INTO t SELECT site, sum(n) FROM s GROUP BY site; INSERT INTO s VALUES (4, 'bay', 1)
-conflicts:
+conflicts: cell,t,["weir"],total
+do: UPDATE trail_conflicts SET take = 'ours'
+done:
 want: SELECT * FROM t => ford,3 / weir,7
 
 == a copy gets some of its rows from a table that is no copy

@@ -106,7 +106,9 @@ want: SELECT * FROM v UNION ALL SELECT n FROM u => 1 / 3 / 2 / 1 / 3 / 2
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, n INT)
 ours: ALTER TABLE t ADD gear TEXT DEFAULT 'net'; INSERT INTO t VALUES (1, 1, 'rod')
 theirs: INSERT INTO t VALUES (1, 1)
-conflicts:
+conflicts: cell,t,[1],n
+do: UPDATE trail_conflicts SET take = 'ours'
+done:
 want: SELECT * FROM t => 1,1,rod
 
 == one new column with two types
