@@ -93,6 +93,8 @@ type ScriptResult struct {
 	Overruled []Overruled `json:"overruled,omitempty"`
 	// NotAdded says why take = 'add' left conflict rows open.
 	NotAdded []NotAdded `json:"not_added,omitempty"`
+	// Refused has the conflict rows that its answers passed over. A statement that settles none fails with the first instead.
+	Refused []*Refusal `json:"refused,omitempty"`
 	// MadePrivate names, as TABLE.COLUMN, the columns that were open to all and are now private. Their past stays readable.
 	MadePrivate []string `json:"made_private,omitempty"`
 }
@@ -124,9 +126,9 @@ func (s *Session) Run(ctx context.Context, script string, read func(*Rows) error
 	done, err := s.session.Run(ctx, script, func(found *query.Rows) error { return read(&Rows{found: found}) }, args...)
 	return ScriptResult{
 		Changed: done.Changed, DroppedConstraints: done.DroppedConstraints, UndoneEdits: rowNamesOf(done.UndoneEdits),
-		Overruled: overruledOf(done.Overruled),
+		Overruled: overruledOf(done.Overruled), Refused: seq.Map(done.Refused, refusalOf),
 		Deleted:   rowNamesOf(done.Deleted), Revived: rowNamesOf(done.Revived), NotAdded: notAddedOf(done.NotAdded), MadePrivate: done.MadePrivate,
-	}, err
+	}, withPublicRefusal(err)
 }
 
 // InTransaction reports whether a transaction is open.

@@ -19,7 +19,7 @@ func (a *app) resolveCommand() *cobra.Command {
 		Use:   "resolve --ours|--theirs|--base|--both|--add [--table T] [--where SQL] [--dry-run]",
 		Short: "Settle conflict rows in bulk by taking a side",
 		Long: "Settle conflict rows in bulk, by putting what each involves as one side has it. Commit afterwards.\n" +
-			"It names the rows that it deletes or brings back.\n" +
+			"It names the rows that it deletes or brings back, and passes over those that refuse the answer.\n" +
 			"--add adds up both sides' changes to a COUNTER. It leaves open the rows where that could count something twice.\n" +
 			"To give a cell a value of your own, run UPDATE trail_conflicts SET value = ... with the sql command.",
 		Example: `  tabletrail resolve --theirs --table samples --where "their_author LIKE '%lab%'"
@@ -38,8 +38,9 @@ func (a *app) resolveCommand() *cobra.Command {
 			counts := fmt.Sprintf("conflict rows settled: %d; remaining: %d", result.Settled, result.Remaining)
 			lines := append(fateLines(result.Deleted, result.Revived, result.UndoneEdits, result.DroppedConstraints), notAddedLines(result.NotAdded)...)
 			lines = append(lines, overruledLines("overruled", result.Overruled, "--json")...)
+			lines = append(lines, refusalLines("left open", result.Refused, "--json")...)
 			for _, name := range result.Unnamed {
-				lines = append(lines, fmt.Sprintf("left open: the rows of %[1]s, which only resolve --table %[1]s settles", name))
+				lines = append(lines, oneLine(fmt.Sprintf("left open: the rows of %[1]s, which only resolve --table %[1]s settles", name)))
 			}
 			return a.report(result, "%s", strings.Join(append(lines, counts), "\n"))
 		}),
@@ -99,6 +100,17 @@ func overruledLines(verb string, rows []tabletrail.Overruled, flags string) (lin
 	}
 	if len(rows) > fatesShown {
 		lines = append(lines, fmt.Sprintf("%s: %d more rows, which %s names", verb, len(rows)-fatesShown, flags))
+	}
+	return lines
+}
+
+// refusalLines is rowLines for the conflict rows that were passed over.
+func refusalLines(verb string, refused []*tabletrail.Refusal, flags string) (lines []string) {
+	for _, r := range refused[:min(len(refused), fatesShown)] {
+		lines = append(lines, oneLine(strings.TrimSuffix(fmt.Sprintf("%s: %s %.200s", verb, r.Table, r.Key), " null")+": "+r.Message))
+	}
+	if len(refused) > fatesShown {
+		lines = append(lines, fmt.Sprintf("%s: %d more rows, which %s names", verb, len(refused)-fatesShown, flags))
 	}
 	return lines
 }

@@ -121,6 +121,7 @@ func (a *app) printScript(ctx context.Context, session *tabletrail.Session, scri
 	a.tellAll(fateLines(result.Deleted, result.Revived, result.UndoneEdits, result.DroppedConstraints))
 	a.tellAll(overruledLines("overruled", result.Overruled, "--json"))
 	a.tellAll(notAddedLines(result.NotAdded))
+	a.tellAll(refusalLines("left open", result.Refused, "--json"))
 	if note := result.PrivateNote(); note != "" {
 		a.tell("%s", note)
 	}

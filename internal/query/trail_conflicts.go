@@ -21,8 +21,12 @@ type mergePart struct {
 	open *conflict.Open
 	// fresh says that no statement has written since it caught up.
 	fresh bool
-	// beforeAnswers holds the tables as they were before the running statement's first answer.
-	beforeAnswers *table.Snapshot
+	// statement gives the running statement's answers, and beforeAnswers holds the tables as they were before the first.
+	statement     *conflict.Statement
+	beforeAnswers table.Snapshot
+	// taken counts those that were not refused. Unless the statement mayTakeNone, the first refusal is then its error.
+	taken       int
+	mayTakeNone bool
 	// fates are the rows that that statement's answers deleted and brought back.
 	fates conflict.Fates
 	// withheld are the new rows that waited in the conflict rows which the running statement answered.
@@ -33,9 +37,8 @@ type mergePart struct {
 	dropped []conflict.RowName
 	// undone names the edits by hand that those answers have undone.
 	undone []conflict.RowName
-	// overruled has what the transaction's answers have overruled, and told counts those of its earlier statements.
+	// overruled has what the transaction's answers have overruled.
 	overruled []conflict.Overruled
-	told      int
 	// answered says that the transaction has answered a conflict row.
 	answered bool
 }
@@ -60,18 +63,21 @@ func newMergePart(_ context.Context, s *State) (Part, error) {
 func (p *mergePart) Clone() Part {
 	return &mergePart{
 		open: p.open.Clone(), fresh: p.fresh, answered: p.answered,
-		dropped: slices.Clip(p.dropped), undone: slices.Clip(p.undone), overruled: slices.Clip(p.overruled), told: p.told,
+		dropped: slices.Clip(p.dropped), undone: slices.Clip(p.undone), overruled: slices.Clip(p.overruled),
 	}
 }
 
 func (p *mergePart) EndStatement(ctx context.Context, s *State) error {
 	p.fresh = false
-	if p.beforeAnswers == nil {
+	if p.statement == nil {
 		return nil
 	}
-	editor, err := p.open.Finish(ctx, s.Editor)
+	editor, done, err := p.statement.End(ctx)
 	if err != nil {
 		return err
+	}
+	if p.taken = done.Taken; p.taken == 0 && len(done.Refused) > 0 && !p.mayTakeNone {
+		return done.Refused[0]
 	}
 	s.Editor = editor
 	settled, err := s.Editor.Snapshot(ctx)
@@ -86,7 +92,7 @@ func (p *mergePart) EndStatement(ctx context.Context, s *State) error {
 	if err := p.open.Refresh(ctx, settled); err != nil {
 		return err
 	}
-	if p.fates, err = p.open.FatesBetween(ctx, *p.beforeAnswers, settled); err != nil {
+	if p.fates, err = p.open.FatesBetween(ctx, p.beforeAnswers, settled); err != nil {
 		return err
 	}
 	if p.fates.NotAdded, err = p.open.LeftByAdd(ctx, p.adding); err != nil {
@@ -97,11 +103,12 @@ func (p *mergePart) EndStatement(ctx context.Context, s *State) error {
 	p.undone = append(p.undone, p.fates.UndoneEdits...)
 	p.fates.Deleted = append(p.fates.Deleted, dropped...)
 	p.dropped = append(p.dropped, dropped...)
-	p.fates.Overruled = slices.Clip(p.overruled[p.told:])
-	p.told = len(p.overruled)
+	p.fates.Overruled = done.Overruled
+	p.overruled = append(p.overruled, done.Overruled...)
+	p.fates.Refused = done.Refused
 	p.withheld = nil
 	p.answered = true
-	p.beforeAnswers = nil
+	p.statement = nil
 	p.fresh = true
 	return nil
 }
@@ -249,20 +256,19 @@ func settle(ctx context.Context, s *State, id []byte, answer conflict.Answer) er
 		return err
 	}
 	p := s.Part(mergePartName).(*mergePart)
-	if p.beforeAnswers == nil {
-		data, err := s.Editor.Snapshot(ctx)
-		if err != nil {
+	if p.statement == nil {
+		if p.beforeAnswers, err = s.Editor.Snapshot(ctx); err != nil {
 			return err
 		}
-		p.beforeAnswers = &data
 		facts, err := s.added.AddTo(ctx, s.Work.Facts)
 		if err != nil {
 			return err
 		}
 		open.UseAdditions(facts)
+		p.statement = open.Begin(s.Editor)
 	}
 	if s.Work.Branch == repo.MainBranch && table.Fold(answer.Take) == merge.Ours.String() {
-		answer.Unnamed = false // it changes nothing there
+		answer.Picked = true // it changes no rule or member there
 	}
 	withheld, ok, err := open.Withheld(id)
 	if err != nil {
@@ -274,7 +280,6 @@ func settle(ctx context.Context, s *State, id []byte, answer conflict.Answer) er
 	if answer.Adds() {
 		p.adding = append(p.adding, slices.Clone(id))
 	}
-	s.Editor, err = open.Settle(ctx, s.Editor, id, answer)
-	p.overruled = append(p.overruled, open.TakeOverruled()...)
+	s.Editor, err = p.statement.Give(ctx, id, answer)
 	return err
 }

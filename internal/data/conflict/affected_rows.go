@@ -34,6 +34,8 @@ type Fates struct {
 	Overruled []Overruled `json:"overruled,omitempty"`
 	// NotAdded tells of the conflict rows that they left open.
 	NotAdded []NotAdded `json:"not_added,omitempty"`
+	// Refused are those that they passed over.
+	Refused []*Refusal `json:"refused,omitempty"`
 }
 
 // Add appends the rows of later decisions.
@@ -44,6 +46,7 @@ func (f *Fates) Add(later Fates) {
 	f.UndoneEdits = append(f.UndoneEdits, later.UndoneEdits...)
 	f.Overruled = append(f.Overruled, later.Overruled...)
 	f.NotAdded = append(f.NotAdded, later.NotAdded...)
+	f.Refused = append(f.Refused, later.Refused...)
 }
 
 // A comparison is the fates between two snapshots.

@@ -27,7 +27,7 @@ func (e *enforcer) requireProgress(ctx context.Context, v *table.Violation) erro
 		e.met = map[string]int{}
 	}
 	if e.met[state]++; e.met[state] > mostSteps {
-		return fmt.Errorf("that side can't mend %s: change the row or drop the constraint with SQL", c)
+		return refuse("that side can't mend %s: change the row or drop the constraint with SQL", c)
 	}
 	return ctx.Err()
 }

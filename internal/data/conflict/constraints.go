@@ -3,7 +3,6 @@ package conflict
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"tabletrail/internal/data/merge/record"
@@ -104,7 +103,7 @@ func (e *enforcer) requireParentThere(ctx context.Context, v *table.Violation) e
 		if !slices.Equal(there.Columns, rowops.Pick(back.Sources, v.Columns)) {
 			return nil
 		}
-		return fmt.Errorf("theirs has the row of %s with %s, but not the row of %s that it refers to. "+
+		return refuse("theirs has the row of %s with %s, but not the row of %s that it refers to. "+
 			"Take ours, or run merge --abort, delete or change that child with SQL, and import the file again",
 			v.Table.Name, v.Table.DescribeKey(v.Key), v.Link.Parent)
 	})

@@ -5,7 +5,7 @@
 // the working set with plain SQL in between. A caller does this:
 //
 //  1. [Open.Rows] lists the conflicts.
-//  2. [Open.Settle] answers one, and [Open.Finish] ends a statement's answers.
+//  2. [Open.Begin] starts a [Statement], which answers some and passes over those that are refused.
 //  3. [Open.Refresh] checks the tables again after any change. It drops the conflicts that no longer hold, and adds
 //     those that a decision caused. So the tables are valid whenever none remains.
 //  4. [Open.Save] stores the merge, and [Open.Notes] gives what the commit that ends it keeps.

@@ -1,10 +1,14 @@
 package conflict
 
 import (
+	"cmp"
 	"context"
-	"fmt"
+	"slices"
 
+	"tabletrail/internal/base/seq"
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
 )
 
 // requireNoTwin refuses to keep a parent if one of its landed children was entered under the key of the keeper's new row.
@@ -23,6 +27,28 @@ func (r *rescue) requireNoTwin(ctx context.Context, p *placement) error {
 	if len(endings) == 0 || endings[0].After == nil || err != nil {
 		return err
 	}
-	return fmt.Errorf("both sides entered the row of %s with %s, and a deletion has removed one of the two, so %w: take %s, "+
-		"or abort this merge, run revert %s, and merge again", p.table.Name, p.table.DescribeKey(p.Now.Key), ErrFinal, r.deleter, endings[0].After.Hash.Short())
+	e := endings[0]
+	way := WayOn{Why: "both sides entered that row, a deletion has removed one of the two"}
+	way.Reverts = []Revert{revertOf(e.Ending, familyIn(e.before.editor.Catalog(), p.table)...)}
+	refusal := r.refuseAsFinal("in "+p.table.Name+", "+p.table.DescribeKey(p.Now.Key), r.deleter, way)
+	refusal.landsWith = e.effective()
+	return refusal
+}
+
+// familyIn names a table as a catalog does, and all that foreign keys join to it there.
+func familyIn(catalog *table.Catalog, l *table.Layout) []string {
+	family := []*table.Layout{cmp.Or(history.RefTo(l).In(catalog), l)}
+	for n := 0; n < len(family); n++ {
+		for _, link := range catalog.Links() {
+			if link.Broken != nil || link.Child != family[n] && link.Target != family[n] {
+				continue
+			}
+			for _, joined := range [...]*table.Layout{link.Child, link.Target} {
+				if !slices.Contains(family, joined) {
+					family = append(family, joined)
+				}
+			}
+		}
+	}
+	return seq.Map(family, func(own *table.Layout) string { return own.Name })
 }

@@ -36,6 +36,8 @@ type Row struct {
 	// Adding says whether TakeAdd answers it, and Sum is what the cell would then hold.
 	Adding record.Adding
 	Sum    value.Value
+	// InDoubt says that it is over a child which may or may not have gone with a parent that was kept.
+	InDoubt bool
 	// Rule is the name of the rule, in a conflict of that kind.
 	Rule string
 }
@@ -206,6 +208,7 @@ func (o *Open) show(c *record.Conflict) (row Row, err error) {
 	}
 	row.ID = publicID(c)
 	row.Revised = c.Revision > 0
+	row.InDoubt = c.Aspects&record.OfDoubt != 0
 	row.NoOneBase = hasUnknownBase(c)
 	src := o.Sources[c.Source]
 	row.FromFile = len(o.Parents) == 0 && src.Theirs.Commit == src.Base.Commit

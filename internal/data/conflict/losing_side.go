@@ -25,8 +25,8 @@ type Overruled struct {
 	How string `json:"how"`
 }
 
-// TakeOverruled returns the rows that answers have overruled since the last call. Call it after each Settle.
-func (o *Open) TakeOverruled() []Overruled {
+// takeOverruled returns the rows that answers have overruled since the last call.
+func (o *Open) takeOverruled() []Overruled {
 	overruled := o.overruled
 	o.overruled = nil
 	return overruled

@@ -2,7 +2,6 @@ package conflict
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"tabletrail/internal/data/merge/rowops"
@@ -17,7 +16,7 @@ import (
 func (o *Open) matchByOldKey(ctx context.Context, l *table.Layout, i int, from *versionReader) (tree.Tree, error) {
 	old, back := from.table(l)
 	toOld := table.NewLenientConverter(l, old.Layout)
-	untraceable := fmt.Errorf("%s has another key now, so the values of %s can't be put back in its rows: take ours",
+	untraceable := refuse("%s has another key now, so the values of %s can't be put back in its rows: take ours",
 		l.Name, l.Columns[i].Name)
 	if old.Keyless() || slices.ContainsFunc(old.KeyColumns, func(n int) bool { return toOld.Sources[n] < 0 }) {
 		return tree.Tree{}, untraceable

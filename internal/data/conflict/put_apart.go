@@ -180,7 +180,7 @@ func (p *parting) settleRow(ctx context.Context, l *table.Layout, row, ours, the
 		return err
 	}
 	if decided || edited {
-		return fmt.Errorf("in %s, some cells of the row with %s have been decided as if it were one row: take that back before you keep both", l.Name, l.DescribeKey(row.Key))
+		return refuse("in %s, some cells of the row with %s have been decided as if it were one row: take that back before you keep both", l.Name, l.DescribeKey(row.Key))
 	}
 	for c, err := range p.conflicts.All(place) {
 		if err == nil && c.Kind == record.Cell {
@@ -258,7 +258,7 @@ func (p *parting) takeChild(ctx context.Context, from reference, to []value.Valu
 	case from.isOf(ours) && base.Data == nil && !bytes.Equal(moved.Key, row.Key):
 		return p.split(ctx, l, row, follow)
 	case clashes:
-		return fmt.Errorf("in %s, the row with %s hangs on this row, and clashes too: settle that first", l.Name, l.DescribeKey(theirs.Key))
+		return refuse("in %s, the row with %s hangs on this row, and clashes too: settle that first", l.Name, l.DescribeKey(theirs.Key))
 	case !from.isOf(row):
 		return nil
 	}
@@ -286,7 +286,7 @@ func isTheirsAlone(parent reference, sides [3]rowops.Row, now rowops.Row) (bool,
 	asOurs, asTheirs := table.SameCells(now.Data, sides[Ours].Data), table.SameCells(now.Data, sides[Theirs].Data)
 	if sides[Base].Data != nil || asOurs == asTheirs {
 		l := parent.link.Child
-		return false, fmt.Errorf("both sides have the row of %s with %s on this row, so it isn't clear whose that is: settle this with SQL", l.Name, l.DescribeKey(now.Key))
+		return false, refuse("both sides have the row of %s with %s on this row, so it isn't clear whose that is: settle this with SQL", l.Name, l.DescribeKey(now.Key))
 	}
 	return asTheirs, nil
 }

@@ -74,7 +74,7 @@ func (o *Open) keepBoth(ctx context.Context, stored *record.Conflict) error {
 	}
 	placed, err := o.place(ctx, placements, o.typesOf(ctx, Theirs))
 	if i := slices.IndexFunc(placed, func(p *placement) bool { return p.orphaned }); i >= 0 {
-		return fmt.Errorf("%s: theirs has deleted the parent of our rows in %s: take a side", c, placed[i].table.Name)
+		return refuse("%s: theirs has deleted the parent of our rows in %s: take a side", c, placed[i].table.Name)
 	}
 	return err
 }
@@ -141,7 +141,7 @@ func (o *Open) theirPart(c *record.Conflict) ([]record.Member, error) {
 			parent = members[n].Sides[Theirs]
 		}
 		if parent.Data == nil {
-			return nil, fmt.Errorf("%s: ours has deleted the parent of their rows in %s: take a side", c, r.link.Child.Name)
+			return nil, refuse("%s: ours has deleted the parent of their rows in %s: take a side", c, r.link.Child.Name)
 		}
 		_, now, err := rowops.TargetsOf(r.link, rowops.Change{Now: parent})
 		return now, err

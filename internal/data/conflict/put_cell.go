@@ -238,7 +238,7 @@ func (o *Open) refuseValue(c *record.Conflict, row rowops.Row) error {
 }
 
 // errNoOneBase refuses to take the base where it is unknown.
-var errNoOneBase = errors.New("has no one base: the sides' nearest ancestors disagree there")
+var errNoOneBase = refuse("has no one base: the sides' nearest ancestors disagree there")
 
 // requireKnown keeps a virtual base's unknown cells out of the real tables.
 func requireKnown(t table.Table) error {

@@ -3,7 +3,6 @@ package conflict
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -59,7 +58,7 @@ type placer struct {
 }
 
 // errInTheWay refuses an answer that would replace a row, or give a child to another parent.
-var errInTheWay = errors.New("take another answer, or change that row first")
+var errInTheWay = refuse("take another answer, or change that row first")
 
 // A typeSource returns the version whose types a row needs, or nil.
 type typeSource func(*table.Layout, []value.Value) (*versionReader, error)

@@ -3,7 +3,6 @@ package conflict
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"tabletrail/internal/data/merge/record"
@@ -140,7 +139,7 @@ func (r *viewRepairer) refuseLoss(ctx context.Context, l *table.Layout, i int) e
 	if holds, err := r.holdsValues(ctx, l, i); !holds || r.side == Ours {
 		return err
 	}
-	return fmt.Errorf("the view %s can't work beside the column %s.%s, which holds values: make the view again, or take ours",
+	return refuse("the view %s can't work beside the column %s.%s, which holds values: make the view again, or take ours",
 		r.conflict.Subject, l.Name, l.Columns[i].Name)
 }
 

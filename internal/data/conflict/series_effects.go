@@ -146,6 +146,11 @@ func (s effects) addEffect(round int, e effect) {
 	}
 }
 
+// changed reports whether an answer may have changed the row with a key.
+func (s effects) changed(l *table.Layout, key []byte) bool {
+	return s.meetsUnseen(0, effect{l.ID: {string(key)}})
+}
+
 // mergedSoFar returns all that the turns before the running one have changed in ours, as if in the first round.
 func (s *series) mergedSoFar(ctx context.Context) (effects, error) {
 	merged := newEffects(s.first)

@@ -67,6 +67,9 @@ func (o *Open) requireNothingComesBack(ctx context.Context, answered []fit) erro
 			continue
 		}
 		c := f.conflict
+		if about, err := o.turnsAbout(c); err != nil || slices.Min(about) != c.Source { // only that turn knows what it removed
+			return cmp.Or(err, errNoPreview)
+		}
 		r, err := o.asChecked().newRescue(ctx, c.Source)
 		if err != nil {
 			return err

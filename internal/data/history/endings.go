@@ -37,6 +37,12 @@ func (e Ending) IsAnswer() bool {
 	return (c.IsReview() || e.bringsHeld) && c.Parents[0] == e.Before.Hash
 }
 
+// IsTurnedDown reports whether it is such a review or pull, and one of its other parents. What it removed had not landed.
+func (e Ending) IsTurnedDown() bool {
+	c := e.After
+	return len(c.Parents) > 1 && !c.Resolutions.IsZero() && (c.has(TagPulled) || c.IsReview() || e.bringsHeld) && !e.IsAnswer()
+}
+
 // EndingsIn returns the endings that may be among some commits, which another side lacks, or in the held work behind
 // them. A split or a rejection ends nothing, since it is nobody's edit. Nor does a merge, unless it was edited by hand.
 func (g *Graph) EndingsIn(commits []*Commit, other *Ancestry) ([]Ending, error) {
