@@ -127,7 +127,7 @@ func (s *Session) Run(ctx context.Context, script string, read func(*Rows) error
 	return ScriptResult{
 		Changed: done.Changed, DroppedConstraints: done.DroppedConstraints, UndoneEdits: rowNamesOf(done.UndoneEdits),
 		Overruled: overruledOf(done.Overruled), Refused: seq.Map(done.Refused, refusalOf),
-		Deleted:   rowNamesOf(done.Deleted), Revived: rowNamesOf(done.Revived), NotAdded: notAddedOf(done.NotAdded), MadePrivate: done.MadePrivate,
+		Deleted: rowNamesOf(done.Deleted), Revived: rowNamesOf(done.Revived), NotAdded: notAddedOf(done.NotAdded), MadePrivate: done.MadePrivate,
 	}, withPublicRefusal(err)
 }
 

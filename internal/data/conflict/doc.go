@@ -18,6 +18,8 @@
 //   - Carrying out an answer: answer.go. It goes on in put_*.go for a cell, a row or a definition, in constraint*.go
 //     for a broken constraint, and in dependencies.go and repair_view.go for a broken view or foreign key. They read
 //     the sides through sides.go, find rows by their IDs in counterparts.go, and change schemas through alter.go. edits*.go keep them from undoing an edit by hand.
+//   - Keeping a deleted row: kept_row.go, and put_children.go for what went with it. doubts*.go ask about the children that
+//     may have gone for another reason. final*.go refuse what only a revert can do, and way_on.go says what to do instead.
 //   - A review of several sources, which ends as if they were merged one at a time: series*.go, then turn*.go.
 //     standing.go, included.go, series_closed.go and promise.go keep an answer from giving anything but what its row shows.
 //   - A merge that an earlier release left open: reopen.go.
