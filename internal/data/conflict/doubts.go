@@ -1,0 +1,141 @@
+package conflict
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
+)
+
+// A child comes back with its parent unasked only if every step that took it records that same loss. Any other is in doubt,
+// and gets a conflict row. Neither side is right for all such rows, so they have no default: see Open.hasNoDefault.
+
+// isInDoubt reports whether a child may have been lost for another reason than the deletion that is overruled. With the columns of
+// a reference, that is about their emptying.
+func (r *rescue) isInDoubt(ctx context.Context, e ending, link *table.Link, child rowops.Row, columns []int) (bool, error) {
+	if e.after == nil || e.cleared {
+		return e.cleared, nil
+	}
+	l := r.currentTable(link.Child)
+	if rows, _ := e.before.table(l); link.ActsOnDelete() && e.After != nil && !e.accepted && !e.After.TellsCascade(rows.ID) {
+		return true, nil
+	}
+	steps, err := r.otherTakers(ctx, e, l, child, columns)
+	same := true
+	for i := 0; i < len(steps) && same && err == nil; i++ {
+		same, err = r.isSameLoss(ctx, e, steps[i], l, child)
+	}
+	return !same, err
+}
+
+// otherTakers returns the steps besides an ending that have deleted a child, or have emptied those columns.
+func (r *rescue) otherTakers(ctx context.Context, e ending, l *table.Layout, child rowops.Row, columns []int) (takers []ending, _ error) {
+	work, errWork := r.workBeside(ctx, e, l)
+	steps, errSteps := r.readEndings(ctx, work[child.ID().First])
+	own, err := r.deletionsOf(ctx, l, child)
+	if err := errors.Join(errWork, errSteps, err); err != nil {
+		return nil, err
+	}
+	for _, step := range append(steps, own...) {
+		if step.After == nil || e.After != nil && step.Is(e.Ending) {
+			continue
+		}
+		had, errHad := r.hasChild(ctx, step.Before, l, child, columns)
+		stayed, err := r.hasChild(ctx, step.After, l, child, columns)
+		if err := errors.Join(errHad, err); err != nil {
+			return nil, err
+		}
+		if had && !stayed {
+			takers = append(takers, step)
+		}
+	}
+	return takers, nil
+}
+
+// isSameLoss reports whether another step took a child under the same key, and along with the same parent.
+func (r *rescue) isSameLoss(ctx context.Context, e, step ending, l *table.Layout, child rowops.Row) (bool, error) {
+	then, err := r.rowThen(ctx, step.before, l, child)
+	if err != nil || !bytes.Equal(then.Key, child.Key) {
+		return false, err
+	}
+	parents, errParents := r.parentsIn(ctx, e.before, l, child)
+	others, err := r.parentsIn(ctx, step.before, l, then)
+	if err := errors.Join(errParents, err); err != nil || !slices.Equal(parents, others) {
+		return false, err
+	}
+	rows, _ := step.before.table(l)
+	cascades := cascadesIn(step.After.Fields, step.before.editor.Catalog(), rows.Layout)
+	if !step.accepted && len(cascades.digests) > 0 && !cascades.mayHave(then) {
+		return false, nil
+	}
+	return r.wentWithParent(ctx, step, l, then)
+}
+
+// parentsIn returns the first keys of the parents that a version's child has.
+func (r *rescue) parentsIn(ctx context.Context, from *versionReader, l *table.Layout, child rowops.Row) (parents []string, err error) {
+	_, err = r.redirected(l, child, func(to reference) ([]value.Value, error) {
+		parent, err := from.parentRow(ctx, to)
+		if parent.Data != nil {
+			parents = append(parents, parent.ID().First)
+		}
+		return nil, err
+	})
+	return parents, err
+}
+
+// hasChild reports whether a commit has a row and, given the columns of a reference, whether those are not emptied.
+func (r *rescue) hasChild(ctx context.Context, c *history.Commit, l *table.Layout, child rowops.Row, columns []int) (bool, error) {
+	row, err := r.rowInCommit(ctx, c.Hash, l, child)
+	if row.Data == nil || columns == nil || err != nil {
+		return row.Data != nil, err
+	}
+	values, err := rowops.Decode(l, row.Key, row.Data)
+	return err == nil && slices.ContainsFunc(columns, func(i int) bool {
+		return !values[i].IsNull() && !values[i].Equal(rowops.DecodeCell(l.Columns[i].Fill))
+	}), err
+}
+
+// inDoubt returns the same rescue, but for conflict rows that have no default side.
+func (r *rescue) inDoubt() *rescue {
+	doubting := *r
+	doubting.aspects = record.OfDoubt
+	return &doubting
+}
+
+// askAboutLoss is put for a child that is in doubt. The keeper's side has it under its parent, and the deleter's has lost it.
+func (r *rescue) askAboutLoss(ctx context.Context, from *versionReader, p *placement, parent reference, child rowops.Row) ([]*placement, error) {
+	r.rescued = true
+	if p.Was.Data == nil {
+		if asked, err := r.isAskedAbout(p.table, child.Key, -1); asked || err != nil {
+			return nil, err
+		}
+		return nil, r.inDoubt().askAboutChild(ctx, from, p.table, child)
+	}
+	l, stands := p.table, p.Was
+	if r.deleter == Theirs {
+		stands = p.Now
+	}
+	linked, errLinked := rowops.Decode(l, p.Now.Key, p.Now.Data)
+	emptied, err := rowops.Decode(l, p.Was.Key, p.Was.Data)
+	err = errors.Join(errLinked, err)
+	kept := keptRow{Row: stands, table: l, values: linked, clashes: map[int]*record.Conflict{}}
+	for n := 0; n < len(parent.link.ChildColumns) && err == nil; n++ {
+		i := parent.link.ChildColumns[n]
+		clash := &record.Conflict{Kind: record.Cell, Table: l, Column: i, Aspects: record.OfDoubt}
+		_, clash.Subject = r.changingWith(l, i)
+		clash.Sides[Base].Data = rowops.EncodeCell(linked[i])
+		clash.Sides[r.deleter].Data = rowops.EncodeCell(emptied[i])
+		kept.clashes[i] = clash
+		_, err = r.askAbout(ctx, kept, i, linked[i], linked[i])
+	}
+	if r.deleter == Ours || err != nil {
+		return nil, err
+	}
+	return r.placeAlone(ctx, []*placement{p}, typesFrom(nil))
+}
