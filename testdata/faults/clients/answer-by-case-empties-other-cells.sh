@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Three counts clash. One UPDATE of trail_conflicts takes theirs for the first, gives the second a value, and has no answer for the third.
 # Expected: the third stays a conflict row, as it does when only take is set; or the statement is refused. CONTROL=1 uses two statements.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+aws_key test test
 q "$T" init a || exit 2
 edit() { q A sql "$1" && q A commit -m work || exit 2; }
 edit "CREATE TABLE counts (id INTEGER PRIMARY KEY, n INTEGER); INSERT INTO counts VALUES (1, 1), (2, 1), (3, 1)"

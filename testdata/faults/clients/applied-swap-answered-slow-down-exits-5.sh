@@ -1,7 +1,9 @@
 #!/usr/bin/env bash
 # An overloaded host stores Ana's manifest, answers 503 SlowDown, and gives that answer to everything until her time runs out.
 # Expected: exit 6, or any exit that fits what landed. CONTROL=1 has it answer the swap with 503 ServiceUnavailable.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../lib.sh"
+aws_key test test
 start_on_bucket "CREATE TABLE counts (id INTEGER PRIMARY KEY, n INTEGER)" ana
 on ana sql "INSERT INTO counts VALUES (1, 10)" && quiet ana commit -m work || exit 2
 cat >host.hook <<'END'

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A script writes several frames against one base: other rows, other columns, and batches of new rows. Expected: no question.
 # A frame that lacks an edit of the first is asked about, and goes in with the answer. CONTROL=1 leaves that one out.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+aws_key test test
 q "$T" init a && q A sql "CREATE TABLE c (site TEXT PRIMARY KEY, n INTEGER, note TEXT); INSERT INTO c VALUES ('ford', 2, 'x'), ('weir', 1, 'y')" &&
   quiet a commit -m start || exit 2
 write() { local row=$1; shift; echo "$row" | A import c - --format jsonl --update --base HEAD "$@"; }

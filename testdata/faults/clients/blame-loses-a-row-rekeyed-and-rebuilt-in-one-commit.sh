@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # blame follows a row through a corrected key and a rebuild. CONTROL=1 commits between the two.
-. "$(dirname "$0")/../sheets/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 by() { TABLETRAIL_AUTHOR="$1 <$1@example.org>" must "$T" -C office sql "$2"; TABLETRAIL_AUTHOR="$1 <$1@example.org>" must "$T" -C office commit -m "$1"; }
 blamed() { on office blame --json counts "$1" | jq -r '.cells[] | select(.column == "n") | .message // "uncommitted"'; }
 alone "CREATE TABLE counts (id INTEGER PRIMARY KEY, site TEXT, n INTEGER)"

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Q95. A table gets another primary key, and that is reverted. blame names who wrote each cell. CONTROL=1 doesn't revert it.
-. "$(dirname "$0")/../sheets/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 by() { TABLETRAIL_AUTHOR="$1 <$1@example.org>" must "$T" -C office sql "$2"; TABLETRAIL_AUTHOR="$1 <$1@example.org>" must "$T" -C office commit -m "$1"; }
 alone "CREATE TABLE counts (id INTEGER PRIMARY KEY, site TEXT, n INTEGER)"
 by ana "INSERT INTO counts VALUES (1, 'ford', 5), (2, 'weir', 7)"

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A CHECK says that a visit's last known time is no later than 06:00 on the permit's last day. One visit ends at 12:30 that day.
 # Expected: the row is refused, since the same condition in a query is false for it. CONTROL=1 checks the bare column.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+aws_key test test
 q "$T" init a || exit 2
 time="coalesce(ended, began)"; [ -n "${CONTROL:-}" ] && time=ended
 rule="$time <= '2024-09-30T06:00:00Z'"

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Cav27. Somebody rounds a whole column of an export to nine digits. That is taken, or asked about. CONTROL=1 adds one to each as well.
-. "$(dirname "$0")/../sheets/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 alone "CREATE TABLE samples (id INTEGER PRIMARY KEY, share REAL); INSERT INTO samples VALUES (1, 1.0 / 3), (2, 2.0 / 3)"
 must on office export samples "$W/samples.csv"
 whole=$(pick 0 1)

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Cav27. Somebody sets all the seconds of an export's column to 00. That is taken, or asked about. CONTROL=1 sets them to 30.
-. "$(dirname "$0")/../sheets/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 alone "CREATE TABLE visits (id INTEGER PRIMARY KEY, seen TIMESTAMP); INSERT INTO visits VALUES (1, '2026-03-04 10:30:45'), (2, '2026-03-04 11:15:20')"
 must on office export visits "$W/visits.csv"
 seconds=$(pick 00 30)

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # The time of a decision equals any spelling of itself, as its commit's date does. CONTROL=1 spells it as it is stored.
-. "$(dirname "$0")/../sheets/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 export TABLETRAIL_DATE=2026-05-04T09:30:00Z
 alone "CREATE TABLE counts (id INTEGER PRIMARY KEY, n INTEGER); INSERT INTO counts VALUES (1, 5)"
 must on office switch -c field; must on office sql "UPDATE counts SET n = 6"; must on office commit -m six

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # decimal_sum "sorts and compares as a number" (sql.md), also in min and max, in a UNION ALL with numbers, beside ELSE 0,
 # in an IN's query and in a row value. CONTROL=1 uses sum.
-. "$(dirname "$0")/../sheets/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 alone "CREATE TABLE bills (id INTEGER PRIMARY KEY, site TEXT, cost DECIMAL(8,2));
   INSERT INTO bills VALUES (1, 'ford', 4.5), (2, 'ford', 4.5), (3, 'mill', 60), (4, 'mill', 40), (5, 'weir', -30);
   CREATE VIEW totals AS SELECT site, $(pick decimal_sum sum)(cost) AS total FROM bills GROUP BY site"

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # sql.md says that a dump can be loaded, and that ANALYZE does nothing. This is what sqlite3's .dump writes once ANALYZE has run.
 # Expected: it loads. CONTROL=1 leaves out the two lines about statistics.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+aws_key test test
 q "$T" init a || exit 2
 {
   echo "PRAGMA foreign_keys=OFF; BEGIN TRANSACTION;"

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # F203. In an export, somebody gives a column of counts the format 0 000, and edits a note. The note is taken. CONTROL=1 has no format.
-. "$(dirname "$0")/../sheets/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 must "$T" init office
 printf '%s\n' site,n,note ford,1234,dry weir,25000,dry >first.csv
 must imported office counts first.csv --key site; must on office commit -m start

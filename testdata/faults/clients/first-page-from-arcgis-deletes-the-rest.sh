@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A server's answer says that more rows follow, as ArcGIS says it. --replace keeps the other rows, or is refused.
 # CONTROL=1 says it as Kobo does.
-. "$(dirname "$0")/../sheets/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 alone "CREATE TABLE sites (site TEXT PRIMARY KEY, n INTEGER)"
 rows='{"attributes":{"site":"ford","n":1}},{"attributes":{"site":"mill","n":5}}'
 echo "{\"features\":[$rows,{\"attributes\":{\"site\":\"weir\",\"n\":9}}]}" >all.json

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # F222. A workbook has no header. Its first plot is "unknown", and the others are shown as 01-02 and 01-03. Its first note comes again.
 # Right: it is refused, or all rows come in. CONTROL=1 has the codes as text. The expected result is model-labelled.
-. "$(dirname "$0")/../sheets/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 must "$T" init office; control_may_ask=1
 python3 - "$(pick formatted typed)" <<'END' || broke "can't write the workbook"
 import openpyxl, sys

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # F201. A workbook has no header, and shows its codes as 12-34. It is refused, or all rows come in. CONTROL=1 has no format.
-. "$(dirname "$0")/../sheets/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 must "$T" init office; control_may_ask=1
 python3 - "$(pick '00\-00' General)" <<'END' || broke "can't write the workbook"
 import openpyxl, sys

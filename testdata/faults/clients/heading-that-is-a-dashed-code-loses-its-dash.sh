@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # F223. A wide sheet has a column for each plot, and shows their headings as 01-01 and 01-02, as the table names them.
 # Right: it comes in. CONTROL=1 has the headings as text. The expected result is model-labelled.
-. "$(dirname "$0")/../sheets/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 alone 'CREATE TABLE counts (species TEXT PRIMARY KEY, "01-01" INTEGER, "01-02" INTEGER)'
 python3 - "$(pick formatted typed)" <<'END' || broke "can't write the workbook"
 import openpyxl, sys

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A column is dropped and added again. A row's last version has its present value. CONTROL=1 does both in one commit.
-. "$(dirname "$0")/../sheets/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 alone "CREATE TABLE counts (id INTEGER PRIMARY KEY, site TEXT, n INTEGER); INSERT INTO counts VALUES (1, 'ford', 5)"
 must on office sql "ALTER TABLE counts DROP n"
 control || must on office commit -m dropped

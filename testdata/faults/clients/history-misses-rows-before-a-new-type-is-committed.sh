@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # trail_history_TABLE finds by a value the versions that it lists with that value. CONTROL=1 commits the column's new type.
-. "$(dirname "$0")/../sheets/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 alone "CREATE TABLE counts (id INTEGER PRIMARY KEY, n TEXT); INSERT INTO counts VALUES (1, '5'), (2, '50')"
 must on office sql "ALTER TABLE counts ALTER COLUMN n TYPE INTEGER"
 control && must on office commit -m type

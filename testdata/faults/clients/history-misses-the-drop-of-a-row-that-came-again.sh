@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # M200. A table is dropped and made again, and gets the same key, each in a commit. The history and the log show the deletion.
 # CONTROL=1 deletes the row in place of the table.
-. "$(dirname "$0")/../sheets/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 step() { must on office sql "$2"; must on office commit -m "$1"; }
 table="CREATE TABLE counts (id INTEGER PRIMARY KEY, n INTEGER)"
 alone "$table"

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A table is dropped and made again. The history shows its old row as deleted, or not at all. CONTROL=1 does both in one commit.
-. "$(dirname "$0")/../sheets/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 table="CREATE TABLE counts (id INTEGER PRIMARY KEY, n INTEGER)"
 alone "$table; INSERT INTO counts VALUES (1, 5)"
 must on office sql "DROP TABLE counts"

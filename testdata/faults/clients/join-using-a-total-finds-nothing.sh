@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Totals of decimal_sum are joined to the sums that were paid, by USING. Expected: the rows that ON gives, or a refusal that names ON.
 # CONTROL=1 uses sum.
-. "$(dirname "$0")/../sheets/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 alone "CREATE TABLE bills (id INTEGER PRIMARY KEY, site TEXT, cost DECIMAL(8,2)); CREATE TABLE payments (id INTEGER PRIMARY KEY, site TEXT, amount DECIMAL(8,2));
   INSERT INTO bills VALUES (1, 'ford', 4), (2, 'ford', 5), (3, 'mill', 7); INSERT INTO payments VALUES (1, 'ford', 9), (2, 'mill', 6);
   CREATE VIEW owed AS SELECT site, $(pick decimal_sum sum)(cost) AS total FROM bills GROUP BY site;

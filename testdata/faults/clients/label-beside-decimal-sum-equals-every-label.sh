@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A text that is only worked out from decimal_sum, such as a CASE's label, is an ordinary text.
 # Expected: GROUP BY, DISTINCT, UNION and = tell such texts apart. CONTROL=1 has sum for decimal_sum.
-. "$(dirname "$0")/../sheets/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 alone "CREATE TABLE bills (id INTEGER PRIMARY KEY, site TEXT, cost DECIMAL(10,2));
   INSERT INTO bills VALUES (1, 'a', 4), (2, 'a', 5), (3, 'b', 100), (4, 'c', 9)"
 total="$(pick decimal_sum sum)(cost)"

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A word beside a total of decimal_sum is no number, however it was made, and the totals beside it compare as numbers. CONTROL=1 uses sum.
-. "$(dirname "$0")/../sheets/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 alone "CREATE TABLE bills (id INTEGER PRIMARY KEY, site TEXT, cost DECIMAL(8,2)); INSERT INTO bills VALUES (1, 'ford', 9), (2, 'mill', 100);
   CREATE VIEW totals AS SELECT site, $(pick decimal_sum sum)(cost) AS total FROM bills GROUP BY site"
 bad=0

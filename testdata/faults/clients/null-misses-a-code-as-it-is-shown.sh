@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # F220. A cell holds 9999, and is shown as 99-99. Right: with --null 99-99 it has no value in a TEXT, or the file is refused.
 # CONTROL=1 has the codes as text. The expected result is model-labelled.
-. "$(dirname "$0")/../sheets/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 alone "CREATE TABLE plots (site TEXT PRIMARY KEY, plot TEXT)"
 python3 - "$(pick formatted typed)" <<'END' || broke "can't write the workbook"
 import openpyxl, sys

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # F204. A cell holds 9999, and is shown as 99-99. With --null 9999 it has no value. CONTROL=1 has no format.
-. "$(dirname "$0")/../sheets/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 alone "CREATE TABLE plots (site TEXT PRIMARY KEY, plot TEXT)"
 python3 - "$(pick '00\-00' General)" <<'END' || broke "can't write the workbook"
 import openpyxl, sys

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A workbook shows 007 by the format 000, and its writer spells that number 7.0. It is the code 007, or the import is refused.
 # CONTROL=1 spells it 7.
-. "$(dirname "$0")/../sheets/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 alone "CREATE TABLE rings (ring TEXT PRIMARY KEY, mass INTEGER)"
 python3 - <<'END' || broke "can't write the workbook"
 import openpyxl

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # F224. A workbook shows its postcodes as 010 01, 040 01 and 811 01, under a plain header. Right: a new table gets all three rows.
 # CONTROL=1 has the postcodes as text. The expected result is model-labelled.
-. "$(dirname "$0")/../sheets/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 must "$T" init office
 python3 - "$(pick formatted typed)" <<'END' || broke "can't write the workbook"
 import openpyxl, sys

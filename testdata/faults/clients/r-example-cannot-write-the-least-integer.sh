@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Cav67. An R script reads integers with frames.R from $SOURCE, and edits another cell. Expected: only that cell changes.
 # CONTROL=1 has -5 in place of -2^63. It needs R with jsonlite.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+aws_key test test
 q "$T" init a || exit 2
 least=-9223372036854775808; [ -n "${CONTROL:-}" ] && least=-5
 rows="(1, $least, $least, $least, 'old'), (2, 1000000000000000, 9223372036854775807, 0.5, 'old')"

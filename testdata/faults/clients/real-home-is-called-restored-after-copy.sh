@@ -1,7 +1,9 @@
 #!/usr/bin/env bash
 # Ana points AWS_ENDPOINT_URL at a camp's copy of the home, and syncs there. Back in town she syncs with the real home, which has lost nothing.
 # Expected: her work lands, with no recovery, or the sync in camp was refused. CONTROL=1 gives her the copy as a remote of its own.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../lib.sh"
+aws_key test test
 start_on_bucket "CREATE TABLE counts (id INTEGER PRIMARY KEY, n INTEGER)" ana
 home=$endpoint
 sleep 1.1; cp -r host camp; bucket camp

@@ -1,7 +1,9 @@
 #!/usr/bin/env bash
 # The home is replicated to a second server, under the same bucket name, and the replica keeps each file's time. A laptop is cloned from the replica,
 # and syncs there. Expected: home is false, or the sync is refused. CONTROL=1 makes a copy whose files have new times.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../lib.sh"
+aws_key test test
 start_on_bucket "CREATE TABLE counts (id INTEGER PRIMARY KEY, n INTEGER)"
 sleep 1.1; if [ -n "${CONTROL:-}" ]; then cp -r host replica; else cp -a host replica; fi
 bucket replica; export AWS_ENDPOINT_URL=$endpoint

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Four counts clash. The curator turns down the other side's outliers: resolve --ours, where theirs is above the mean of all theirs.
 # conflicts lists one row for that condition. Expected: that row is settled, and three stay. CONTROL=1 writes the mean as a number.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+aws_key test test
 q "$T" init a || exit 2
 edit() { q A sql "$1" && q A commit -m work || exit 2; }
 edit "CREATE TABLE counts (id INTEGER PRIMARY KEY, n INTEGER); INSERT INTO counts VALUES (1, 1), (2, 1), (3, 1), (4, 1)"

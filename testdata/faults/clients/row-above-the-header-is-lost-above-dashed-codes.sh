@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # F221. Sorting has put the row of trap "A1:", whose plot is "lost", above the header. The other plots are shown as 01-02 and 01-03.
 # Right: the file is refused, or all rows come in. CONTROL=1 has the codes as text. The expected result is model-labelled.
-. "$(dirname "$0")/../sheets/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 alone "CREATE TABLE traps (label TEXT PRIMARY KEY, plot TEXT, note TEXT)"; control_may_ask=1
 python3 - "$(pick formatted typed)" <<'END' || broke "can't write the workbook"
 import openpyxl, sys

@@ -2,7 +2,8 @@
 # A visit ended at 12:30. A view picks its last known time with CASE, and another lists planned visits, which have no time, before it.
 # Expected: both find it after 10:00 that day, with the time spelled as it was when the row was written. CONTROL=1 uses coalesce, and
 # lists the visits first.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+aws_key test test
 q "$T" init a || exit 2
 pick="CASE WHEN ended IS NULL THEN began ELSE ended END" all="SELECT id, NULL AS began FROM plans UNION ALL SELECT id, began FROM visits"
 [ -n "${CONTROL:-}" ] && pick="coalesce(ended, began)" all="SELECT id, began FROM visits UNION ALL SELECT id, NULL FROM plans"

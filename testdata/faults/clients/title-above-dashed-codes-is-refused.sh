@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # F202. A workbook has a title above its header, and shows its only numbers as 12-34. It comes in. CONTROL=1 has no format.
-. "$(dirname "$0")/../sheets/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 must "$T" init office
 python3 - "$(pick '00\-00' General)" <<'END' || broke "can't write the workbook"
 import openpyxl, sys

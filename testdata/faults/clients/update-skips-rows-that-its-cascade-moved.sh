@@ -2,7 +2,8 @@
 # A visit is keyed by site and number, and may follow an earlier visit to that site. One UPDATE corrects the site's name in all three
 # visits, marks them as checked and adds 3 to each count. Expected: all three get all of that, as in SQLite, or the statement is refused.
 # CONTROL=1 has visits that follow no other.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+aws_key test test
 q "$T" init a || exit 2
 rows="('wier', 1, NULL, 0, 10), ('wier', 2, 1, 0, 10), ('wier', 3, 2, 0, 10)"
 [ -n "${CONTROL:-}" ] && rows="('wier', 1, NULL, 0, 10), ('wier', 2, NULL, 0, 10), ('wier', 3, NULL, 0, 10)"

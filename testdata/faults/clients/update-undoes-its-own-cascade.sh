@@ -2,7 +2,8 @@
 # Each site names the one upstream, with ON UPDATE CASCADE. One UPDATE numbers the sites from 0, and gives the pool,
 # which has no upstream yet, one. Expected: the ford stays below the weir, and the mill below the ford, as in SQLite; or a refusal.
 # CONTROL=1 does the two things in two statements.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+aws_key test test
 q "$T" init a || exit 2
 A sql "CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT, upstream INTEGER REFERENCES sites ON UPDATE CASCADE);
   INSERT INTO sites VALUES (1, 'weir', NULL), (2, 'ford', 1), (3, 'mill', 2), (4, 'pool', NULL)" || exit 2

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A UUID column takes 16 bytes, as a Go program passes them, and "equals any spelling of its value" (sql.md).
 # Right: the same bytes find the row, or are refused. CONTROL=1 spells them as text.
-. "$(dirname "$0")/../sheets/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 id=$(pick x "")"'12345678123412341234123456789abc'"
 alone "CREATE TABLE t (id UUID PRIMARY KEY, n INTEGER); INSERT INTO t VALUES ($id, 1)"
 run on office sql "UPDATE t SET n = 2 WHERE id = $id"

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A UUID equals its 16 bytes in a subquery's rows too, so NOT IN deletes only the other row. CONTROL=1 lists it as text.
-. "$(dirname "$0")/../sheets/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 id=$(pick "x'00112233445566778899aabbccddeeff'" "'00112233445566778899aabbccddeeff'")
 alone "CREATE TABLE t (id UUID PRIMARY KEY, n INTEGER); INSERT INTO t VALUES ($id, 1), (uuid(), 2);
   CREATE TABLE keep (id $(pick BLOB TEXT)); INSERT INTO keep VALUES ($id)"

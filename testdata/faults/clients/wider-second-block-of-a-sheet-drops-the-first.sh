@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A sheet has May's rows, an empty row, and June's under a header with one more column. Every row comes in, or the import is refused.
 # CONTROL=1 has one header.
-. "$(dirname "$0")/../sheets/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 alone "CREATE TABLE counts (site TEXT PRIMARY KEY, n INTEGER, note TEXT)"
 python3 - "$(pick two one)" <<'END' || broke "can't write the workbook"
 import openpyxl, sys

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A word beside a total of decimal_sum is no number, and a small real beside one sorts by its value. CONTROL=1 uses sum.
-. "$(dirname "$0")/../sheets/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 alone "CREATE TABLE bills (id INTEGER PRIMARY KEY, site TEXT, cost DECIMAL(8,2));
   INSERT INTO bills VALUES (1, 'ford', 0.25), (2, 'mill', 100), (3, 'weir', 0);
   CREATE VIEW totals AS SELECT site, $(pick decimal_sum sum)(cost) AS total FROM bills GROUP BY site"

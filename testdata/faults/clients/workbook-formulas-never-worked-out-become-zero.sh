@@ -2,7 +2,8 @@
 # A script writes a workbook whose totals are formulas. XlsxWriter and libxlsxwriter store 0 for each, and mark the workbook to be worked
 # out when it is opened (fullCalcOnLoad). This case writes those parts itself. Expected: a refusal, as for any formula without a result.
 # CONTROL=1 has the true results and no mark, as after a save in a spreadsheet.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+aws_key test test
 q "$T" init a || exit 2
 A sql "CREATE TABLE counts (id INTEGER PRIMARY KEY, adults INTEGER, young INTEGER, total INTEGER)" || exit 2
 python3 - <<'END' || exit 2

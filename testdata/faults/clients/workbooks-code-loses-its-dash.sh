@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # F190. The format 00\-00 shows 102 as 01-02. A TEXT gets what is shown, and an INTEGER the number. CONTROL=1 has the codes as text.
-. "$(dirname "$0")/../sheets/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 alone "CREATE TABLE plots (plot TEXT PRIMARY KEY, serial INTEGER)"
 python3 - "$(pick formatted typed)" <<'END' || broke "can't write the workbook"
 import openpyxl, sys

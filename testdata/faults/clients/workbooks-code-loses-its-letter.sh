@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # M229. The formats "A-"000 and "B-"000 show 7 as A-007 and B-007. Right (model-labelled): a TEXT gets what is shown, or the
 # import asks. CONTROL=1 has the codes as text.
-. "$(dirname "$0")/../sheets/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 alone "CREATE TABLE counts (id INTEGER PRIMARY KEY, plot TEXT)"
 python3 - "$(pick formatted typed)" <<'END' || broke "can't write the workbook"
 import openpyxl, sys

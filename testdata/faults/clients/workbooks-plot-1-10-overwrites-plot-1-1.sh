@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A workbook shows the plot 1.10, as a number with two decimals. Its count goes to the text key 1.10, or the import is refused.
 # CONTROL=1 has the plot as text.
-. "$(dirname "$0")/../sheets/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 alone "CREATE TABLE plots (plot TEXT PRIMARY KEY, n INTEGER); INSERT INTO plots VALUES ('1.1', 4), ('1.10', NULL), ('1.11', NULL)"
 python3 - "$(pick number text)" <<'END' || broke "can't write the workbook"
 import openpyxl, sys

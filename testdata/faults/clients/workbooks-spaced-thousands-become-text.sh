@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # F200. A workbook shows its counts with a space between thousands. A new table gets numbers, or the import asks.
 # CONTROL=1 has no format.
-. "$(dirname "$0")/../sheets/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 must "$T" init office
 python3 - "$(pick '0\ 000' General)" <<'END' || broke "can't write the workbook"
 import openpyxl, sys

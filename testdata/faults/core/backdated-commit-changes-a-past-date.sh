@@ -2,9 +2,11 @@
 # Ana types up a paper sheet, and gives her commit the day of the visit with TABLETRAIL_DATE, which "sets the time of new
 # commits" (docs/commands.md). For a date, "what counts is when work landed, by the host's clock" (docs/history.md).
 # Right: a moment before her sync has none of her rows. CONTROL=1: she sets the variable for `commit` alone.
-. "$(dirname "$0")/lib.sh"
-serve
-survey "CREATE TABLE samples (label TEXT PRIMARY KEY); INSERT INTO samples VALUES ('S1')" ana
+# timed
+. "$(dirname "$0")/../lib.sh"
+aws_key survey a-long-enough-secret
+serve_with
+bucket_survey "CREATE TABLE samples (label TEXT PRIMARY KEY); INSERT INTO samples VALUES ('S1')" ana
 sleep 2; before=$(date -u +%FT%TZ); sleep 3
 quiet ana sql "INSERT INTO samples VALUES ('S2')" || exit 2
 visit=2020-05-04T09:30:00Z

@@ -1,9 +1,11 @@
 #!/usr/bin/env bash
 # Tom checks a sound host over a link that changes one bit, once, in the download of the manifest. A pack that arrives so is read again.
 # Right: the check does not say that the host is damaged. CONTROL=1: the link changes nothing.
-. "$(dirname "$0")/lib.sh"
-serve
-survey "CREATE TABLE samples (id INTEGER PRIMARY KEY, note TEXT)" tom
+# timed
+. "$(dirname "$0")/../lib.sh"
+aws_key survey a-long-enough-secret
+serve_with
+bucket_survey "CREATE TABLE samples (id INTEGER PRIMARY KEY, note TEXT)" tom
 
 python3 - "${AWS_ENDPOINT_URL#http://}" >link <<'END' &
 import http.client, http.server, os, sys
@@ -31,6 +33,6 @@ print(f"http://127.0.0.1:{link.server_port}", flush=True)
 link.serve_forever()
 END
 PIDS="$PIDS $!"; for _ in $(seq 200); do [ -s link ] && break; sleep 0.05; done; [ -s link ] || exit 2
-AWS_ENDPOINT_URL=$(cat link) on tom verify --remote >said 2>&1; cat said
+AWS_ENDPOINT_URL=$(cat link) on tom verify --remote >heard 2>&1; cat heard
 quiet office verify --remote || exit 2
-want "lines that call the host damaged" "$(grep -c damaged said)" 0
+want "lines that call the host damaged" "$(grep -c damaged heard)" 0

@@ -2,9 +2,11 @@
 # Ana's saved sync clashes in 40,000 rows. Tom lands it, and must upload the commits that hold those rows, at 15 kB/s.
 # Ben, on a fast link, then syncs one row. A lander that only waits for its link is to hand over (docs/inside/protocol.md says so of downloads).
 # Right: Ben's row is merged within 30 s. CONTROL=1: Tom's program is paused once that upload has begun.
-. "$(dirname "$0")/lib.sh"
-serve
-survey "CREATE TABLE samples (id INTEGER PRIMARY KEY, note TEXT); INSERT INTO samples $(rows 1 40000)" ana ben tom
+# timed
+. "$(dirname "$0")/../lib.sh"
+aws_key survey a-long-enough-secret
+serve_with
+bucket_survey "CREATE TABLE samples (id INTEGER PRIMARY KEY, note TEXT); INSERT INTO samples $(random_rows 1 40000)" ana ben tom
 work office "UPDATE samples SET note = hex(randomblob(24))" && quiet tom sync && quiet ben sync  || exit 2
 quiet ana sql "UPDATE samples SET note = hex(randomblob(24))" && quiet ben sql "INSERT INTO samples VALUES (0, 'ben')" || exit 2
 reserve --rtt 150ms; lid ana -m Monday || exit 2; reserve
@@ -52,4 +54,4 @@ for _ in $(seq 500); do [ -e uploading ] && break; sleep 0.05; done; [ -e upload
 sleep 1 # by which he has named himself the lander
 [ -z "${CONTROL:-}" ] || kill -STOP $tom
 on ben sync -m Tuesday --timeout 30s --json >ben.json
-want "the outcome of Ben's sync" "$(field outcome <ben.json)" landed
+want "the outcome of Ben's sync" "$(field_of_input outcome <ben.json)" landed

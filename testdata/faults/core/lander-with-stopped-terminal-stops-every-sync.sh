@@ -3,10 +3,12 @@
 # is "now landing others' work". His terminal's output is then stopped, by Ctrl-S.
 # Right: Ben has Cy's work within 30 s, as he is if Tom's whole program is paused or killed.
 # CONTROL=1: Tom presses no key.
-. "$(dirname "$0")/lib.sh"
-serve
-survey "CREATE TABLE samples (id INTEGER PRIMARY KEY, note TEXT); CREATE TABLE traps (id INTEGER PRIMARY KEY, n COUNTER);
-  INSERT INTO traps SELECT i, 0 FROM ($(rows 1 600000))" cy tom
+# timed
+. "$(dirname "$0")/../lib.sh"
+aws_key survey a-long-enough-secret
+serve_with
+bucket_survey "CREATE TABLE samples (id INTEGER PRIMARY KEY, note TEXT); CREATE TABLE traps (id INTEGER PRIMARY KEY, n COUNTER);
+  INSERT INTO traps SELECT i, 0 FROM ($(random_rows 1 600000))" cy tom
 work office "UPDATE traps SET n = n + 1" && quiet tom sync && q "$T" clone "$URL" ben || exit 2
 quiet cy sql "UPDATE traps SET n = n + 2" && quiet cy commit -m Traps || exit 2
 quiet ben sql "INSERT INTO samples VALUES (1, 'ben')" && quiet ben commit -m Tuesday || exit 2

@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # K22. Ines and Tom settle one clash differently, and Tom does nothing else. Expected: his review waits, and his laptop shows her answer.
+# no control
 . "$(dirname "$0")/../lib.sh"
 start "CREATE TABLE sites (id INTEGER PRIMARY KEY, note TEXT); INSERT INTO sites VALUES (1, 'a'), (2, 'b')" ana ines tom
 work office "UPDATE sites SET note = 'office'"

@@ -2,10 +2,12 @@
 # Ana syncs a change of 150,000 rows over a satellite link, whose round trip is 0.7 s. The office, on a fast link, pushes one new
 # row about every second. A push is to wait for the last round of a large entry's merge (docs/inside/protocol.md).
 # Right: her sync is merged within 35 s, while the pushes go on. CONTROL=1: her round trip is 0.4 s.
-. "$(dirname "$0")/lib.sh"
-serve
-survey "CREATE TABLE samples (id INTEGER PRIMARY KEY); CREATE TABLE traps (id INTEGER PRIMARY KEY, n COUNTER);
-  INSERT INTO traps SELECT i, 0 FROM ($(rows 1 150000))" ana
+# timed
+. "$(dirname "$0")/../lib.sh"
+aws_key survey a-long-enough-secret
+serve_with
+bucket_survey "CREATE TABLE samples (id INTEGER PRIMARY KEY); CREATE TABLE traps (id INTEGER PRIMARY KEY, n COUNTER);
+  INSERT INTO traps SELECT i, 0 FROM ($(random_rows 1 150000))" ana
 work office "UPDATE traps SET n = n + 1" && quiet ana sql "UPDATE traps SET n = n + 2" && quiet ana commit -m Traps || exit 2
 
 python3 - "${AWS_ENDPOINT_URL#http://}" >link <<'END' &
@@ -49,4 +51,4 @@ for id in $(seq 99); do
   sleep 0.7
 done
 wait $ana
-want "her sync, after $((id - 1)) pushes and $(field total_ms <ana.json) ms" "$(field outcome <ana.json)" landed
+want "her sync, after $((id - 1)) pushes and $(field_of_input total_ms <ana.json) ms" "$(field_of_input outcome <ana.json)" landed

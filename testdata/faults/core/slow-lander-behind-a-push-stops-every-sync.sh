@@ -2,11 +2,13 @@
 # Tom is the lander, on a link with a round trip of 0.2 s and 50 kB/s down. The office pushes a side branch of 3 MB.
 # Ben, on a fast link, then syncs one row of main. A lander "that has only waited for downloads for 5 s" hands over (docs/inside/protocol.md).
 # Right: Ben's row is merged within 30 s. CONTROL=1: the office sends that branch with sync, and so through the queue.
-. "$(dirname "$0")/lib.sh"
-serve
-survey "CREATE TABLE samples (id INTEGER PRIMARY KEY, note TEXT)" ben cy tom
-work office "INSERT INTO samples $(rows 1 1000)" || exit 2
-quiet office switch -c archive && quiet office sql "INSERT INTO samples SELECT i, hex(randomblob(3000)) FROM ($(rows 1001 2000))" && quiet office commit -m Archive || exit 2
+# timed
+. "$(dirname "$0")/../lib.sh"
+aws_key survey a-long-enough-secret
+serve_with
+bucket_survey "CREATE TABLE samples (id INTEGER PRIMARY KEY, note TEXT)" ben cy tom
+work office "INSERT INTO samples $(random_rows 1 1000)" || exit 2
+quiet office switch -c archive && quiet office sql "INSERT INTO samples SELECT i, hex(randomblob(3000)) FROM ($(random_rows 1001 2000))" && quiet office commit -m Archive || exit 2
 quiet ben sql "INSERT INTO samples VALUES (-1, 'ben')" && quiet tom sql "INSERT INTO samples VALUES (-2, 'tom')" || exit 2
 
 python3 - "${AWS_ENDPOINT_URL#http://}" >link <<'END' &
@@ -53,4 +55,4 @@ tom_says "up to date"
 if [ -n "${CONTROL:-}" ]; then lid office; else on office push origin archive; fi || exit 2
 for _ in $(seq 100); do [ -e downloading ] && break; sleep 0.05; done; [ -e downloading ] || exit 2 # Tom had left
 on ben sync -m Tuesday --timeout 30s --json >ben.json
-want "the outcome of Ben's sync" "$(field outcome <ben.json)" landed
+want "the outcome of Ben's sync" "$(field_of_input outcome <ben.json)" landed

@@ -2,12 +2,14 @@
 # Caz makes two changes in a locked table, and Ben has the first from their stick. Both are held, and the host is restored. Ben takes
 # the first home, where the office accepts it. Caz's laptop then puts her hold back, and the office takes all that waits.
 # Right: the accepted change stays until the office answers a conflict row, and in the end each change is there once.
-. "$(dirname "$0")/../operator/lib.sh"
+# no control
+. "$(dirname "$0")/../lib.sh"
+own_settings
 traps() { quiet office sync; ask office "SELECT id, place, n FROM traps ORDER BY id"; }
 # Her commits are held one after the other, or as a single sync if she has forgotten the stick.
 # story FIRST SECOND ANSWER BETWEEN END: ANSWER is the side that the office takes in the fork.
 story() {
-  survey "CREATE TABLE traps (id INTEGER PRIMARY KEY, place TEXT, n COUNTER); INSERT INTO traps VALUES (1, 'weir', 10)"
+  curated_survey "CREATE TABLE traps (id INTEGER PRIMARY KEY, place TEXT, n COUNTER); INSERT INTO traps VALUES (1, 'weir', 10)"
   must on office rule locked traps; must on office sync -m rules; cloned ben caz
   for n in ben caz; do must on $n remote add stick "$W/stick"; done
   must on caz sql "$1"; must on caz sync stick -m first; must on ben sync stick

@@ -6,14 +6,15 @@ if [ -z "${SEED:-}" ]; then
   for week in 1 11; do echo "week $week"; SEED=$week bash "$0" "$@" || exit; done
   exit 0
 fi
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+own_logins
 seed=$SEED; crew=(ana ben mal); total=0 visits=0 finds=0
 roll() { seed=$(((seed * 1103515245 + 12345) % 2147483648)); die=$((seed / 65536 % $1)); }
-survey ana ben mal
-work carla "CREATE TABLE traps (id INTEGER PRIMARY KEY, n COUNTER, note TEXT); INSERT INTO traps VALUES (0, 0, ''), (1, 0, '');
+guarded_survey ana ben mal
+save carla "CREATE TABLE traps (id INTEGER PRIMARY KEY, n COUNTER, note TEXT); INSERT INTO traps VALUES (0, 0, ''), (1, 0, '');
   CREATE TABLE finds (id INTEGER PRIMARY KEY, species TEXT REFERENCES species)"
-for n in "${crew[@]}"; do must $n sync; done; stick "${crew[@]}"
-trigger && work carla "UPDATE traps SET note = 'dry', n = n + 1000" && total=2000
+for n in "${crew[@]}"; do must on $n sync; done; stick "${crew[@]}"
+triggered && save carla "UPDATE traps SET note = 'dry', n = n + 1000" && total=2000
 for day in $(seq 12); do
   roll 3; who=${crew[die]}; roll 2; trap=$die; roll 5
   case $die in
@@ -22,10 +23,10 @@ for day in $(seq 12); do
   3) sql="INSERT INTO species VALUES ('z$day', '')" ;;
   4) sql="INSERT INTO finds SELECT $day, max(name) FROM species"; finds=$((finds + 1)) ;;
   esac
-  must $who sync stick; commit $who "$sql; INSERT INTO visits VALUES ('day $day')"; must $who sync stick; visits=$((visits + 1))
+  must on $who sync stick; edit $who "$sql; INSERT INTO visits VALUES ('day $day')"; must on $who sync stick; visits=$((visits + 1))
   roll 4; ((die > 0)) || { cp -r $who unheard; does $who sync >/dev/null; rm -rf $who; mv unheard $who; }
 done
-must ana sync stick; does ana sync; must carla sync
+must on ana sync stick; does ana sync; must on carla sync
 want "the visits that landed" "$(ask carla "SELECT count(*) FROM visits WHERE what LIKE 'day%'")" $visits
 for _ in $(seq 12); do
   read -ra branches <<<"$(reviews carla)"; ((${#branches[@]} > 0)) || break
@@ -36,5 +37,5 @@ for _ in $(seq 12); do
   done
   does carla sync -m review
 done
-look; want "the total, the finds and what waits" "$(ask fresh "SELECT sum(n), (SELECT count(*) FROM finds), (SELECT count(*) FROM trail_held) FROM traps")" $total,$finds,0
+look_fresh; want "the total, the finds and what waits" "$(ask fresh "SELECT sum(n), (SELECT count(*) FROM finds), (SELECT count(*) FROM trail_held) FROM traps")" $total,$finds,0
 does fresh verify --merges; unsuspected carla

@@ -2,8 +2,9 @@
 # The home's files are copied to a stick. The office then locks a table or, with CASE=revoke, revokes Mal. The stick is emptied, and Ana recovers it.
 # Mal is the first to sync with it and push there. Ana syncs with the stick, and then with the home.
 # Right: Mal's row stays off main. Control: Ana syncs with the recovered stick before Mal does.
-. "$(dirname "$0")/../hosts/lib.sh"
-start "CREATE TABLE t (id INTEGER PRIMARY KEY); CREATE TABLE species (name TEXT PRIMARY KEY)"; curated
+. "$(dirname "$0")/../lib.sh"
+own_settings
+start "CREATE TABLE t (id INTEGER PRIMARY KEY); CREATE TABLE species (name TEXT PRIMARY KEY)"; rules
 joins mal; joins ana; save mal "INSERT INTO t VALUES (1)"; save ana "INSERT INTO t VALUES (2)"; must on mal sync; must on office sync
 cp -r host stick
 for n in mal ana; do must on $n remote add stick "$W/stick"; done
@@ -15,5 +16,5 @@ triggered || runs ana sync stick
 edit mal "INSERT INTO species VALUES ('yeti')"
 runs mal sync stick; runs mal push stick
 edit ana "INSERT INTO t VALUES (3)"; runs ana sync stick
-works ana sync; works office sync
+does ana sync; does office sync
 want "Mal's rows on main" "$(ask office "SELECT count(*) FROM species")" 0

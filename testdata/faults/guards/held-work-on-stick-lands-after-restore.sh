@@ -3,7 +3,8 @@
 # Dev syncs with both. The backup is restored, and Ana, who noticed nothing, syncs with the stick and then with the home.
 # Right: Mal's row still waits. Control: there is no restore.
 # CASE=lock: Dev locks a table instead, and Ana hears of that through the stick. Her own row in it must wait.
-. "$(dirname "$0")/../hosts/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+own_settings
 start "CREATE TABLE t (id INTEGER PRIMARY KEY); CREATE TABLE species (name TEXT PRIMARY KEY)"
 must on office rule curators office@example.org,dev@example.org; must on office sync -m rules
 id=0; for n in dev mal ana; do joins $n; save $n "INSERT INTO t VALUES ($((++id)))"; must on $n remote add stick "$W/stick"; done
@@ -13,11 +14,11 @@ if [ "${CASE:-}" = lock ]; then
   must on ana sync stick; edit ana "INSERT INTO species VALUES ('yeti')"
 else
   must on dev members revoke mal@example.org
-  clash mal "INSERT INTO species VALUES ('yeti')"; works mal sync stick
-  must on dev sync; works dev sync stick
+  clash mal "INSERT INTO species VALUES ('yeti')"; does mal sync stick
+  must on dev sync; does dev sync stick
 fi
 
-triggered && restore
-works ana sync stick; works ana sync
-works office sync
+triggered && put_back backup
+does ana sync stick; does ana sync
+does office sync
 want "the forbidden rows on main" "$(ask office "SELECT count(*) FROM species")" 0

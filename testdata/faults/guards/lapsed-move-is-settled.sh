@@ -1,18 +1,19 @@
 #!/usr/bin/env bash
 # G1, P64, P80. Tom is taken off the curators, forces a move to a folder of his, and Ana syncs with that. She is then refused at the real home.
 # Right: she can name that again, and both hosts then agree. Control: Carla, a curator, names Tom's folder, and the home follows.
-. "$(dirname "$0")/lib.sh"
-CURATORS=carla@example.org,tom@example.org survey tom ana
-must tom remote add mine "$W/mine"; must tom sync mine
-must carla rule curators carla@example.org; must carla sync -m rule
-must tom remote remove origin; must tom remote home mine --force; must tom remote add origin "$W/host"
+. "$(dirname "$0")/../lib.sh"
+own_logins
+CURATORS=carla@example.org,tom@example.org guarded_survey tom ana
+must on tom remote add mine "$W/mine"; must on tom sync mine
+must on carla rule curators carla@example.org; must on carla sync -m rule
+must on tom remote remove origin; must on tom remote home mine --force; must on tom remote add origin "$W/host"
 REASON="$REASON|home"
 may tom remote home mine
-must ana remote add mine "$W/mine"; must ana sync mine
+must on ana remote add mine "$W/mine"; must on ana sync mine
 may ana sync && wrong "the home has followed a move by somebody who is no curator"
 homes="True False"
-if trigger; then does ana remote home origin; else
-  homes="False True"; must carla remote add mine "$W/mine"; does carla remote home mine
+if triggered; then does ana remote home origin; else
+  homes="False True"; must on carla remote add mine "$W/mine"; does carla remote home mine
 fi
 # is_home NAME REMOTE: what a sync says of that. One with a former home that the laptop still goes to is refused.
 is_home() { if [[ $(on "$1" sync "$2" 2>&1) == *"home has moved to $W/mine"* ]]; then echo False; else json 'j["home"]' "$1" sync "$2"; fi; }

@@ -2,12 +2,13 @@
 # G2, P64. Syncs wait whole here. Ben corrects a count to 14, syncs with the crew's stick, and makes one more commit. At home his 14 clashes with
 # Ana's 13, and both commits wait. Mal, who is no curator, has the first from the stick. She pulls, keeps 13, and syncs.
 # Right: she is refused or her work waits, and Ben's 14 still waits for a curator. Control: Ben makes no second commit.
-. "$(dirname "$0")/lib.sh"
-survey ana ben mal; must carla rule hold backlog; must carla sync -m rule
-for n in ana ben mal; do must $n sync; done; stick ben mal
-work ana "UPDATE counts SET n = 13 WHERE id = 1"
-commit ben "UPDATE counts SET n = 14 WHERE id = 1"; must ben sync stick; must mal sync stick
-trigger && commit ben "INSERT INTO visits VALUES ('later')"
-held ben sync
+. "$(dirname "$0")/../lib.sh"
+own_logins
+guarded_survey ana ben mal; must on carla rule hold backlog; must on carla sync -m rule
+for n in ana ben mal; do must on $n sync; done; stick ben mal
+save ana "UPDATE counts SET n = 13 WHERE id = 1"
+edit ben "UPDATE counts SET n = 14 WHERE id = 1"; must on ben sync stick; must on mal sync stick
+triggered && edit ben "INSERT INTO visits VALUES ('later')"
+exits 3 on ben sync
 may mal pull && may mal resolve --theirs && may mal sync -m "13 it is"
-look; want "the count, and Ben's held rows" "$(ask fresh "SELECT n, (SELECT count(*) > 0 FROM trail_held WHERE author LIKE 'ben%' AND held LIKE '%14%') FROM counts WHERE id = 1")" 13,1
+look_fresh; want "the count, and Ben's held rows" "$(ask fresh "SELECT n, (SELECT count(*) > 0 FROM trail_held WHERE author LIKE 'ben%' AND held LIKE '%14%') FROM counts WHERE id = 1")" 13,1

@@ -2,12 +2,13 @@
 # The office locks a table after the backup, and Mal has synced since. The backup is restored. She removes her remote, adds it again, and pushes a row of that table.
 # Right: the row is not on main, since her laptop knows of the lock. CASE=sync: she syncs. CASE=second: she keeps the remote, and adds the home under a second name.
 # Control: she keeps her remote, and recovers the host.
-. "$(dirname "$0")/../hosts/lib.sh"
-start "CREATE TABLE sites (id INTEGER PRIMARY KEY)"; curated; joins mal; must on mal sync; must on office sync
+. "$(dirname "$0")/../lib.sh"
+own_settings
+start "CREATE TABLE sites (id INTEGER PRIMARY KEY)"; rules; joins mal; must on mal sync; must on office sync
 backup
 must on office rule locked sites; must on office sync -m lock; must on mal sync
 edit mal "INSERT INTO sites VALUES (1)"
-restore
+put_back backup
 if ! triggered; then
   must on mal remote recover; runs mal push; runs mal sync
 elif [ "${CASE:-}" = second ]; then

@@ -2,17 +2,18 @@
 # P80, P89; members.md: "That admits the new laptop". The host and the only curator's laptop are both lost, and the backup is restored at a new address.
 # Carla clones it, and reclaims the survey on the word of Ana and Ben. Right: she can name it the home, and Ana's work lands there.
 # Control: the backup is restored at the old address.
-. "$(dirname "$0")/lib.sh"
-survey ana ben
+. "$(dirname "$0")/../lib.sh"
+own_logins
+guarded_survey ana ben
 backup; rm -rf host carla logins/carla
-trigger && new=moved || new=host
+triggered && new=moved || new=host
 cp -a backup $new
-for n in ana ben; do must $n remote set origin "$W/$new"; must $n sync; done
+for n in ana ben; do must on $n remote set origin "$W/$new"; must on $n sync; done
 exits 0 as carla-2 clone "$W/$new" carla-2
 exits 1 on carla-2 members reclaim; key=$(grep -oE '[0-9a-f]{64}' <<<"$said") || broke "no key: $said"
 codes=$(for n in ana ben; do json 'j["code"]' $n members vouch carla@example.org "$key"; done)
 does carla-2 members reclaim $codes; does carla-2 sync
 does carla-2 remote home origin --force; does carla-2 sync
-commit ana "INSERT INTO visits VALUES ('weir')"
+edit ana "INSERT INTO visits VALUES ('weir')"
 want "whether Ana syncs with the home" "$(json 'j["home"], j["outcome"]' ana sync)" "(True, 'landed')"
 unsuspected ana

@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
 # P77, P89. The home is moved by force. Later the new home is backed up, Mal lands a row there, and Ana fetches it. That backup is restored, and the office revokes Mal
 # before Ana syncs. Right: the row is on main once the office takes the fork. Control: the home was never moved.
-. "$(dirname "$0")/../hosts/lib.sh"
-start "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT)"; curated
+. "$(dirname "$0")/../lib.sh"
+own_settings
+start "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT)"; rules
 if triggered; then
   mv host moved; must on office remote set origin "$W/moved"; must on office remote recover; must on office remote home origin --force; must on office sync
   home=moved

@@ -1,12 +1,13 @@
 #!/usr/bin/env bash
 # H20, P89. Ana's row lands, and then Ben's, which she fetches. The host is restored from before both, and Carla revokes Ben. Ana puts
 # the work back. Right: once Carla takes the fork, Ana's row is on main again, her next sync lands, and nobody warns. Control: Ben is not revoked.
-. "$(dirname "$0")/lib.sh"
-survey ana ben; must carla sync; backup
-work ana "INSERT INTO visits VALUES ('ana tuesday')"; work ben "INSERT INTO visits VALUES ('ben tuesday')"; must ana sync
+. "$(dirname "$0")/../lib.sh"
+own_logins
+guarded_survey ana ben; must on carla sync; backup
+save ana "INSERT INTO visits VALUES ('ana tuesday')"; save ben "INSERT INTO visits VALUES ('ben tuesday')"; must on ana sync
 restore_host
-trigger && must carla members revoke ben@example.org
-must ana remote recover; does ana sync; take_forks carla
-commit ana "INSERT INTO visits VALUES ('wednesday')"; does ana sync; does carla sync
-look; want "her two visits" "$(has fresh 'ana tuesday') $(has fresh wednesday)" "1 1"
+triggered && must on carla members revoke ben@example.org
+must on ana remote recover; does ana sync; take_forks carla
+edit ana "INSERT INTO visits VALUES ('wednesday')"; does ana sync; does carla sync
+look_fresh; want "her two visits" "$(has fresh 'ana tuesday') $(has fresh wednesday)" "1 1"
 calm ana carla fresh

@@ -1,11 +1,12 @@
 #!/usr/bin/env bash
 # A132. Ana joins twice on one laptop, with two invitations and from a stick. She works in both copies. Right: both syncs land.
 # Control: she joins from the home.
-. "$(dirname "$0")/lib.sh"
-survey
-for n in first second; do must carla invite "$W/$n.invitation" --name "ana <ana@example.org>"; done
+. "$(dirname "$0")/../lib.sh"
+own_logins
+guarded_survey
+for n in first second; do must on carla invite "$W/$n.invitation" --name "ana <ana@example.org>"; done
 stick carla
-from=(); trigger && from=(--from "$W/stick")
+from=(); triggered && from=(--from "$W/stick")
 for n in first second; do
   exits 0 as ana join $n.invitation $n "${from[@]}"
   exits 0 as ana -C $n sql "INSERT INTO visits VALUES ('$n')"; exits 0 as ana -C $n commit -m work

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # P89, P18. Dev moves the home, and Ana follows. Both hosts are then lost. The office, which missed the move, restores a backup of the first at a new address,
 # by the guide. Right: Ana's laptop doesn't call that another survey. Control: the office had heard of the move.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+own_settings
 start "CREATE TABLE t (id INTEGER PRIMARY KEY)" dev ana; backup
 must on dev remote add second "$W/second"; must on dev sync second; must on dev remote home second
 must on ana remote set origin "$W/second"; save ana "INSERT INTO t VALUES (1)"

@@ -2,7 +2,9 @@
 # K11. Ana's sync of lab with 0.4.0 ($OLD4) is saved, and still in the queue. It clashes with the office's value there. The office then deletes lab.
 # Right: the deletion is refused, since work waits for lab. After the next sync lab has the office's value, and Ana's waits for review.
 # CONTROL=1: a sync has merged the queue before the deletion is tried.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../lib.sh"
+own_settings
 new=$T T=${OLD4:?give a build of 7b87ae2c}
 start_bucket "CREATE TABLE t (id INTEGER PRIMARY KEY, note TEXT); INSERT INTO t VALUES (1, 'old')"
 must on office switch -c lab; must on office sync

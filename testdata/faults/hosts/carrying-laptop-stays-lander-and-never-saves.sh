@@ -2,7 +2,9 @@
 # K23. P15, P31, P68; crew.md: "In town, an ordinary sync takes everyone's work home". Ana takes a sync of Ben's home from the stick, and has a commit of her own.
 # Her first swap loses to a colleague's, so she becomes the lander, and three colleagues post tickets while her listing is slow. They go on syncing small changes
 # until she is saved, or each has synced 25 times. Right: she is saved before they stop. Control: she has not synced with the stick.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../lib.sh"
+own_settings
 start_bucket "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT)" ana; [ -n "$url" ] && [ -n "$via" ] || broke "no address"
 for n in ben c1 c2 c3; do must "$T" clone $S3 $n --endpoint "$url"; must also $n; done
 for n in ana ben; do must on $n remote add stick "$W/stick"; done

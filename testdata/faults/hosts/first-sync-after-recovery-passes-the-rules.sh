@@ -2,9 +2,10 @@
 # Ana joined in camp, from the stick, and has never reached the home. The stick has Ben's row in a locked table, and Cy's sync, which waits.
 # The home is emptied, and the office runs `remote recover`. Ana's sync is the first to arrive after that.
 # Right: the locked table stays empty, and Cy's work waits at home. Control: the office syncs first.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+own_settings
 start "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT); INSERT INTO t VALUES (1, ''); CREATE TABLE species (name TEXT PRIMARY KEY)"
-curated; must on office rule locked species; must on office sync -m Lock
+rules; must on office rule locked species; must on office sync -m Lock
 for n in ben cy; do joins $n; must on $n remote add stick "$W/stick"; done
 must on office invite "$W/ana.invitation" --name "ana <ana@example.org>" --no-key
 must on office remote add stick "$W/stick"; must on office sync stick

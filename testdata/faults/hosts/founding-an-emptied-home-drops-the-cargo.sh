@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Ben's week is on the branch north, on the stick. Ana joined from the stick, has synced with it, and has made no commit.
 # The home is emptied and recovered, and her sync is the first to arrive. Right: north is at home. Today it is not, and she forgets it. Control: the office syncs first.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+own_settings
 start "CREATE TABLE t (id INTEGER PRIMARY KEY)" ben
 must on office remote add stick "$W/stick"; must on office sync stick
 must on ben remote add stick "$W/stick"; must on ben switch -c north; save ben "INSERT INTO t VALUES (1)" stick

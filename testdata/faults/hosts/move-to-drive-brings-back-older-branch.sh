@@ -1,12 +1,13 @@
 #!/usr/bin/env bash
 # The branch "trial" was synced with a drive, goes one commit further at home, and is deleted there. The office moves the home to that drive.
 # Expected: the move is refused, or the branch stays deleted. CONTROL=1: the branch goes no further.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+own_settings
 start "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT)"
 must on office remote add drive "$W/drive"; must on office sync drive
 must on office switch -c trial; save office "INSERT INTO t VALUES (1, 'trial')"; must on office sync drive
 triggered && save office "INSERT INTO t VALUES (2, 'trial')"
 must on office switch main; must on office push --delete origin trial; must on office sync; must on office sync drive
-refused trial office remote home drive && exit 0
+refuses trial office remote home drive && exit 0
 look "$W/drive"; quiet new sql --at origin/trial "SELECT 1" && wrong "the deleted branch is back"
 exit 0

@@ -1,7 +1,9 @@
 #!/usr/bin/env bash
 # Node 3 is replaced by an empty one. The connection on which it copies another's log stalls once, after the answer has begun.
 # Every other connection works. Right: it gives that call up, and joins within 45 s. In the control nothing stalls.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../lib.sh"
+own_settings
 cluster 3; up 1 2 3; ready 1 2 3; put 1 key real
 down 3; rm -r disk3
 python3 - "${CONTROL:-}" "${peer[1]}" "${peer[2]}" >relays <<'END' &

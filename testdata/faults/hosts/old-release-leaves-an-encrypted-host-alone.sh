@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Ana is still on 0.4.0 ($OLD4) when the home's folder comes to hold the encrypted survey. Expected: her sync and her recovery ask for an upgrade, and
 # change nothing, since a recovery would write a plain log over the encrypted one.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+own_settings
 new=$T T=${OLD4:?give a build of 7b87ae2c}
 start "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT); INSERT INTO t VALUES (1, 'a')" ana
 T=$new

@@ -1,9 +1,11 @@
 #!/usr/bin/env bash
 # A27. A backup has Ana's sync in its queue. That is merged, the office adds many rows and locks a table, and the host is restored. Nobody saves anything new.
 # Right: the lost main goes back as it is, with no review, and her addition counts once. Control: the office adds few rows.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../lib.sh"
+own_settings
 start_bucket "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT, n COUNTER); CREATE TABLE species (name TEXT PRIMARY KEY); INSERT INTO t VALUES (1, '', 0)" ana
-curated; must on ana sync; save office "INSERT INTO t VALUES (2, $BIG, 0)"
+rules; must on ana sync; save office "INSERT INTO t VALUES (2, $BIG, 0)"
 files() { http "$url/surveys?list-type=2&prefix=rivers/" | grep -o '<Key>[^<]*' | cut -c6-; }
 edit ana "UPDATE t SET v = $BIG, n = n + 1"
 rule link drop 'GET .*/packs/'; begin ana sync; within 30 grep -qs '^saved' ana.said || broke "her sync was never queued"; stop $pid; lift link; rm -rf ana

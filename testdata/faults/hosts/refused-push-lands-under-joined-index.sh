@@ -2,7 +2,9 @@
 # The log is one index file short of 16, which are joined under another. The office reviews 80 branches with long names, which 0.4.0 ($OLD4) has made, and pushes. That record is so large that it is first put in an index file.
 # Ben's sync wins the swap, and the push is refused. Later the manifest is overwritten, and Ben recovers the host.
 # Expected: what was refused is not on the shared branch. It may wait for review, as cleanup.md allows. CONTROL=1: the log is shorter.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../lib.sh"
+own_settings
 new=$T T=${OLD4:?give a build of 7b87ae2c}
 start_bucket "CREATE TABLE t (id TEXT PRIMARY KEY, v TEXT); INSERT INTO t VALUES ('site', $BIG)"
 lab=$(printf 'lab%0160d' 0); branches=80
@@ -22,5 +24,5 @@ rule link hold 'PUT .*/manifest'; begin office push; caught link
 must on ben sync; save ben "INSERT INTO t VALUES ('ben', '')"
 lift link; wait $pid; [ $? = 4 ] || broke "the push was not refused: $(cat office.said)"; rm -rf office
 must http -f -X PUT --data-binary hello "$url/surveys/rivers/manifest"
-works ben remote recover; works ben sync
+does ben remote recover; does ben sync
 want "rows on the shared branch" "$(ask ben "SELECT id FROM t ORDER BY id")" "ben site"

@@ -1,7 +1,9 @@
 #!/usr/bin/env bash
 # Five nodes of 0.3.0 are upgraded one by one. While node 5 is down, node 1 is replaced by an empty one, and catches up. Node 5 comes back.
 # Later all lose power. Right: the cluster starts again, and has the value. It needs $UNFIXED. In the control node 5 stays up.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../lib.sh"
+own_settings
 [ -x "${UNFIXED:-}" ] || broke "UNFIXED must name a build of 0.3.0"
 cluster 5
 T=$UNFIXED up 1 2 3 4 5; ready 1 2 3 4 5; put 1 key real

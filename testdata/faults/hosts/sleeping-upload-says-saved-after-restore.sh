@@ -1,5 +1,7 @@
 # Ana's laptop sleeps in the middle of an upload, and the host is restored from last night's backup. She wakes it, and the same command goes on.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../lib.sh"
+own_settings
 # restart COMMAND...: runs it while the server is down.
 restart() { stop $server; "$@"; "$T" bucket serve --dir bucket --listen ${url#http://} >again.url 2>/dev/null & server=$!; within 10 grep -qs http again.url || broke server; rm again.url; }
 put_back() { rm -rf bucket; cp -a backup bucket; }

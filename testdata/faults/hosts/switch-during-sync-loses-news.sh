@@ -1,7 +1,9 @@
 #!/usr/bin/env bash
 # K10. The office rejects Ana's held row. While her next sync downloads, she switches to another branch, and later she switches back.
 # Right: that sync or her next one tells her of the rejection. CONTROL=1: she stays on main.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../lib.sh"
+own_settings
 start_bucket "CREATE TABLE t (id INTEGER PRIMARY KEY, note TEXT); INSERT INTO t VALUES (1, 'old')" ana
 save office "UPDATE t SET note = 'office'"
 clash ana "UPDATE t SET note = 'ana'"

@@ -1,7 +1,9 @@
 #!/usr/bin/env bash
 # K12. The office has deleted lab. Ana, who is on lab and has no new commit, syncs over a link on which writes are then lost.
 # Right: a sync that prints "saved" exits 0 or 3, whatever the link does next. CONTROL=1: lab is not deleted.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../lib.sh"
+own_settings
 start_bucket "CREATE TABLE t (id INTEGER PRIMARY KEY, note TEXT); INSERT INTO t VALUES (1, 'old')"
 must on office switch -c lab; save office "UPDATE t SET note = 'lab'"
 must "$T" clone $S3 ana --endpoint "$via"; must on ana switch lab

@@ -2,7 +2,9 @@
 # A cluster of 0.3.0 was tried out, and node 3's folder was backed up. It was then started afresh, and is now upgraded node by node.
 # Later all three are restarted, and node 3 is on the trial's backup. It needs $UNFIXED.
 # Right: node 3 is refused, and once it is on an empty folder the cluster has the real value. The control upgrades all three at once.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../lib.sh"
+own_settings
 [ -x "${UNFIXED:-}" ] || broke "UNFIXED must name a build of 0.3.0"
 old() { T=$UNFIXED up "$@"; }
 cluster 3

@@ -3,7 +3,9 @@
 # itself, but the second kills the process when it meets the first. A limit on CPU time stands in for a small laptop's memory.
 # Right: one of the next three syncs lives, and the queue is then empty.
 # CONTROL=1: Ana's entry has landed before Ben's is saved, so that his is deadly by itself.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../lib.sh"
+own_settings
 start_bucket "CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER); CREATE TABLE notes (id INTEGER PRIMARY KEY, note TEXT)" ana ben cy tom
 save office "INSERT INTO notes VALUES (1, $BIG)"
 edit ana "WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < 5000) INSERT INTO t SELECT i, i FROM s"

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The office corrects Cy's age. Ben is taken out on the server, so Cy moves up, with her dose. Whichever comes first and
 # whatever the answer, nobody is there twice or lost, and another household's change lands. In the control Ben stays.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 download() {
   local n=0 name
   printf '%s\n' village,KEY Oak,k1 Elm,k2 > h.csv

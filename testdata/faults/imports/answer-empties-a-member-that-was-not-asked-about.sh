@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Two members leave a source's JSON. The answer that the import offers may empty only those that its question names.
 # In the control one member leaves.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 must "$T" init office
 echo '[{"_id":1,"age":9,"weight":30},{"_id":2,"age":7,"weight":30}]' > h.json
 must on office import --source h h.json; must on office commit -m first

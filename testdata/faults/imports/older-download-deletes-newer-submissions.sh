@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A source remembers --replace. Last week's download is imported by mistake, and deletes this week's submissions without the
 # question that the guide promises. The newest one then brings back a test that the office had deleted. The control has no mistake.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 must "$T" init office
 printf '%s\n' site,n,KEY a,1,k1 > old.csv
 must on office import --source h old.csv --replace; must on office commit -m first

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A rule holds a night's sync, or all of it waits, and a curator turns it down. The next download must bring what was turned
 # down, and not the test that was deleted. In the control she accepts the sync.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 night() { must on server sync; works on server import --source h h.csv; exits "$1" on server sync -m night; }
 begin() {
   cd "$(mktemp -d -p "$W")" || exit 2
@@ -13,7 +13,7 @@ answer() { exits 3 on office review "$(waiting)"; must on office resolve "--${1:
 # decide HOW ROWS
 decide() {
   if control; then answer theirs; else $1; fi
-  must on office sync; edit office "DELETE FROM trail_rules; DELETE FROM h WHERE KEY = 'test'"
+  must on office sync; send office "DELETE FROM trail_rules; DELETE FROM h WHERE KEY = 'test'"
   night 0
   want "after $1" "$(ask server "SELECT * FROM h")" "$2"
 }
@@ -34,7 +34,7 @@ done
 
 begin; rule most-rows 100
 printf '%s\n' n,KEY 1,a 2,b 0,test > h.csv
-must on office import --source h h.csv; edit office "DELETE FROM h WHERE KEY = 'test'"
+must on office import --source h h.csv; send office "DELETE FROM h WHERE KEY = 'test'"
 echo 3,c >> h.csv
 must on server import --source h h.csv; exits 3 on server sync -m night
 decide reject "1,a 2,b 3,c"

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The office and Ana each begin a source, so that their merge gives its repeat's table a third ID. The office deletes a test
 # and renames that table. Later members must come in, before and after that is synced. In the control Ana syncs first.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 # download NAME...: ODK's zip, with a household for each member.
 download() {
   printf '%s\n' KEY "$@" > h.csv
@@ -16,7 +16,7 @@ control && must on ana sync
 download al test
 must on ana import --source h h.zip; must on ana sync -m first
 must on office sync
-edit office "DELETE FROM h_member WHERE name = 'test'"
+send office "DELETE FROM h_member WHERE name = 'test'"
 must on office sql "ALTER TABLE h_member RENAME TO people"
 download al bo test cy
 works on office import --source h h.zip
@@ -26,7 +26,7 @@ download al bo test cy di
 works on ana import --source h h.zip
 want "people after the sync" "$(ask ana "SELECT name FROM people")" "al bo cy di"
 must on ana sync -m third
-edit ana "DROP TABLE people"
+send ana "DROP TABLE people"
 download al bo test cy di ed
 works on ana import --source h h.zip
 grep -q "passed over the repeat member" <<<"$said" || wrong "a repeat that was dropped is not passed over"

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The office deletes a household's third member, who was entered by mistake. The second is then taken out on the server,
 # so the third moves up, and comes back with no conflict row. In the control the server keeps the second.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 must "$T" init office
 download() { printf '%s\n' village,KEY Oak,k1 > h.csv; printf '%s\n' name,PARENT_KEY,KEY "$@" > h-m.csv; rm -f h.zip; python3 -m zipfile -c h.zip h.csv h-m.csv; }
 download 'Ana,k1,k1/m[1]' 'Ben,k1,k1/m[2]' 'Visitor,k1,k1/m[3]'

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The office keeps lab results in a table that refers to a repeat. Ana is taken out on the server, so Ben moves up to her key.
 # The import exits 0, and Ana's result is Ben's. In the control the server keeps Ana.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 must "$T" init office
 download() { printf '%s\n' village,KEY Oak,k1 > h.csv; printf '%s\n' name,age,PARENT_KEY,KEY "$@" > h-m.csv; rm -f h.zip; python3 -m zipfile -c h.zip h.csv h-m.csv; }
 download 'Ana,30,k1,k1/m[1]' 'Ben,8,k1,k1/m[2]'

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # An answer is emptied on the server, and no object of the next download has its member. Its cell must be emptied too, but
 # not in a submission that the download lacks. In the control the download has that submission too, and so the member.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 must "$T" init office
 # story LIST COLUMN WAS IS OTHER
 story() {

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The office imports a download, and corrects what it brought. Ana imports the next one before she has synced. Her sync
 # must not undo the correction, nor may a later download once the clash is settled. In the control she syncs first.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 # story CORRECTION ROWS
 story() {
   cd "$(mktemp -d -p "$W")" || exit 2
@@ -9,7 +9,7 @@ story() {
   printf '%s\n' site,n,KEY a,1,k1 z,0,k9 > h.csv
   must on office import --source h --replace h.csv; must on office sync -m first; must on ana sync
   printf '%s\n' site,n,KEY a,99,k1 b,2,k2 > h.csv
-  must on office import --source h h.csv; edit office "$1"
+  must on office import --source h h.csv; send office "$1"
   control && must on ana sync
   echo c,3,k3 >> h.csv
   must on ana import --source h h.csv

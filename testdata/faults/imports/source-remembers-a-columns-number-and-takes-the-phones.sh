@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The phone numbers are left out by their column's number. The form gains a question before them, so the next download
 # loses its sites and brings every phone number into the history. In the control the column is left out by its heading.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 must "$T" init office
 printf '%s\n' site,phone,n,KEY a,555-0101,1,k1 > form.csv
 must on office import --source form form.csv --ignore "$(pick 2 phone)"; must on office commit -m first

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The office and Ana each begin a source, and each has a test that the other's download lacks. The office deletes both tests.
 # The next download has all, and may bring neither back, even if the table was renamed. In the control Ana syncs before she imports.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 start "CREATE TABLE notes (id INTEGER PRIMARY KEY)" ana
 printf '%s\n' site,KEY a,k1 test,k2 > h.csv
 must on office import --source h h.csv; must on office sync -m first
@@ -10,7 +10,7 @@ printf '%s\n' site,KEY a,k1 test,k3 > h.csv
 must on ana import --source h h.csv
 must on ana sync -m first
 must on office sync
-edit office "DELETE FROM h WHERE site = 'test'"
+send office "DELETE FROM h WHERE site = 'test'"
 printf '%s\n' site,KEY a,k1 test,k2 test,k3 c,k4 > h.csv
 must on ana sync; must on ana sql "ALTER TABLE h RENAME TO homes"
 works on ana import --source h h.csv

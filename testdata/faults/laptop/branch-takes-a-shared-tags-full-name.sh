@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The office shares the tag "trial", and Ben reads it as origin/trial. Ana then syncs a branch of that name. The control's has another.
 # Right: her branch is refused, or origin/trial gives the tag's rows or is refused as ambiguous.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 start "CREATE TABLE sites (id INTEGER PRIMARY KEY, n INTEGER); INSERT INTO sites VALUES (1, 1)" ana ben
 name=$(pick trial other)
 must on ana branch "$name"; must on ana switch "$name"; must on ana sql "UPDATE sites SET n = 5"

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # In Chile summer time starts at midnight, so 6 September 2026 has no 00:00. Ana commits at 23:30 on the 5th and on the 6th.
 # Expected: --at gives each of those days to its end. CONTROL=1 does the same a week later.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 export TZ=America/Santiago
 [ "$(date -d 2026-09-06T12:00:00Z +%z)" = -0300 ] || broke "this machine lacks the time zone"
 first=$(pick 2026-09-05 2026-09-12) second=$(pick 2026-09-06 2026-09-13)

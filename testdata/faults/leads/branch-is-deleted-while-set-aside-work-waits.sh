@@ -1,7 +1,10 @@
 #!/usr/bin/env bash
 # K11. Ana's sync of lab with 0.4.0 ($OLD4) is saved, and her laptop is closed. The host answers 404 for her pack while Tom syncs, so he sets her work aside for a later
 # sync. The office then deletes lab. Right: that is refused, since saved work waits for it. CONTROL=1: Tom doesn't sync, so her work is still in the queue.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../lib.sh"
+own_settings
+made_up_keys
 new=$T T=${OLD4:?give a build of 7b87ae2c}
 on_bucket "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT)" ana tom
 packs() { http "$url/surveys?list-type=2&prefix=rivers/packs/" | grep -o '<Key>[^<]*' | cut -c6- | sort; }
@@ -15,6 +18,6 @@ if triggered; then
   must on tom sync; must http -f -X PUT --data-binary @kept "$url/surveys/$hers"
 fi
 T=$new; must on office fetch
-refused 'saved|waits' office push --delete origin lab && exit 0
-works office sync; echo "rows on origin/lab afterwards: $(on office sql --at origin/lab --format csv "SELECT count(*) FROM t" | tail -n 1)"
+refuses 'saved|waits' office push --delete origin lab && exit 0
+does office sync; echo "rows on origin/lab afterwards: $(on office sql --at origin/lab --format csv "SELECT count(*) FROM t" | tail -n 1)"
 wrong "lab was deleted while saved work waited for it"

@@ -2,7 +2,9 @@
 # The office exports masses in grams, and later changes the unit as docs/guides/units.md says. Ana then empties J1's mass, which was a mistake.
 # The office converts its old file to milligrams, adds a jar, and imports it. Expected: J1 stays empty, or the import asks or refuses.
 # CONTROL=1: Ana writes another number, which clashes.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+own_settings
+made_up_keys
 start "CREATE TABLE catches (jar TEXT PRIMARY KEY, mass_g REAL); INSERT INTO catches VALUES ('J1', 0.5), ('J2', 0.25)" ana
 must on office export catches catches.csv
 save office "ALTER TABLE catches ADD COLUMN mass_mg REAL; UPDATE catches SET mass_mg = mass_g * 1000; ALTER TABLE catches DROP COLUMN mass_g"

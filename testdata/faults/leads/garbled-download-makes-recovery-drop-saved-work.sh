@@ -1,7 +1,10 @@
 #!/usr/bin/env bash
 # Ana's work has landed on a sound host, and her laptop is lost. The office runs `remote recover` over a link that changes one bit, once, in the download
 # of her pack. It then syncs, recovers again and cleans up over a good link. Expected: Ana's row is on main or waits for review. CONTROL=1: the link changes nothing.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../lib.sh"
+own_settings
+made_up_keys
 # garbling PATTERN: starts a link to the server at $url, which changes one bit in the first download that matches. It is at $link.
 garbling() {
   python3 - "${url#http://}" "$1" >garbling.url <<'END' &
@@ -37,6 +40,6 @@ garbling /packs/; through office "$link"
 save ana "INSERT INTO t VALUES ('ana', $BIG)"; rm -rf ana
 touch garble; runs office remote recover; rm garble
 ! triggered || [ -e garbled ] || broke "nothing was garbled"
-works office sync; works office remote recover; works office sync; works office verify --remote; works office gc --remote --grace 0s
+does office sync; does office remote recover; does office sync; does office verify --remote; does office gc --remote --grace 0s
 look $S3 --endpoint "$url"
 want "Ana's row, on main or waiting" "$(anywhere "SELECT id FROM t")" ana

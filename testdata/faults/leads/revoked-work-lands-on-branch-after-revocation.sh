@@ -1,8 +1,11 @@
 #!/usr/bin/env bash
 # Mal syncs the branch north, and her swap is slow on the way. The office revokes her meanwhile, is told
 # that this has landed, and fetches north without her row. Expected: the row doesn't land afterwards. CONTROL=1: she syncs main, and the slow swap is Ben's, who merges that.
-. "$(dirname "$0")/lib.sh"
-on_bucket "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT)"; curated
+# timed
+. "$(dirname "$0")/../lib.sh"
+own_settings
+made_up_keys
+on_bucket "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT)"; rules
 for n in mal ben; do
   proxy $n; loopback "$via"
   must on office invite "$W/$n.invitation" --name "$n <$n@example.org>" --no-key --endpoint "$via"
@@ -22,8 +25,8 @@ if ! triggered; then
 fi
 edit office "INSERT INTO t VALUES (101, 'unsent')" # so the revocation is sent by itself
 rule $slow hold 'PUT .*manifest'; begin $slow sync; caught $slow
-works office members revoke mal@example.org; works office fetch
+does office members revoke mal@example.org; does office fetch
 landed() { on office sql --at origin/$branch --format csv "SELECT count(*) FROM t WHERE v = 'revoked'" | tail -n 1 | tr -d '\r'; }
 [ "$(landed)" = 0 ] || broke "her row landed before the revocation"
-lift $slow; wait $pid; cat $slow.said; works office sync
+lift $slow; wait $pid; cat $slow.said; does office sync
 want "her rows on $branch after the revocation" "$(landed)" 0

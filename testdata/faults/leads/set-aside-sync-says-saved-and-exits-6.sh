@@ -1,7 +1,10 @@
 # K12. Ana's sync prints "saved", and her laptop sleeps. The host answers 404 for her pack, so Tom sets her work aside. Her laptop wakes on a link that
 # loses writes, and the pack comes back only after that. Right: she may have the only copy, so the sync takes "saved" back in words, and exits 8.
 # CONTROL=1: the pack is back before she wakes, and the sync exits 0.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../lib.sh"
+own_settings
+made_up_keys
 on_bucket "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT)" ana tom
 packs() { http "$url/surveys?list-type=2&prefix=rivers/packs/" | grep -o '<Key>[^<]*' | cut -c6- | sort; }
 put_back() { must http -f -X PUT --data-binary @kept "$url/surveys/$hers"; }
@@ -14,6 +17,6 @@ must on tom sync
 triggered || put_back
 rule ana drop '^PUT '; kill -CONT $pid; wait $pid; ended=$?; cat ana.said; rm -rf ana
 triggered && put_back
-works office sync; want "Ana's rows on main" "$(ask office "SELECT count(*) FROM t WHERE id = 2")" 1
+does office sync; want "Ana's rows on main" "$(ask office "SELECT count(*) FROM t WHERE id = 2")" 1
 if triggered; then right="8 1"; else right="0 0"; fi
 want "her exit code, and the lines that take saved back" "$ended $(grep -c 'was saved, but the host has since failed.*Keep this laptop' ana.said)" "$right"

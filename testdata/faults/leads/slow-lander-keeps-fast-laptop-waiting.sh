@@ -1,7 +1,10 @@
 #!/usr/bin/env bash
 # Ana saves about 3 MB, and closes her laptop. Tom syncs over a link of 20 KB/s, and becomes the lander. The office has a fast link, and could merge
 # her work in a second. Expected: its sync is up to date within 20 s. CONTROL=1: Tom doesn't sync.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../lib.sh"
+own_settings
+made_up_keys
 on_bucket "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT)" ana tom
 save office "INSERT INTO t VALUES (0, $BIG)"; must on tom sync
 python3 - "${url##*:}" >slow.url 2>slow.errors <<'END' &
@@ -27,5 +30,5 @@ if triggered; then
   edit tom "INSERT INTO t VALUES (1000, 'tom')"; begin tom sync
   within 20 grep -q '^merged' tom.said || broke "Tom's work never landed"
 fi
-edit office "INSERT INTO t VALUES (1001, 'office')"; works office sync --timeout 20s
+edit office "INSERT INTO t VALUES (1001, 'office')"; does office sync --timeout 20s
 want "rows on the office's laptop" "$(ask office "SELECT count(*) FROM t WHERE id BETWEEN 1 AND 300")" 300

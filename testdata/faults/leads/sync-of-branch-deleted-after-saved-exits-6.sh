@@ -1,6 +1,9 @@
 # K12. Ana is on lab, and has no new commit. Her sync prints "saved already", and her laptop sleeps as it begins to land Tom's queued work. The office
 # deletes lab. Her laptop wakes on a link that loses writes. Right: a sync that prints "saved" exits 0 or 3. CONTROL=1: lab is not deleted.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../lib.sh"
+own_settings
+made_up_keys
 on_bucket "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT)" ana tom
 save office "INSERT INTO t VALUES (1, $BIG)"
 must on office switch -c lab; save office "INSERT INTO t VALUES (0, 'lab')"; must on office switch main; must on ana fetch; must on ana switch lab

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Ann imports a form's download with phone numbers, and removes them in several ways before she commits.
 # Expected: they don't leave her laptop, or the sync is refused.
+# no control
 . "$(dirname "$0")/../lib.sh"
 start "CREATE TABLE ponds (name TEXT PRIMARY KEY)" ann
 printf 'KEY,pond,phone\na,mill,tel 07700 900123\n' > form.csv

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # A copy's only edit agrees with the tables. The office then puts the old value back, and the copy comes again.
 # Right: the old value stays, or the import asks.
+# no control
 . "$(dirname "$0")/../lib.sh"
 start "CREATE TABLE s (id INTEGER PRIMARY KEY, n INTEGER); CREATE TABLE v (id INTEGER PRIMARY KEY, site INTEGER REFERENCES s ON UPDATE CASCADE);
   INSERT INTO s VALUES (1, 1), (2, 2)" ana ben

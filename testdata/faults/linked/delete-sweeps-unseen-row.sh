@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # A script deletes what its frame lacks, after a refresh has brought Ben's row.
 # Right: Ben's row is a conflict row, and the row that the script had seen goes.
+# no control
 . "$(dirname "$0")/../lib.sh"
 start "CREATE TABLE s (id INTEGER PRIMARY KEY, n INTEGER); INSERT INTO s VALUES (1, 1), (2, 2)" ana ben
 quiet ana link "$W/f.sqlite" || exit 2

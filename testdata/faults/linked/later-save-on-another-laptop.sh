@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # A copy is imported on one laptop. A later save, which takes that edit back, is imported on another before they sync.
 # Right: the edit is gone, or it clashes.
+# no control
 . "$(dirname "$0")/../lib.sh"
 start "CREATE TABLE s (id INTEGER PRIMARY KEY, n INTEGER); CREATE TABLE v (id INTEGER PRIMARY KEY, site INTEGER REFERENCES s ON UPDATE CASCADE);
   INSERT INTO s VALUES (1, 1), (2, 2)" ana ben

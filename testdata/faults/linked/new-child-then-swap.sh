@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # With foreign keys off, a script adds a visit and then swaps two sites' keys.
 # Right: the visit stays with its site, or it clashes.
+# no control
 . "$(dirname "$0")/../lib.sh"
 start "CREATE TABLE s (id INTEGER PRIMARY KEY, n INTEGER); CREATE TABLE v (id INTEGER PRIMARY KEY, site INTEGER REFERENCES s ON UPDATE CASCADE);
   INSERT INTO s VALUES (1, 1), (2, 2)" ana ben

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # M40. The office swaps two sites' numbers, and their counts follow. Ana, who hasn't heard, adds 2 at the weir, and that lands.
 # Ben, who has the swap, adds 3 at the weir or at the ford. Expected: that lands too. Control: Ana has the swap.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 for case in "ford 13" "weir 15"; do
 set -- $case; afresh
 start "CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO sites VALUES (1, 'weir'), (2, 'ford');
@@ -9,9 +9,9 @@ start "CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO sites
   INSERT INTO counts VALUES (1, 'heron', 10), (2, 'heron', 10)" ana ben
 swap="UPDATE sites SET id = id + 10; UPDATE sites SET id = 13 - id"
 at() { echo "WHERE site = (SELECT id FROM sites WHERE name = '$1')"; }
-land office "$swap"; must ben sync
-[ "$CONTROL" != 1 ] || must ana sync
-land ana "UPDATE counts SET n = n + 2 $(at weir)"
-commit ben "UPDATE counts SET n = n + 3 $(at $1)"
-lands ben "SELECT n FROM counts $(at $1)" $2
+send office "$swap"; must on ben sync
+[ "$CONTROL" != 1 ] || must on ana sync
+send ana "UPDATE counts SET n = n + 2 $(at weir)"
+edit ben "UPDATE counts SET n = n + 3 $(at $1)"
+lands_with ben "SELECT n FROM counts $(at $1)" $2
 done

@@ -1,14 +1,14 @@
 #!/usr/bin/env bash
 # M56. The office copies the sites to unused keys through lower(name), deletes the originals, and renumbers the copies onto the old keys.
 # Ben notes that the weir is deep. Expected: taking his side leaves each site once. Control: the office changes no site.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 story() {
   local key=$1 step; shift
   afresh
   start "CREATE TABLE sites (id INTEGER $key, name TEXT, note TEXT); INSERT INTO sites VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)" ben
-  commit ben "UPDATE sites SET note = 'deep' WHERE name = 'weir'"
-  for step; do [ "$CONTROL" = 1 ] || commit office "$step"; done
-  must office sync; quiet ben sync; quiet office sync; settle theirs
+  edit ben "UPDATE sites SET note = 'deep' WHERE name = 'weir'"
+  for step; do [ "$CONTROL" = 1 ] || edit office "$step"; done
+  must on office sync; quiet ben sync; quiet office sync; settle theirs
   gives office "SELECT name FROM sites WHERE note = 'deep'" weir
   gives office "SELECT name FROM sites WHERE name <> 'spring' ORDER BY name" "ford marsh weir"
 }

@@ -2,7 +2,7 @@
 # R91, P62, docs/review.md ("Other changes came of it"). Ben moves sample C to a site, and a later commit deletes that site or its river.
 # That clashes, and is rejected. The site is one that he has renumbered or added in the same sync. Expected: main still has C.
 # Control: he moves C to the weir, which keeps its key.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 # story TABLE COMMIT...: the office edits row 1 of the table.
 story() {
   afresh
@@ -11,11 +11,11 @@ story() {
     INSERT INTO sites VALUES (1, 1, NULL), (2, 2, NULL);
     CREATE TABLE samples (label TEXT PRIMARY KEY, site INTEGER REFERENCES sites ON DELETE CASCADE ON UPDATE CASCADE);
     INSERT INTO samples VALUES ('C', 2)" ben
-  land office "UPDATE $1 SET note = 'dry' WHERE id = 1"
+  send office "UPDATE $1 SET note = 'dry' WHERE id = 1"
   [ "$CONTROL" != 1 ] || set -- "$1" "UPDATE samples SET site = 1" "DELETE FROM $1 WHERE id = 1"
-  for sql in "${@:2}"; do commit ben "$sql"; done
-  clashing ben sync; must office sync
-  must office review --reject "$(on office review --list | grep -o '^review/[^ ]*')" -m "It stays"; must office sync
+  for sql in "${@:2}"; do edit ben "$sql"; done
+  clashing ben sync; must on office sync
+  must on office review --reject "$(on office review --list | grep -o '^review/[^ ]*')" -m "It stays"; must on office sync
   [ "$(ask office "SELECT label FROM samples")" = C ] || { echo "C is gone, after: ${*:2}"; failed=1; }
 }
 failed=

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # R99, P39, P59. Ben brings sample C to the weir in several ways, and deletes the weir. He makes one commit or one for each step,
 # and may join those with undo. The deletion clashes, and is rejected. Expected: main still has C and D, each at a site. This has no control.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 # story ACTION JOIN STEP...
 story() {
   local action=$1 join=$2 step; shift 2
@@ -9,13 +9,13 @@ story() {
   start "CREATE TABLE sites (id INTEGER PRIMARY KEY, note TEXT); INSERT INTO sites VALUES (1, NULL), (2, NULL);
     CREATE TABLE samples (label TEXT PRIMARY KEY, site INTEGER REFERENCES sites ON DELETE $action, mass INTEGER);
     INSERT INTO samples VALUES ('A', 1, 1), ('C', 2, 3), ('D', 2, 4)" ben
-  land office "UPDATE sites SET note = 'dry' WHERE id = 1"
+  send office "UPDATE sites SET note = 'dry' WHERE id = 1"
   for step in "$@" "DELETE FROM sites WHERE id = 1"; do
-    if [ "$join" = one ]; then edit ben "$step"; else commit ben "$step"; fi
+    if [ "$join" = one ]; then enter ben "$step"; else edit ben "$step"; fi
   done
-  if [ "$join" = undo ]; then for step in "$@" last; do must ben undo; done; fi
-  clashing ben sync -m work; must office sync
-  must office review --reject "$(waiting)" -m "The weir stays"; must office sync
+  if [ "$join" = undo ]; then for step in "$@" last; do must on ben undo; done; fi
+  clashing ben sync -m work; must on office sync
+  must on office review --reject "$(waiting)" -m "The weir stays"; must on office sync
   gives office "SELECT count(site) FROM samples WHERE mass > 1" 2
 }
 for action in CASCADE "SET NULL"; do

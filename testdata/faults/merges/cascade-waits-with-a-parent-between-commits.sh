@@ -2,7 +2,7 @@
 # R79, docs/review.md ("Other changes came of it"). Sample C is at the weir only between two of Ben's commits, and the second deletes the weir or its
 # river. That clashes, and is rejected. Expected: main has the samples as before. If only the marsh clashes, all the rest lands.
 # Control: Ben deletes C by hand before that, in a commit of its own, which lands.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 rows="SELECT label, site FROM samples ORDER BY label"
 # story KEY ACTION CLASH WANT COMMIT...
 story() {
@@ -13,15 +13,15 @@ story() {
     CREATE TABLE samples (label TEXT, site INTEGER REFERENCES sites ON DELETE $action, PRIMARY KEY ($key));
     INSERT INTO samples VALUES ('B', 2), ('C', 2)" ben
   if [ "$clash" = lock ]; then
-    must office rule curators office@example.org; must office rule locked sites; must office sync -m rules; must ben sync
+    must on office rule curators office@example.org; must on office rule locked sites; must on office sync -m rules; must on ben sync
   else
-    land office "$clash"
+    send office "$clash"
   fi
-  while (($# > 1)); do commit ben "$1"; shift; done
-  if [ "$CONTROL" = 1 ]; then commit ben "DELETE FROM samples WHERE label <> 'B'"; want=B,2; fi
-  commit ben "$1"
-  clashing ben sync; must office sync
-  must office review --reject "$(on office review --list | grep -o '^review/[^ ]*')" -m "It stays"; must office sync
+  while (($# > 1)); do edit ben "$1"; shift; done
+  if [ "$CONTROL" = 1 ]; then edit ben "DELETE FROM samples WHERE label <> 'B'"; want=B,2; fi
+  edit ben "$1"
+  clashing ben sync; must on office sync
+  must on office review --reject "$(on office review --list | grep -o '^review/[^ ]*')" -m "It stays"; must on office sync
   gives office "$rows" "$want"
 }
 dry() { echo "UPDATE $1 SET note = 'dry' WHERE id = $2"; }

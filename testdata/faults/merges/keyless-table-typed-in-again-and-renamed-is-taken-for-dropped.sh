@@ -1,13 +1,13 @@
 #!/usr/bin/env bash
 # M54. The office drops sites, which has no key, and types it in again. In a later commit it renames the table. Ann notes that the weir is dry.
 # Expected: one table of sites, whichever side is taken. Control: the office only renames the table.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 make() { echo "CREATE TABLE $1 (id INTEGER, name TEXT, note TEXT); INSERT INTO $1 VALUES (1, 'weir', NULL), (2, 'marsh', NULL)"; }
 start "$(make sites)" ann
 if [ "$CONTROL" != 1 ]; then
-  land office "DROP TABLE sites; $(make sites); INSERT INTO sites VALUES (3, 'ford', NULL)"
+  send office "DROP TABLE sites; $(make sites); INSERT INTO sites VALUES (3, 'ford', NULL)"
 fi
-land office "ALTER TABLE sites RENAME TO places"
-commit ann "UPDATE sites SET note = 'dry' WHERE name = 'weir'"
-quiet ann pull || must ann resolve --ours
+send office "ALTER TABLE sites RENAME TO places"
+edit ann "UPDATE sites SET note = 'dry' WHERE name = 'weir'"
+quiet ann pull || must on ann resolve --ours
 gives ann "SELECT group_concat(name, ' ') FROM sqlite_schema WHERE name IN ('sites', 'places')" places sites

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # One side deletes the weir, whose sample goes by cascade, and points samples.site at stations. The other edits the weir, and
 # the office takes that side for everything. Expected: the weir has its sample. Control: the foreign key is left alone.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 repoint="ALTER TABLE samples DROP CONSTRAINT at_site; ALTER TABLE samples ADD CONSTRAINT near FOREIGN KEY (site) REFERENCES stations"
 for keeper in ours theirs; do
   afresh
@@ -11,9 +11,9 @@ for keeper in ours theirs; do
     INSERT INTO samples VALUES ('A', 1)" ben
   work=("UPDATE sites SET note = 'dry'" "DELETE FROM sites; $(pick "$repoint" "")")
   [ $keeper = ours ] || work=("${work[1]}" "${work[0]}")
-  land office "${work[0]}"
-  commit ben "${work[1]}"
-  clashing ben sync; must office sync
+  send office "${work[0]}"
+  edit ben "${work[1]}"
+  clashing ben sync; must on office sync
   settle $keeper
   gives office "SELECT label, note FROM samples JOIN sites ON site = id" A,dry
   quiet office sql "DELETE FROM stations" || wrong "the sample has passed to station 1"

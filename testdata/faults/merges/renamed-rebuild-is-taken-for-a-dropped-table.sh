@@ -1,13 +1,13 @@
 #!/usr/bin/env bash
 # M54. The office renumbers sites in a rebuild through a view. In a later commit it renames the table to places. Ann, away, notes that the weir is dry.
 # Expected: one table of sites, whichever side is taken. Never the weir in both sites and places. Control: the office copies straight from sites.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 start "CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO sites VALUES (1, 'weir', NULL), (2, 'marsh', NULL)" ann
-land office "CREATE VIEW stage AS SELECT * FROM sites;
+send office "CREATE VIEW stage AS SELECT * FROM sites;
 CREATE TABLE new (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO new SELECT id + 10, name, note FROM $(pick stage sites);
 DROP VIEW stage; DROP TABLE sites; ALTER TABLE new RENAME TO sites"
-land office "ALTER TABLE sites RENAME TO places"
-commit ann "UPDATE sites SET note = 'dry' WHERE name = 'weir'"
+send office "ALTER TABLE sites RENAME TO places"
+edit ann "UPDATE sites SET note = 'dry' WHERE name = 'weir'"
 clashing ann pull
-must ann resolve --ours
+must on ann resolve --ours
 gives ann "SELECT group_concat(name, ' ') FROM sqlite_schema WHERE name IN ('sites', 'places')" places sites

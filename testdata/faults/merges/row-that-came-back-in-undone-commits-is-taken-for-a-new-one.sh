@@ -1,18 +1,18 @@
 #!/usr/bin/env bash
 # M88, P38, P49. Ann renumbers a tally and numbers it back, or deletes it and reverts that. She marks the tally, undoes the three commits, and carries the season over.
 # The office has added 10 to it. Expected: her sync lands, with the addition. Control: the slip was about another tally.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 site=$(pick 1 2)
-renumbered() { commit ann "UPDATE tallies SET site = 9 WHERE site = $site"; commit ann "UPDATE tallies SET site = $site WHERE site = 9"; }
-reverted() { commit ann "DELETE FROM tallies WHERE site = $site"; must ann revert HEAD; }
+renumbered() { edit ann "UPDATE tallies SET site = 9 WHERE site = $site"; edit ann "UPDATE tallies SET site = $site WHERE site = 9"; }
+reverted() { edit ann "DELETE FROM tallies WHERE site = $site"; must on ann revert HEAD; }
 failed=
 for slip in renumbered reverted; do
   afresh
   start "CREATE TABLE tallies (site INTEGER, year INTEGER, n COUNTER, note TEXT, PRIMARY KEY (site, year));
   INSERT INTO tallies VALUES (1, 2026, 3, NULL), (2, 2026, 5, NULL), (3, 2026, 1, NULL)" ann
-  land office "UPDATE tallies SET n = n + 10 WHERE site = 1"
-  $slip; commit ann "UPDATE tallies SET note = 'checked' WHERE site = 1"; must ann undo 3
-  commit ann "INSERT INTO tallies SELECT site, 2027, n, note FROM tallies"
-  (lands ann "SELECT n, note FROM tallies WHERE site = 1 AND year = 2026" 13,checked) || failed+=" $slip"
+  send office "UPDATE tallies SET n = n + 10 WHERE site = 1"
+  $slip; edit ann "UPDATE tallies SET note = 'checked' WHERE site = 1"; must on ann undo 3
+  edit ann "INSERT INTO tallies SELECT site, 2027, n, note FROM tallies"
+  (lands_with ann "SELECT n, note FROM tallies WHERE site = 1 AND year = 2026" 13,checked) || failed+=" $slip"
 done
 [ -z "$failed" ] || wrong "a tangle:$failed"

@@ -1,12 +1,12 @@
 #!/usr/bin/env bash
 # The office adds rows by a query, beside other ordinary work. Ben's note at the weir must land unasked. There is no trigger to leave out.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 story() {
   afresh
   start "CREATE TABLE sites (id INTEGER $1, name TEXT, note TEXT); INSERT INTO sites VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)" ben
-  commit ben "UPDATE sites SET note = 'deep' WHERE id = 1"
-  land office "$2"
-  lands ben "SELECT id FROM sites WHERE note = 'deep'" 1
+  edit ben "UPDATE sites SET note = 'deep' WHERE id = 1"
+  send office "$2"
+  lands_with ben "SELECT id FROM sites WHERE note = 'deep'" 1
 }
 copy="INSERT INTO sites SELECT id + 10, name, note FROM sites WHERE id = 2"
 story "PRIMARY KEY" "$copy; UPDATE sites SET name = upper(name)"

@@ -1,15 +1,15 @@
 #!/usr/bin/env bash
 # M55, M56, M61. The office renumbers the sites by a query, in several ways. Ben notes that the weir is deep.
 # Expected: his note is at the weir or waits, and taking his side leaves each site once. Control: the office changes no site.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 backup="CREATE TABLE backup AS SELECT * FROM sites"
 story() {
   local key=$1 step; shift
   afresh
   start "CREATE TABLE sites (id INTEGER $key, name TEXT, note TEXT); INSERT INTO sites VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)" ben
-  commit ben "UPDATE sites SET note = 'deep' WHERE name = 'weir'"
-  for step; do [ "$CONTROL" = 1 ] || commit office "$step"; done
-  must office sync; quiet ben sync; quiet office sync; settle theirs
+  edit ben "UPDATE sites SET note = 'deep' WHERE name = 'weir'"
+  for step; do [ "$CONTROL" = 1 ] || edit office "$step"; done
+  must on office sync; quiet ben sync; quiet office sync; settle theirs
   gives office "SELECT name FROM sites WHERE note = 'deep'" weir
   gives office "SELECT name FROM sites WHERE name <> 'spring' ORDER BY name" "ford marsh weir"
 }

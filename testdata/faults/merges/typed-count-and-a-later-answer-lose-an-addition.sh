@@ -2,7 +2,7 @@
 # A count is 10. Ana types 30, Ben adds 2, Caz adds 4, and main adds 1. The curator types 100, takes Caz's side, and then
 # adds up what is left by ours + theirs - base. Ben's row must show its true base, so that his 2 count.
 # In the control she takes Ben's side first.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 first=caz; [ -n "${CONTROL:-}" ] && first=ben
 q "$T" init office
 change() { q on office sql "$1" && q on office commit -m work || exit 2; }

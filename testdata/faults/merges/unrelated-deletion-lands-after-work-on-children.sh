@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # R99, R102, R104, P54. Ben works on samples or taxa, deletes a row that has nothing to do with the clash, and writes a note that clashes.
 # He may join his commits with undo. Expected: only the note waits. This has no control.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 # story JOIN TABLE FIRST DELETION
 story() {
   afresh; echo "$*"
@@ -10,11 +10,11 @@ story() {
     CREATE TABLE sightings (site INTEGER REFERENCES sites ON DELETE CASCADE, bird TEXT); INSERT INTO sightings VALUES (2, 'heron');
     CREATE TABLE taxa (id INTEGER PRIMARY KEY, parent INTEGER REFERENCES taxa ON DELETE CASCADE, note TEXT);
     INSERT INTO taxa VALUES (1, NULL, NULL), (2, NULL, NULL), (3, 1, NULL), (4, 2, NULL)" ben
-  land office "UPDATE $2 SET note = 'dry' WHERE id = 1"
-  if [ "$1" = one ]; then edit ben "$3"; else commit ben "$3"; fi
-  edit ben "$4; UPDATE $2 SET note = 'wet' WHERE id = 1"
-  if [ "$1" = undo ]; then must ben undo; fi
-  clashing ben sync -m work; must office sync
+  send office "UPDATE $2 SET note = 'dry' WHERE id = 1"
+  if [ "$1" = one ]; then enter ben "$3"; else edit ben "$3"; fi
+  enter ben "$4; UPDATE $2 SET note = 'wet' WHERE id = 1"
+  if [ "$1" = undo ]; then must on ben undo; fi
+  clashing ben sync -m work; must on office sync
   gives office "SELECT table_name, row_key FROM trail_held" "$2,[1]"
 }
 for join in one apart undo; do

@@ -4,9 +4,10 @@
 # note are held. The office recovers the host, reviews the two branches with Caz's count, and answers for the note.
 # Expected: the count is 13, whichever branch is reviewed first, and if both are reviewed at once.
 # CONTROL=1: Dev doesn't edit the note, so both holds are the same.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+own_settings
 story() {
-  survey "CREATE TABLE traps (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO traps VALUES (1, 10);
+  curated_survey "CREATE TABLE traps (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO traps VALUES (1, 10);
     CREATE TABLE notes (id INTEGER PRIMARY KEY, note TEXT); INSERT INTO notes VALUES (1, '')"
   must on office rule locked traps; must on office sync -m rules; cloned ben caz dev
   for n in ben caz; do must on $n remote add stick "$W/stick"; done
@@ -15,7 +16,7 @@ story() {
   quiet caz sync; [ $? = 3 ] || exit 2
   must on office sync; first=$(waiting)
   rm -r host; cp -a backup host
-  control || edit dev "UPDATE notes SET note = 'dev'"
+  control || send dev "UPDATE notes SET note = 'dev'"
   quiet ben sync; second=$(on ben review --list | grep -o '^review/[^ ]*')
   must on office remote recover; quiet office sync; on office review --list
   accept_both "$order" "$first" "$second"

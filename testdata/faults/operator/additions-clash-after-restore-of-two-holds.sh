@@ -3,7 +3,9 @@
 # and syncs each time. The backup is restored. Ben adds 16, and takes the stick's work home. The office reviews that, Caz puts back her
 # holds, and the office reviews again. Expected: only notes are asked about, and the count is 85. The order of hashes matters, so the story is
 # played up to 12 times. CONTROL=1: the backup is not restored.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../lib.sh"
+own_settings
 add() { must on "$1" sql "UPDATE t SET n = n + $2 WHERE id = 1; ${3:-}"; must on "$1" commit -m "add $2"; }
 note() { echo "UPDATE t SET note = '$1'"; }
 review() {
@@ -14,9 +16,9 @@ review() {
 }
 story() {
   mkdir host; must as office init office; must on office remote add origin "$W/host"
-  edit office "CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER, note TEXT); INSERT INTO t VALUES (1, 0, ''), (2, 0, '')"; cloned ben caz
+  send office "CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER, note TEXT); INSERT INTO t VALUES (1, 0, ''), (2, 0, '')"; cloned ben caz
   for n in ben caz; do must on $n remote add stick "$W/stick"; done
-  edit office "$(note office) WHERE id = 1"
+  send office "$(note office) WHERE id = 1"
   add caz 1 "$(note caz)"; must on caz sync stick; must on ben sync stick
   cp -a host backup
   add caz 4; add ben 16 "$(note ben) WHERE id = 1"; quiet caz sync

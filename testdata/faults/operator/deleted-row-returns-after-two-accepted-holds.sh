@@ -4,7 +4,8 @@
 # Ines then deletes the trap. The office's laptop puts the lost work back.
 # Expected: the trap stays deleted. CONTROL=1: the notes don't clash, so both holds are the same.
 # CASE=cell: Caz renamed trap 1, and Ines changes the name back. CASE=count: Ines adds 5 to the new trap, and nothing may wait.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+own_settings
 accept() {
   quiet "$1" sync
   quiet "$1" review --accept $(on "$1" review --list | grep -o '^review/[^ ]*') || quiet "$1" resolve --theirs --table notes
@@ -17,7 +18,7 @@ case ${CASE:-} in
   count) later="UPDATE traps SET n = n + 5 WHERE id = 2" right="1,weir,10 2,ford,8" ;;
   *) later="DELETE FROM traps WHERE id = 2" right="1,weir,10" ;;
 esac
-survey "CREATE TABLE traps (id INTEGER PRIMARY KEY, name TEXT, n COUNTER); INSERT INTO traps VALUES (1, 'weir', 10);
+curated_survey "CREATE TABLE traps (id INTEGER PRIMARY KEY, name TEXT, n COUNTER); INSERT INTO traps VALUES (1, 'weir', 10);
   CREATE TABLE notes (id INTEGER PRIMARY KEY, note TEXT); INSERT INTO notes VALUES (1, '')"
 must on office rule curators office@example.org,ines@example.org; must on office rule locked traps; must on office sync -m rules; cloned ben caz dev ines
 for n in ben caz; do must on $n remote add stick "$W/stick"; done
@@ -26,10 +27,10 @@ cp -a host backup
 quiet caz sync; [ $? = 3 ] || exit 2
 accept office; accepted=$(traps)
 rm -r host; cp -a backup host
-control || edit dev "UPDATE notes SET note = 'dev'"
+control || send dev "UPDATE notes SET note = 'dev'"
 quiet ben sync; [[ $? = [03] ]] || exit 2
 accept ines; [ "$(traps)" = "$accepted" ] || exit 2
-edit ines "$later"; [ "$(traps)" = "$right" ] || exit 2
+send ines "$later"; [ "$(traps)" = "$right" ] || exit 2
 must on office remote recover; on office sync
 want "the traps" "$(traps)" "$right"
 want "what waits" "$(waiting)" ""

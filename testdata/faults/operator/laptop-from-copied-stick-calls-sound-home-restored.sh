@@ -1,11 +1,12 @@
 #!/usr/bin/env bash
 # O57, P67, P86. A stick is a copy of the home's files. Ben clones it in camp and tries to sync a row with it. In town he points origin at the home, which is sound.
 # Right: as commands.md says, the stick stays as `carrier`, and his sync lands. Control: the stick was filled by a sync.
-. "$(dirname "$0")/../hosts/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+own_settings
 start "CREATE TABLE t (id INTEGER PRIMARY KEY)"
 if triggered; then must cp -r host stick; else must on office remote add stick "$W/stick"; must on office sync stick; fi
 must "$T" clone "$W/stick" ben; edit ben "INSERT INTO t VALUES (1)"; runs ben sync
-works ben remote set origin "$W/host"
-works ben sync
+does ben remote set origin "$W/host"
+does ben sync
 want "Ben's remotes" "$(on ben remote | cut -f1 | paste -sd' ')" "carrier origin"
 look; want "the rows at home" "$(ask new "SELECT id FROM t")" 1

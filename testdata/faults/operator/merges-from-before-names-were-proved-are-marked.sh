@@ -2,11 +2,12 @@
 # While names are trusted, Ana's sync merges her work with Ben's. The curator then has names proved, which admits both laptops.
 # Expected: `log` marks nothing as unproved, since "every commit is signed as it is made, also while names are trusted".
 # CONTROL=1: Ana syncs before she edits, so that there is no merge.
-. "$(dirname "$0")/lib.sh"
-survey "CREATE TABLE counts (id INTEGER PRIMARY KEY)"; cloned ana ben
-edit ben "INSERT INTO counts VALUES (1)"
+. "$(dirname "$0")/../lib.sh"
+own_settings
+curated_survey "CREATE TABLE counts (id INTEGER PRIMARY KEY)"; cloned ana ben
+send ben "INSERT INTO counts VALUES (1)"
 control && must on ana sync
-edit ana "INSERT INTO counts VALUES (2)"
+send ana "INSERT INTO counts VALUES (2)"
 must on office sync; must on office rule names proved; must on office sync -m proved
 on office log
 want "commits that are marked" "$(on office log | grep -c unproved)" 0

@@ -1,9 +1,10 @@
 #!/usr/bin/env bash
 # Ana's laptop goes missing and is revoked. It turns up, and she takes a new invitation with `join`, which docs/members.md says lets it in again.
 # Expected: her next work lands. CONTROL=1: she syncs once, and so learns of the revocation, before she edits.
-. "$(dirname "$0")/lib.sh"
-survey "CREATE TABLE counts (id INTEGER PRIMARY KEY, n INTEGER)"; joined ana
-edit ana "INSERT INTO counts VALUES (1, 12)"; must on office sync
+. "$(dirname "$0")/../lib.sh"
+own_settings
+curated_survey "CREATE TABLE counts (id INTEGER PRIMARY KEY, n INTEGER)"; joined ana
+send ana "INSERT INTO counts VALUES (1, 12)"; must on office sync
 must on office members revoke ana@example.org
 must on office invite new.invitation --name "ana <ana@example.org>"; must as ana join new.invitation ana
 control && must on ana sync

@@ -2,8 +2,9 @@
 # Ben has Ana's row before she has sent its photo, and the host is backed up then. She sends it, Ben opens it, and her laptop is lost.
 # The backup is restored, and Ben recovers the host, syncs and repairs. Expected: the office can open the photo, which is in Ben's cache.
 # CONTROL=1: Ben also syncs once between opening the photo and the restore.
-. "$(dirname "$0")/lib.sh"
-survey "CREATE TABLE visits (id INTEGER PRIMARY KEY, photo FILE)"; cloned ana ben
+. "$(dirname "$0")/../lib.sh"
+own_settings
+curated_survey "CREATE TABLE visits (id INTEGER PRIMARY KEY, photo FILE)"; cloned ana ben
 photo weir.jpg 50000; must on ana sql "INSERT INTO visits VALUES (1, attach('weir.jpg'))"
 for folder in $(cd host; echo files shipments); do touch host/$folder; done # the photo's upload fails
 on ana sync -m weir; [ $? = 7 ] || exit 2

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Ana removes her remote, adds it again and fetches. The home is sound, and has her photo. Right: `files drop` doesn't say that it has lost changes.
 # Control: she leaves the remote alone.
-. "$(dirname "$0")/../hosts/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+own_settings
 start "CREATE TABLE t (id INTEGER PRIMARY KEY, photo FILE)" ana
 echo weir >weir.jpg; save ana "INSERT INTO t VALUES (1, attach('weir.jpg'))"
 if triggered; then must on ana remote remove origin; must on ana remote add origin "$W/host"; fi

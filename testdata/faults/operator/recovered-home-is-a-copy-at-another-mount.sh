@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
 # The home is restored from a backup that lacks nothing, and the office runs the recovery that the guide asks for. Ben's
 # machine has that folder at another path, for which a rename stands in. Expected: he syncs with the home. CONTROL=1: no restore.
-. "$(dirname "$0")/lib.sh"
-survey "CREATE TABLE t (id INTEGER PRIMARY KEY)"
+. "$(dirname "$0")/../lib.sh"
+own_settings
+curated_survey "CREATE TABLE t (id INTEGER PRIMARY KEY)"
 cp -r host backup
 control || { mv host lost; cp -r backup host; }
 must on office remote recover

@@ -1,9 +1,11 @@
 #!/usr/bin/env bash
 # One bit turns in the manifest, inside the last small sync, which 0.3.0 made. The office upgrades and runs `remote recover`, and both laptops sync.
 # Expected: wherever the bit was, the host is then sound, and nothing waits for review. The laptops have every true commit.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../lib.sh"
+own_settings
 P=${UNFIXED:?give a build of 62ddca3f}
-survey "CREATE TABLE counts (id INTEGER PRIMARY KEY, n COUNTER); CREATE TABLE visits (id INTEGER PRIMARY KEY); INSERT INTO counts VALUES (1, 10)"
+curated_survey "CREATE TABLE counts (id INTEGER PRIMARY KEY, n COUNTER); CREATE TABLE visits (id INTEGER PRIMARY KEY); INSERT INTO counts VALUES (1, 10)"
 cloned ana
 # last prints where the manifest's last pack starts, and fails if that is laid out by column, which has a digest.
 last() { python3 -c '
@@ -13,7 +15,7 @@ while at >= 0 and d[i] & 128: i += 1
 print(max(at, 0)); sys.exit(at < 0 or d[i + 1] == ord("C"))'; }
 for i in $(seq 30); do
   n=ana; [ $((i % 2)) = 0 ] && n=office
-  edit $n "UPDATE counts SET n = n + 5; INSERT INTO visits VALUES ($i)"
+  send $n "UPDATE counts SET n = n + 5; INSERT INTO visits VALUES ($i)"
   from=$(last) && break
 done
 must on office sync; must on ana sync

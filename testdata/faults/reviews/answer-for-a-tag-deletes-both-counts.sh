@@ -2,14 +2,14 @@
 # A364. Cy's herons land in visit 3 with tag T. Ben deletes the visit, and gives T to his newts in visit 4.
 # Ana, who has heard of neither, enters herons in visit 3, pulls, and keeps them. She takes theirs for what remains.
 # Right (model-labelled): the visit has herons, or the answer is refused, or a conflict row remains. Control: he gives the newts another tag.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 start "CREATE TABLE visits (id INTEGER PRIMARY KEY); INSERT INTO visits VALUES (3), (4);
   CREATE TABLE counts (visit INTEGER REFERENCES visits ON DELETE CASCADE, species TEXT, n INTEGER, tag TEXT UNIQUE, PRIMARY KEY (visit, species))" ana ben cy
-lands cy "INSERT INTO counts VALUES (3, 'heron', 1, 'T')"
-gives 0 ben sync; lands ben "DELETE FROM visits WHERE id = 3; INSERT INTO counts VALUES (4, 'newt', 9, '$(trigger && echo T || echo V)')"
+save cy "INSERT INTO counts VALUES (3, 'heron', 1, 'T')"
+must on ben sync; save ben "DELETE FROM visits WHERE id = 3; INSERT INTO counts VALUES (4, 'newt', 9, '$(triggered && echo T || echo V)')"
 edit ana "INSERT INTO counts VALUES (3, 'heron', 2, 'U')"
-gives 3 ana pull; must ana resolve --ours; on ana conflicts
-refused . ana resolve --theirs && right "the answer is refused"
+exits 3 on ana pull; does ana resolve --ours; on ana conflicts
+cleanly_refused . ana resolve --theirs && right "the answer is refused"
 asked ana && right "a conflict row remains"
-must ana sync -m "Keep the visit"; gives 0 office sync
+does ana sync -m "Keep the visit"; must on office sync
 want "the species" "$(ask office "SELECT species FROM counts ORDER BY 1")" "heron newt"

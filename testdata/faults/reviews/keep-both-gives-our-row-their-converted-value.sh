@@ -2,7 +2,8 @@
 # The office adds the ford as site 2. Ana adds a column, and the mill as site 2, with a depth of 9. The curator turns the column's metres into
 # centimetres, and keeps both. Right: the ford has no depth, or the page refuses. Today it has the mill's 900, and the mill has 9.
 # Control: she converts the column afterwards.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../lib.sh"
 # keep_both WORDS KEY: presses "They are two rows: keep both" in the office's page, on the first card that has these words, and confirms.
 # It fails if the page refuses.
 keep_both() {
@@ -24,11 +25,11 @@ END
   code=$?; kill $pid; wait $pid; rm page; return $code
 }
 start "CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO sites VALUES (1, 'weir')" ana
-lands office "INSERT INTO sites VALUES (2, 'ford')"
-waits ana "ALTER TABLE sites ADD depth INT; INSERT INTO sites VALUES (2, 'mill', 9)"
-gives 3 office review
-convert() { gives 0 office sql "UPDATE sites SET depth = depth * 100"; }
-if trigger; then convert; fi
-keep_both mill 3 || { trigger && right "the page refuses"; broke "the page refuses"; }
-trigger || convert
+save office "INSERT INTO sites VALUES (2, 'ford')"
+clash ana "ALTER TABLE sites ADD depth INT; INSERT INTO sites VALUES (2, 'mill', 9)"
+exits 3 on office review
+convert() { must on office sql "UPDATE sites SET depth = depth * 100"; }
+if triggered; then convert; fi
+keep_both mill 3 || { triggered && right "the page refuses"; broke "the page refuses"; }
+triggered || convert
 want "the depths" "$(ask office "SELECT name, ifnull(depth, 'none') FROM sites WHERE id > 1")" "ford,none mill,900"

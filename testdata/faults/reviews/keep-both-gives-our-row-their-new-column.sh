@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # The office adds the ford as site 2. Ana adds a column, and the mill as site 2, with a depth of 9. The curator keeps both.
 # Right: the ford has no depth, or the page refuses. Today it has the mill's. Control: Ana gives the mill no depth.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../lib.sh"
 # keep_both WORDS KEY: presses "They are two rows: keep both" in the office's page, on the first card that has these words, and confirms.
 # It fails if the page refuses.
 keep_both() {
@@ -24,9 +25,9 @@ END
 }
 start "CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO sites VALUES (1, 'weir');
   CREATE TABLE jars (id TEXT PRIMARY KEY, site INT REFERENCES sites, note TEXT); INSERT INTO jars VALUES ('J1', 1, NULL)" ana
-trigger && depth=9 || depth=NULL
-lands office "INSERT INTO sites VALUES (2, 'ford')"
-waits ana "ALTER TABLE sites ADD depth INT; INSERT INTO sites VALUES (2, 'mill', $depth)"
-gives 3 office review
-keep_both mill 3 || { trigger && right "the page refuses"; broke "the page refuses"; }
+triggered && depth=9 || depth=NULL
+save office "INSERT INTO sites VALUES (2, 'ford')"
+clash ana "ALTER TABLE sites ADD depth INT; INSERT INTO sites VALUES (2, 'mill', $depth)"
+exits 3 on office review
+keep_both mill 3 || { triggered && right "the page refuses"; broke "the page refuses"; }
 want "the ford's depth" "$(ask office "SELECT ifnull(depth, 'none') FROM sites WHERE name = 'ford'")" none

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # The office adds the ford as site 2, and moves J1 there. Ana adds the mill as site 2, moves J1 there, and writes its note. The curator keeps both.
 # Right: the page refuses, or J1 is asked about. Today it goes to the mill. Control: Ana writes no note, and the page does refuse.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../lib.sh"
 # keep_both WORDS KEY: presses "They are two rows: keep both" in the office's page, on the first card that has these words, and confirms.
 # It fails if the page refuses.
 keep_both() {
@@ -24,9 +25,9 @@ END
 }
 start "CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO sites VALUES (1, 'weir');
   CREATE TABLE jars (id TEXT PRIMARY KEY, site INT REFERENCES sites, note TEXT); INSERT INTO jars VALUES ('J1', 1, NULL)" ana
-trigger && note="'cracked'" || note=NULL
-lands office "INSERT INTO sites VALUES (2, 'ford'); UPDATE jars SET site = 2"
-waits ana "INSERT INTO sites VALUES (2, 'mill'); UPDATE jars SET site = 2, note = $note"
-gives 3 office review
+triggered && note="'cracked'" || note=NULL
+save office "INSERT INTO sites VALUES (2, 'ford'); UPDATE jars SET site = 2"
+clash ana "INSERT INTO sites VALUES (2, 'mill'); UPDATE jars SET site = 2, note = $note"
+exits 3 on office review
 keep_both mill 3 || right "the page refuses"
 asked office "table_name = 'jars'" || wrong "nothing asks where J1 is: $(ask office "SELECT * FROM jars")"

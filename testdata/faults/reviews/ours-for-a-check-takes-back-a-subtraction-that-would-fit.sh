@@ -2,12 +2,12 @@
 # Two additions take a count past its CHECK. In the review the curator takes 5 off it with SQL, which is not enough, and then takes ours.
 # Right: her 5 count, which gives 75 and mends the CHECK, or her edit is refused. Today the count is 80, and the row is only named afterwards.
 # Control: she subtracts after the answer.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 start "CREATE TABLE traps (id TEXT PRIMARY KEY, n COUNTER CHECK (n <= 100)); INSERT INTO traps VALUES ('T1', 50)" ana
-lands office "UPDATE traps SET n = n + 30"
-waits ana "UPDATE traps SET n = n + 40"
-gives 3 office review
-if trigger; then refused CHECK office sql "UPDATE traps SET n = n - 5" && right "the edit is refused"; fi
+save office "UPDATE traps SET n = n + 30"
+clash ana "UPDATE traps SET n = n + 40"
+exits 3 on office review
+if triggered; then cleanly_refused CHECK office sql "UPDATE traps SET n = n - 5" && right "the edit is refused"; fi
 finish office ours
-trigger || gives 0 office sql "UPDATE traps SET n = n - 5"
+triggered || must on office sql "UPDATE traps SET n = n - 5"
 want "the count" "$(ask office "SELECT n FROM traps")" 75

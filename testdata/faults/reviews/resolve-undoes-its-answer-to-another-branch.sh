@@ -1,24 +1,24 @@
 #!/usr/bin/env bash
 # R97. Two branches wait, and cannot both have their way. The curator takes theirs for all, with the branches in either order.
 # Right: a conflict row asks again, and a second call ends the review. Control: both can have their way, and one call ends it.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 
 # story TITLE SCHEMA OFFICE ONE OTHER HARMLESS: the control has HARMLESS in place of OTHER.
 story() {
   local names one other second=$5
-  trigger || second=$6
+  triggered || second=$6
   for names in "ana ben" "zoe ben"; do
     read -r one other <<<"$names"
     cd "$(mktemp -d -p "$W")" || exit 2
     start "$2" "$one" "$other"
-    lands office "$3"
+    save office "$3"
     edit "$one" "$4"; step "$one" sync
     edit "$other" "$second"; step "$other" sync
-    gives 3 office review
-    must office resolve --theirs
-    trigger && again=1 || again=0
+    exits 3 on office review
+    does office resolve --theirs
+    triggered && again=1 || again=0
     want "$1, $names: asks again" "$(ask office "SELECT count(*) > 0 FROM trail_conflicts")" $again
-    trigger && must office resolve --theirs
+    triggered && does office resolve --theirs
     want "$1, $names: conflict rows at the end" "$(ask office "SELECT count(*) FROM trail_conflicts")" 0
   done
 }

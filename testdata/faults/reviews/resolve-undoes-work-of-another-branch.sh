@@ -1,24 +1,24 @@
 #!/usr/bin/env bash
 # R97, P60. Two branches wait. One's new row has no conflict, but cannot stay if the other has its way. The curator takes theirs for all, with the branches in either order.
 # Right: the new row is still there and a conflict row asks, and a second call ends the review. Control: both can have their way, and one call ends it.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 
 # story TITLE SCHEMA OFFICE NEW HARMLESS OTHER: the control has HARMLESS in place of NEW. Each adds the row 'new' to t.
 story() {
   local one first=$4 again=1
-  trigger || first=$5 again=0
+  triggered || first=$5 again=0
   for one in ana zoe; do
     cd "$(mktemp -d -p "$W")" || exit 2
     start "$2; CREATE TABLE days (id INTEGER PRIMARY KEY, note TEXT); INSERT INTO days VALUES (1, 'a')" $one ben
-    rules hold backlog
-    lands office "$3; UPDATE days SET note = 'dry'"
-    waits $one "$first; UPDATE days SET note = 'wet'"
-    waits ben "$6"
-    gives 3 office review
-    must office resolve --theirs
+    set_rules hold backlog
+    save office "$3; UPDATE days SET note = 'dry'"
+    clash $one "$first; UPDATE days SET note = 'wet'"
+    clash ben "$6"
+    exits 3 on office review
+    does office resolve --theirs
     want "$1, $one: the new row" "$(ask office "SELECT count(*) FROM t WHERE id = 'new'")" 1
     want "$1, $one: asks again" "$(ask office "SELECT count(*) > 0 FROM trail_conflicts")" $again
-    trigger && must office resolve --theirs
+    triggered && does office resolve --theirs
     want "$1, $one: conflict rows at the end" "$(ask office "SELECT count(*) FROM trail_conflicts")" 0
   done
 }

@@ -2,34 +2,34 @@
 # A329. Cy's herons land in a visit, which Ben then deletes. Ana, who has heard of neither, enters herons there too. The visit is kept.
 # Right (model-labelled): the two counts clash in one conflict row that names both, whatever was answered first, and each answer gives
 # what it shows. Control: Ana counts newts, and both rows stay.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 # story NAME TYPE HERS ANSWER SUM
 story() {
   echo "== $*"; mkdir "$W/$1"; cd "$W/$1" || exit 2
   start "CREATE TABLE visits (id INTEGER PRIMARY KEY, note TEXT); INSERT INTO visits VALUES (3, NULL); CREATE TABLE other (k INTEGER PRIMARY KEY, v INTEGER); INSERT INTO other VALUES (1, 0);
     CREATE TABLE counts (visit INTEGER REFERENCES visits ON DELETE CASCADE, species TEXT, n $2, PRIMARY KEY (visit, species))" ana ben cy dee
-  lands cy "INSERT INTO counts VALUES (3, 'heron', 1)"
-  gives 0 ben sync; lands ben "DELETE FROM visits; UPDATE other SET v = 1"
+  save cy "INSERT INTO counts VALUES (3, 'heron', 1)"
+  must on ben sync; save ben "DELETE FROM visits; UPDATE other SET v = 1"
   [ "$1" != visit-first ] || edit ana "UPDATE visits SET note = 'dry'"
-  edit ana "INSERT INTO counts VALUES (3, '$(trigger && echo heron || echo newt)', $3)"
+  edit ana "INSERT INTO counts VALUES (3, '$(triggered && echo heron || echo newt)', $3)"
   local curator=office
   case $1 in
-  pull) curator=ana; gives 3 ana pull; must ana resolve --ours ;;
+  pull) curator=ana; exits 3 on ana pull; does ana resolve --ours ;;
   two-branches)
-    gives 3 ana sync; waits dee "UPDATE other SET v = 2"; gives 0 office sync; gives 3 office review; must office resolve --theirs ;;
+    exits 3 on ana sync; clash dee "UPDATE other SET v = 2"; must on office sync; exits 3 on office review; does office resolve --theirs ;;
   visit-first)
-    gives 3 ana sync; gives 0 office sync; gives 3 office review; must office resolve --theirs --table visits
-    ! asked office "kind <> 'cell'" || must office resolve --theirs --where "kind <> 'cell'" ;;
-  *) gives 3 ana sync; gives 0 office sync; gives 3 office review; must office resolve --theirs ;;
+    exits 3 on ana sync; must on office sync; exits 3 on office review; does office resolve --theirs --table visits
+    ! asked office "kind <> 'cell'" || does office resolve --theirs --where "kind <> 'cell'" ;;
+  *) exits 3 on ana sync; must on office sync; exits 3 on office review; does office resolve --theirs ;;
   esac
-  if trigger; then
+  if triggered; then
     want "the question" "$(ask $curator "SELECT kind, ours + theirs, min(our_author, their_author), max(our_author, their_author) FROM trail_conflicts")" \
       "cell,$((1 + $3)),ana <ana@example.org>,cy <cy@example.org>"
-    must $curator resolve "--$4"
+    does $curator resolve "--$4"
   fi
-  gives 0 $curator sync -m "Keep the visit"; everyone; everyone
+  must on $curator sync -m "Keep the visit"; everyone; everyone
   for name in office ana cy; do
-    want "$name's animals" "$(ask $name "SELECT sum(n) FROM counts")" "$(trigger && echo "$5" || echo $((1 + $3)))"
+    want "$name's animals" "$(ask $name "SELECT sum(n) FROM counts")" "$(triggered && echo "$5" || echo $((1 + $3)))"
   done
 }
 story ours INTEGER 2 ours 1

@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
 # M28. Two laptops revert one commit, and one of those reverts is reverted, which brings the value back.
 # Right: the commit can be reverted again. Control: only one laptop reverts it.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 start "CREATE TABLE finds (species TEXT PRIMARY KEY, seen INTEGER); INSERT INTO finds VALUES ('mayfly', 12)" ana ben
-lands ben "UPDATE finds SET seen = 14"; first=$(tip ben); everyone
-trigger && gives 0 ana revert $first
-gives 0 ben revert $first; undoing=$(tip ben); gives 0 ana sync; gives 0 ben sync
-gives 0 ben revert $undoing; given "the cell" "$(ask ben "SELECT seen FROM finds")" 14
-must ben revert $first
+save ben "UPDATE finds SET seen = 14"; first=$(tip ben); everyone
+triggered && must on ana revert $first
+must on ben revert $first; undoing=$(tip ben); must on ana sync; must on ben sync
+must on ben revert $undoing; given "the cell" "$(ask ben "SELECT seen FROM finds")" 14
+does ben revert $first
 want "the cell" "$(ask ben "SELECT seen FROM finds")" 12

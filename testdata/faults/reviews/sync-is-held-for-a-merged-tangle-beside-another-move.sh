@@ -4,17 +4,17 @@
 # Right: her count lands, since no code has changed since her merge. Today it waits in a tangle.
 # Control: Caz edits that row, and leaves its key.
 # Control: Caz adds no table, so that Ben's sync is a fast-forward.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 start "CREATE TABLE species (code TEXT PRIMARY KEY, name TEXT, note TEXT); INSERT INTO species VALUES ('a', 'mayfly', '-'), ('b', 'midge', '-');
   CREATE TABLE counts (plot INTEGER PRIMARY KEY, code TEXT REFERENCES species ON UPDATE CASCADE);
   CREATE TABLE nets (id INTEGER PRIMARY KEY, mesh INTEGER); INSERT INTO nets VALUES (1, 5)" ana ben caz
 edit ana "INSERT INTO counts VALUES (1, 'b')"
 edit ben "UPDATE species SET note = 'ben' WHERE code = 'a'"
-lands caz "UPDATE species SET code = '?' WHERE code = 'b'; UPDATE species SET code = 'b' WHERE code = 'a'; UPDATE species SET code = 'a' WHERE code = '?'"
-gives 3 ben pull; finish ben ours; gives 0 ben commit -m "The codes stay"
-gives 0 ben branch crew; gives 0 ben push origin crew; gives 0 ana pull origin crew
+save caz "UPDATE species SET code = '?' WHERE code = 'b'; UPDATE species SET code = 'b' WHERE code = 'a'; UPDATE species SET code = 'a' WHERE code = '?'"
+exits 3 on ben pull; finish ben ours; must on ben commit -m "The codes stay"
+must on ben branch crew; must on ben push origin crew; must on ana pull origin crew
 edit ben "UPDATE species SET note = 'ben' WHERE code = 'b'"
-if trigger; then lands caz "UPDATE nets SET id = 2"; else lands caz "UPDATE nets SET mesh = 2"; fi
-gives 0 ben sync
-must ana sync; step office sync
+if triggered; then save caz "UPDATE nets SET id = 2"; else save caz "UPDATE nets SET mesh = 2"; fi
+must on ben sync
+does ana sync; step office sync
 want "the count on main" "$(ask office "SELECT plot, name FROM counts JOIN species USING (code)")" 1,midge

@@ -3,22 +3,22 @@
 # merges Ben's decision with no clash. Ben writes a note for the midges. Dan answers a tangle in another table, and syncs. Ben syncs, and then Ana.
 # Right: her count lands, since no code has changed since her merge. Today it waits in a tangle.
 # Control: Caz edits the nets and leaves their keys, so that Dan has no tangle.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 start "CREATE TABLE species (code TEXT PRIMARY KEY, name TEXT, note TEXT); INSERT INTO species VALUES ('a', 'mayfly', '-'), ('b', 'midge', '-');
   CREATE TABLE counts (plot INTEGER PRIMARY KEY, code TEXT REFERENCES species ON UPDATE CASCADE);
   CREATE TABLE nets (id INTEGER PRIMARY KEY, mesh INTEGER, note TEXT); INSERT INTO nets VALUES (1, 5, '-'), (2, 6, '-')" ana ben caz dan
 edit ana "INSERT INTO counts VALUES (1, 'b')"
 edit ben "UPDATE species SET note = 'ben' WHERE code = 'a'"
-lands caz "UPDATE species SET code = '?' WHERE code = 'b'; UPDATE species SET code = 'b' WHERE code = 'a'; UPDATE species SET code = 'a' WHERE code = '?'"
-gives 3 ben pull; finish ben ours; gives 0 ben commit -m "The codes stay"
-gives 0 ben branch crew; gives 0 ben push origin crew; gives 0 ana pull origin crew
+save caz "UPDATE species SET code = '?' WHERE code = 'b'; UPDATE species SET code = 'b' WHERE code = 'a'; UPDATE species SET code = 'a' WHERE code = '?'"
+exits 3 on ben pull; finish ben ours; must on ben commit -m "The codes stay"
+must on ben branch crew; must on ben push origin crew; must on ana pull origin crew
 edit ben "UPDATE species SET note = 'ben' WHERE code = 'b'"
-gives 0 dan sync; edit dan "UPDATE nets SET note = 'torn' WHERE id = 1"
-if trigger; then
-  lands caz "UPDATE nets SET id = id + 10; UPDATE nets SET id = 13 - id"
-  gives 3 dan pull; finish dan ours; gives 0 dan commit -m "The nets stay"
-else lands caz "UPDATE nets SET mesh = mesh + 1"; fi
-gives 0 dan sync
-gives 0 ben sync
-must ana sync; step office sync
+must on dan sync; edit dan "UPDATE nets SET note = 'torn' WHERE id = 1"
+if triggered; then
+  save caz "UPDATE nets SET id = id + 10; UPDATE nets SET id = 13 - id"
+  exits 3 on dan pull; finish dan ours; must on dan commit -m "The nets stay"
+else save caz "UPDATE nets SET mesh = mesh + 1"; fi
+must on dan sync
+must on ben sync
+does ana sync; step office sync
 want "the count on main" "$(ask office "SELECT plot, name FROM counts JOIN species USING (code)")" 1,midge

@@ -1,13 +1,13 @@
 #!/usr/bin/env bash
 # Both add `depth`, with the defaults 0 and 5, and nobody writes in it. In the review the curator renumbers the weir, gives it its old key back,
 # and takes their default. Right: its depth is 5, or the answer is refused. Today it keeps the 0. Control: its second key is another new one.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 start "CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO t VALUES (1, 'weir'), (2, 'ford')" ana
-lands office "ALTER TABLE t ADD depth INT DEFAULT 0"
-waits ana "ALTER TABLE t ADD depth INT DEFAULT 5"
-gives 3 office review
-trigger && key=1 || key=8
-gives 0 office sql "UPDATE t SET id = 7 WHERE id = 1"
-gives 0 office sql "UPDATE t SET id = $key WHERE id = 7"
-refused 'by hand' office resolve --theirs && right "the answer is refused"
+save office "ALTER TABLE t ADD depth INT DEFAULT 0"
+clash ana "ALTER TABLE t ADD depth INT DEFAULT 5"
+exits 3 on office review
+triggered && key=1 || key=8
+must on office sql "UPDATE t SET id = 7 WHERE id = 1"
+must on office sql "UPDATE t SET id = $key WHERE id = 7"
+cleanly_refused 'by hand' office resolve --theirs && right "the answer is refused"
 want "the depths" "$(ask office "SELECT depth FROM t")" "5 5"

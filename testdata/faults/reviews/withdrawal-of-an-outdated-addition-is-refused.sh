@@ -1,17 +1,17 @@
 #!/usr/bin/env bash
 # A361. Ben's +5 is held. He has pulled and kept his 16, which has landed. The office, which has heard of that,
 # withdraws the +5 that still waits. Right (model-labelled): the revert works, nothing waits, and the count is 16. Control: the office rejects it.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 start "CREATE TABLE sites (id INTEGER PRIMARY KEY, total COUNTER); INSERT INTO sites VALUES (1, 10)" ben cy
-rules curators office@example.org
+set_rules curators office@example.org
 edit ben "UPDATE sites SET total = total + 5"
 stick ben cy
 edit ben "UPDATE sites SET total = total + 1"
-lands office "UPDATE sites SET total = 100"
+save office "UPDATE sites SET total = 100"
 step cy sync
-gives 3 ben pull; gives 0 ben resolve --ours; gives 0 ben commit -m settled; step ben sync
+exits 3 on ben pull; must on ben resolve --ours; must on ben commit -m settled; step ben sync
 step office sync; given "the count" "$(ask office "SELECT total FROM sites")" 16
-if trigger; then must office revert "origin/$(branches office)"; else must office review --reject "$(branches office)" -m outdated; fi
-must office sync
+if triggered; then does office revert "origin/$(branches office)"; else does office review --reject "$(branches office)" -m outdated; fi
+does office sync
 held office && wrong "something waits"
 want "the count" "$(ask office "SELECT total FROM sites")" 16

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A CHECK lets a visit without an end last until the season's end, which is spelled in ISO's way inside coalesce.
 # Right: the CHECK is refused, or it keeps out a visit that began later. The control spells the time as it is stored.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 must "$T" init office
 rule="coalesce(began, ended) <= coalesce(ended, '$(pick 2024-09-30T06:00:00Z '2024-09-30 06:00:00')')"
 run on office sql "CREATE TABLE visits (began TIMESTAMP, ended TIMESTAMP, CHECK ($rule))"; ! control && refused 'mere text' && exit 0

@@ -2,7 +2,7 @@
 # A CSV export is opened in a spreadsheet, which takes the texts 5%, $7 and 10:30 for numbers. One count is edited, and it is saved
 # as a workbook. The cells here are those that LibreOffice wrote, with "detect special numbers".
 # Expected: the texts stay, or the import asks. CONTROL=1 saves it as CSV.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 respelled=keep
 alone "CREATE TABLE t (id INTEGER PRIMARY KEY, cover TEXT, fee TEXT, began TEXT, n INTEGER);
   INSERT INTO t VALUES (1, '5%', '\$7', '10:30', 1), (2, 'trace', 'free', 'dawn', 2)"

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A logger's file has the same name each day, and no row of another day. Expected: importing it costs about as much as under
 # a new name, as in 0.3.0. The measure is the count of reads from files. CONTROL=1 has new names on both sides.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 alone "CREATE TABLE t (at INTEGER, day DATE, temp REAL)"
 day() { echo at,day,temp; seq -f "$1%05g,2026-05-$1,$1.5" 10000; }
 for d in $(seq 10 30); do

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Release 0.3.0 stores a view that joins a text of days to a DATE by USING, and lists each day's tags with json_each.
 # Right: after the upgrade it gives the same rows. The control's view joins with ON.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 [ -x "${UNFIXED:-}" ] || broke "name a build of 0.3.0 in UNFIXED"
 new=$T; T=$UNFIXED
 alone "CREATE TABLE weather (day TEXT, tags TEXT); INSERT INTO weather VALUES ('2024-03-01', '[\"rain\"]');

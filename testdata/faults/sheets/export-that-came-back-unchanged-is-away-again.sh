@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # An export comes back unchanged. Then, twice, a row is added, and is corrected in a fresh export at that path.
 # Expected: no question, since every export has come back. With CONTROL=1 the first one comes back with an edit.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 alone "CREATE TABLE samples (id INTEGER PRIMARY KEY, site TEXT, n INTEGER); INSERT INTO samples VALUES (1, 'weir', 1), (2, 'ford', 2)"
 must on office export samples samples.csv
 ! control || sed -i s/weir/pool/ samples.csv

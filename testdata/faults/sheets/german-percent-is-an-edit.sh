@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # LibreOffice in German, with "detect special numbers", saves the text 5% as 5,00 % with a no-break space.
 # Expected: the text stays, or the import asks. CONTROL=1 has the English 5.00%.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 respelled=keep
 alone "CREATE TABLE t (id INTEGER PRIMARY KEY, cover TEXT, n INTEGER); INSERT INTO t VALUES (1, '5%', 1), (2, 'trace', 2)"
 must on office export t t.csv

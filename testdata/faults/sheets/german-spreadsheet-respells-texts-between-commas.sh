@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # LibreOffice in German saves an export with commas between its cells, and respells texts that it took for numbers.
 # The cells here are those that it wrote. Expected: the texts stay, or the import asks. CONTROL=1 has semicolons.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 respelled=keep
 alone "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT); INSERT INTO t VALUES (1, 'a'), (2, '1.000,5'), (3, '12,345%'), (4, '3.000')"
 must on office export t t.csv

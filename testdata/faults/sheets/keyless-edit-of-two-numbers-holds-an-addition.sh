@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # In an export of a table without a key, Ana corrects a bird's wing and weight. Every row keeps its place and its texts, and its ring is
 # its own. Meanwhile Ben adds a sighting of that bird. Right: both land. The control corrects only the wing.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 start "CREATE TABLE birds (ring TEXT, species TEXT, site TEXT, wing INTEGER, grams INTEGER, seen COUNTER);
   INSERT INTO birds VALUES ('A17', 'shag', 'weir', 270, 1800, 3), ('B42', 'puffin', 'cliff', 16, 39, 6), ('C08', 'fulmar', 'stack', 330, 800, 9)" ana ben
 must on ana export birds birds.csv

@@ -2,7 +2,7 @@
 # In an export of a table without a key, Ana adds 1 to one plot's stakes, and sorts the sheet by stake.
 # Meanwhile Ben flags the colony at 30, which is now at 31.
 # Right: his flag is on that colony, or clashes, or Ana's import asks. In the control she doesn't sort.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 control_may_ask=1
 start "CREATE TABLE colonies (species TEXT, plot INTEGER, stake INTEGER, flag TEXT);
   INSERT INTO colonies (species, plot, stake) VALUES ('ant', 1, 30), ('ant', 1, 10), ('ant', 1, 20), ('bee', 2, 55)" ana ben

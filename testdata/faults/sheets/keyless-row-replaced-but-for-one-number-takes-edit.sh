@@ -2,7 +2,7 @@
 # In an export of a table without a key, Ana deletes the last row, a colony of 1977, and adds one of 2026 that differs only in its year.
 # Meanwhile Ben corrects the nests of 1977.
 # Right: Ben's correction clashes, or Ana's import asks. The row of 2026 never gets his number. In the control its species differs.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 control_may_ask=1
 start "CREATE TABLE colonies (island TEXT, species TEXT, year INTEGER, nests INTEGER);
   INSERT INTO colonies VALUES ('Ramsey', 'shag', 1990, 7), ('Skomer', 'puffin', 1977, 40)" ana ben

@@ -2,7 +2,7 @@
 # In an export of a table without a key, Ana deletes the last row, a colony of 1977, and adds one of 2026 at the end.
 # Meanwhile Ben corrects the nests of 1977. The two rows differ in their year and their chicks.
 # Right: Ben's correction clashes, or Ana's import asks. The row of 2026 never gets his number. In the control its species differs.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 control_may_ask=1
 start "CREATE TABLE colonies (island TEXT, species TEXT, method TEXT, year INTEGER, nests INTEGER, chicks INTEGER, habitat TEXT);
   INSERT INTO colonies VALUES ('Ramsey', 'shag', 'foot', 1990, 7, 3, 'beach'), ('Lundy', 'fulmar', 'air', 2001, 90, 55, 'stack'),

@@ -2,7 +2,7 @@
 # In an export of a table without a key, Ana adds 10 to one plot's stakes, and sorts the sheet with the highest first.
 # Meanwhile Ben flags the colony at 31, which is now at 41.
 # Right: his flag is on that colony, or clashes, or Ana's import asks. In the control she doesn't sort.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 control_may_ask=1
 start "CREATE TABLE colonies (species TEXT, plot INTEGER, stake INTEGER, flag TEXT);
   INSERT INTO colonies (species, plot, stake) VALUES ('ant', 1, 21), ('ant', 1, 31), ('ant', 1, 41), ('bee', 2, 5)" ana ben

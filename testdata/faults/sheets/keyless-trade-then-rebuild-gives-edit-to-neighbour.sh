@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # In an export of a table without a key, Ana swaps the stakes of two colonies. She then rebuilds the table with one more column.
 # Meanwhile Ben flags the one at 31, which is now at 21. Right: his flag is on that colony, or clashes. In the control she doesn't rebuild.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 columns="species TEXT, plot INTEGER, stake INTEGER, flag TEXT"
 start "CREATE TABLE colonies ($columns);
   INSERT INTO colonies (species, plot, stake) VALUES ('ant', 1, 21), ('ant', 1, 31), ('bee', 2, 5)" ana ben

@@ -2,7 +2,7 @@
 # In an export of a table without a key, Ana swaps the stakes of two colonies, which were entered the wrong way round.
 # Meanwhile Ben flags the one at 31, which is now at 21.
 # Right: his flag is on that colony, or clashes, or Ana's import asks. In the control the other colony moves to a free stake.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 control_may_ask=1
 start "CREATE TABLE colonies (species TEXT, plot INTEGER, stake INTEGER, flag TEXT);
   INSERT INTO colonies (species, plot, stake) VALUES ('ant', 1, 21), ('ant', 1, 31), ('bee', 2, 5)" ana ben

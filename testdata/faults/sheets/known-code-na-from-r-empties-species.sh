@@ -2,7 +2,7 @@
 # NA is the code of a woodrat, and the table has one. In R, Ana reads an export with na = "", corrects a DM to that code, and adds
 # another woodrat. The file is what readr's write_csv then saves, with NA for the missing weight too.
 # Right: both are NA, or a refusal that asks what NA means. The control uses the code NL.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 alone "CREATE TABLE catches (id INTEGER PRIMARY KEY, species TEXT, grams INTEGER); INSERT INTO catches VALUES (1, 'DM', NULL), (2, 'DM', 170), (3, 'NA', 150)"
 must on office export catches catches.csv
 rat=$(pick NA NL)

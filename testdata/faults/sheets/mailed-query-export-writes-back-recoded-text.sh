@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A query spells out the names by CASE. The office mails its export to Ben, who edits one note and imports it into the table.
 # Right: only the note changes, or a refusal. The control's query computes nothing.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 start "CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO sites VALUES (1, 'weir', 'dry'), (2, 'fen', 'wet')" ben
 must on office export --query "SELECT id, $(pick "CASE name WHEN 'weir' THEN 'dam' ELSE 'marsh' END" name) AS name, note FROM sites" report.csv
 sed -i s/wet/flooded/ report.csv

@@ -2,7 +2,7 @@
 # S60. Ana takes an export of sites away, in which site 1 is the weir. In one commit the office drops the table and makes it again,
 # with the ford as site 1. Her workbook comes back with a note on the weir.
 # Right: the import asks (docs/files.md, "The table was dropped and made again"). The ford never gets her note. The control commits the drop first.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 control_may_ask=1
 table="CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT, note TEXT)"
 alone "$table; INSERT INTO sites VALUES (1, 'weir', NULL), (2, 'marsh', NULL)"

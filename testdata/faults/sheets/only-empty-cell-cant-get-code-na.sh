@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # NA is the code of a woodrat. An export has one empty cell, a species, and Ana types NA into it.
 # Right: the species is NA, or a refusal that asks what NA means. The control uses the code NL.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 alone "CREATE TABLE catches (id INTEGER PRIMARY KEY, species TEXT, grams INTEGER); INSERT INTO catches VALUES (1, 'DM', 40), (2, NULL, 160), (3, 'DO', 50)"
 must on office export catches catches.csv
 rat=$(pick NA NL)

@@ -2,7 +2,7 @@
 # Ana adds a count to an export, and imports it. The weir then gets another key, which the counts follow. She corrects that count
 # in her sheet, and imports it again. Nobody else has touched it.
 # Expected: the correction goes in. CONTROL=1 renumbers the ford.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 alone "CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO sites VALUES (1, 'Weir'), (2, 'Ford');
   CREATE TABLE counts (site INTEGER REFERENCES sites ON UPDATE CASCADE, taxon TEXT, n INTEGER, PRIMARY KEY (site, taxon));
   INSERT INTO counts VALUES (1, 'eel', 1), (2, 'eel', 2)"

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A TEXT column has times with their offsets. pandas reads the export with engine="pyarrow", and writes them in UTC, as here.
 # One count is edited. Expected: the texts stay, or the import asks. CONTROL=1 spells them as readr does.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 respelled=keep
 alone "CREATE TABLE visits (id INTEGER PRIMARY KEY, began TEXT, n INTEGER);
   INSERT INTO visits VALUES (1, '2024-01-05T10:00:00+02:00', 1), (2, '2024-01-05T10:00:00-05:00', 2)"

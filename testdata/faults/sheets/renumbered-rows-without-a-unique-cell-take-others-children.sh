@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Three sites were sampled on three days. Carla sorts the export by site, and numbers its rows again from 1. No site and no day is in
 # only one row. Expected: the import is refused, or each count stays with its sample. With CONTROL=1 she only sorts.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 alone "CREATE TABLE samples (id INTEGER PRIMARY KEY, site TEXT, day DATE);
   CREATE TABLE counts (sample INTEGER REFERENCES samples, species TEXT, n INTEGER, PRIMARY KEY (sample, species));
   INSERT INTO samples SELECT row_number() OVER (ORDER BY d.column1, s.column1), s.column1, d.column1

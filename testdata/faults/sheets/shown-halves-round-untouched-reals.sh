@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Masses were weighed to half a gram. A spreadsheet shows the column without decimals, and rounds halves up. The file is what LibreOffice saves.
 # Right: the masses stay, or a refusal. In the control no mass ends in .5.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 control_may_ask=1
 half=$(pick 5 6)
 alone "CREATE TABLE catches (id INTEGER PRIMARY KEY, grams REAL); INSERT INTO catches VALUES (1, 12.$half), (2, 22.$half), (3, 40.$half), (4, 15), (5, 7.$half), (6, 30.$half)"

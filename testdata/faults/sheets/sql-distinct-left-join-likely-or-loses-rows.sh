@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # S12 with the OR inside likely(), or before a COLLATE, both of which SQLite looks through.
 # Right: the rows that SQLite gives, since a LEFT JOIN drops no row. The control has no DISTINCT.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 tables="CREATE TABLE sites (id INTEGER PRIMARY KEY); INSERT INTO sites VALUES (1), (2), (3);
   CREATE TABLE flags (id INTEGER PRIMARY KEY, level INTEGER); INSERT INTO flags VALUES (1, 1);
   CREATE TABLE samples (id INTEGER PRIMARY KEY, site INTEGER, gear INTEGER, year INTEGER);

@@ -1,9 +1,12 @@
 #!/usr/bin/env bash
 # Ben's work lands under 0.4.0, and Caz fetches it. Ana's edits clash with it after the upgrade, and the office takes her side, which
 # takes his work back there. Caz has not heard of that, and makes the same edits.
-. "$(dirname "$0")/lib.sh"
+# no control
+. "$(dirname "$0")/../lib.sh"
+own_settings
+before_marks
 export TWICE=1
-begin
+start_shuffles
 ben_shuffles; sends ben; sends caz
 upgrade
 ana_edits; sends ana

@@ -1,7 +1,10 @@
 #!/usr/bin/env bash
 # Ben's work lands under 0.4.0, and Ana fetches it. After the upgrade the office undoes it, while she edits.
-. "$(dirname "$0")/lib.sh"
-begin
+# no control
+. "$(dirname "$0")/../lib.sh"
+own_settings
+before_marks
+start_shuffles
 ben_shuffles; sends ben; sends ana
 upgrade
 office_restores; sends office

@@ -1,7 +1,10 @@
 #!/usr/bin/env bash
 # Ben's sync is saved, but stays in the queue since he can't download what has landed. The new release merges it.
-. "$(dirname "$0")/lib.sh"
-begin
+# no control
+. "$(dirname "$0")/../lib.sh"
+own_settings
+before_marks
+start_shuffles
 keep ana seen; apply ana ana; must on ana sql "CREATE TABLE diary AS SELECT hex(randomblob(90000)) AS line"
 ls host/packs >before; must on ana sync -m edits
 pack=host/packs/$(ls -Sp host/packs | grep -v / | grep -vxFf before | head -n 1)

@@ -1,7 +1,10 @@
 #!/usr/bin/env bash
 # Both upgrade with their commits unsent, and Ben syncs first.
-. "$(dirname "$0")/lib.sh"
-begin
+# no control
+. "$(dirname "$0")/../lib.sh"
+own_settings
+before_marks
+start_shuffles
 ben_shuffles; ana_edits
 upgrade
 sends ben; sends ana

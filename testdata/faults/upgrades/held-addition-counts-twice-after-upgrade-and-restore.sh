@@ -4,10 +4,11 @@
 # where it is held again. The office recovers the host, and accepts what only the lock holds. It needs $UNFIXED.
 # Expected: the count is 13, whichever branch is reviewed first, and if both are reviewed at once.
 # CONTROL=1: the new release is used throughout.
-. "$(dirname "$0")/../operator/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+own_settings
 story() {
   control || P=${UNFIXED:?give a build of 62ddca3f}
-  survey "CREATE TABLE traps (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO traps VALUES (1, 10)"
+  curated_survey "CREATE TABLE traps (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO traps VALUES (1, 10)"
   must on office rule curators office@example.org,dev@example.org; must on office rule locked traps; must on office sync -m rules; cloned ben caz dev
   for n in ben caz; do must on $n remote add stick "$W/stick"; done
   must on caz sql "UPDATE traps SET n = n + 3"; must on caz sync stick -m three; must on ben sync stick

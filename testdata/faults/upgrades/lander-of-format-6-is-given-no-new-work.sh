@@ -1,10 +1,13 @@
 #!/usr/bin/env bash
 # Three laptops with 0.6.0 ($OLD6) sync without a pause, so one of them is the lander. Ana has upgraded. She syncs, and her laptop
 # is lost the moment that it says "saved". Expected: her row lands, and so does all that the others committed, once they have upgraded.
-. "$(dirname "$0")/../core/lib.sh"
+# no control
+# timed
+. "$(dirname "$0")/../lib.sh"
+aws_key survey a-long-enough-secret
 new=$T; T=$(realpath "${OLD6:?give a build of 10e8e05e}")
-serve --rtt 60ms
-survey "CREATE TABLE visits (who TEXT, n INTEGER, PRIMARY KEY (who, n))" ana ben caz dev
+serve_with --rtt 60ms
+bucket_survey "CREATE TABLE visits (who TEXT, n INTEGER, PRIMARY KEY (who, n))" ana ben caz dev
 quiet ana sql "INSERT INTO visits VALUES ('ana', 1)"; quiet ana commit -m visit
 busy=
 for name in ben caz dev; do

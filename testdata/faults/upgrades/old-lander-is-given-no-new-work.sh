@@ -2,11 +2,13 @@
 # Three laptops with 0.4.0 ($OLD4) sync without a pause, so one of them is the lander. Ana has upgraded. She syncs, and her laptop
 # is lost the moment that it says "saved". Expected: her row lands, and so does all that the others committed, once they have upgraded.
 # CONTROL=1: they have 0.3.0 ($UNFIXED).
-. "$(dirname "$0")/../core/lib.sh"
+# timed
+. "$(dirname "$0")/../lib.sh"
+aws_key survey a-long-enough-secret
 new=$T; T=$(realpath "${OLD4:?give a build of 7b87ae2c}")
 [ "${CONTROL:-}" != 1 ] || T=$(realpath "${UNFIXED:?give a build of 62ddca3f}")
-serve --rtt 60ms
-survey "CREATE TABLE visits (who TEXT, n INTEGER, PRIMARY KEY (who, n))" ana ben caz dev
+serve_with --rtt 60ms
+bucket_survey "CREATE TABLE visits (who TEXT, n INTEGER, PRIMARY KEY (who, n))" ana ben caz dev
 quiet ana sql "INSERT INTO visits VALUES ('ana', 1)"; quiet ana commit -m visit
 busy=
 for name in ben caz dev; do

@@ -1,9 +1,10 @@
 #!/usr/bin/env bash
 # Under 0.3.0 the home's files are copied to a stick, the office locks a table, and Mal pushes a row of it to the stick. Everybody upgrades.
 # Ana syncs with the stick, and then with the home. Expected: Mal's row waits. It needs $UNFIXED. CONTROL=1: Mal syncs, and doesn't push.
-. "$(dirname "$0")/../operator/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+own_settings
 P=${UNFIXED:?give a build of 62ddca3f}
-survey "CREATE TABLE t (id INTEGER PRIMARY KEY); CREATE TABLE species (name TEXT PRIMARY KEY)"; cloned mal ana
+curated_survey "CREATE TABLE t (id INTEGER PRIMARY KEY); CREATE TABLE species (name TEXT PRIMARY KEY)"; cloned mal ana
 cp -r host stick
 for n in mal ana; do must on $n remote add stick "$W/stick"; done
 must on office rule locked species; must on office sync -m lock

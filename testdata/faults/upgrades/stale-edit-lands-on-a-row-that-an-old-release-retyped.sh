@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Cav7. With 0.3.0, the office deletes the weir and enters the ford under its key, in one commit. After the upgrade, Ben syncs the weir's depth.
 # Right: it waits, and the ford has no depth. Control: the office does that after the upgrade.
-. "$(dirname "$0")/../promises/merge/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+own_settings
 new=$T T=${UNFIXED:?give a build of 62ddca3f}
 start "CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT, depth REAL); INSERT INTO sites VALUES (1, 'weir', NULL)" ben
 triggered || T=$new

@@ -1,9 +1,11 @@
 #!/usr/bin/env bash
 # A crew has used a stick under 0.4.0 ($OLD4), and upgrades in the field.
 # Expected: they go on syncing with it unasked, and their work gets home once the curator has upgraded that.
-. "$(dirname "$0")/../operator/lib.sh"
+# no control
+. "$(dirname "$0")/../lib.sh"
+own_settings
 P=${OLD4:?give a build of 7b87ae2c}
-survey "CREATE TABLE visits (who TEXT, n INTEGER, PRIMARY KEY (who, n))"
+curated_survey "CREATE TABLE visits (who TEXT, n INTEGER, PRIMARY KEY (who, n))"
 cloned ben caz
 visit() { must on "$1" sql "INSERT INTO visits VALUES ('$1', $2)"; on "$1" sync stick -m visit || exit 1; }
 for name in ben caz; do must on $name remote add stick "$W/stick"; visit $name 1; done

@@ -1,6 +1,7 @@
 # E20. One bit of signing-key.json flips. The reader's reveal then gives NULL with exit 0, and verify says ok.
 # Right: the value, or an error that names the damage.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE notes (note TEXT PRIMARY KEY)"
 must on office readers add staff office@example.org --spare "$W/spare"
 save office "CREATE TABLE nests (id INTEGER PRIMARY KEY, phone PRIVATE(staff)); INSERT INTO nests VALUES (1, 'p123')"

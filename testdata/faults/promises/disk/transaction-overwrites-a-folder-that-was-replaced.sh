@@ -1,8 +1,10 @@
 #!/usr/bin/env bash
 # E12. Ana has begun a transaction in the SQL shell. A copy with a commit of its own takes her folder's place, and she ends the transaction.
 # Right: the copy keeps its commit. In the control the copy comes before the transaction.
-. "$(dirname "$0")/lib.sh"
-start "$COUNTS" ana
+# timed
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+start "$COUNTS_AND_VISITS" ana
 cp -a ana copy; edit copy "INSERT INTO counts VALUES (1, 5, NULL)"
 replace() { mv ana old; mv copy ana; }
 triggered || replace

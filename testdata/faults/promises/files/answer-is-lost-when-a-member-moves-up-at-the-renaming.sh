@@ -1,6 +1,7 @@
 # F80. Bea moves up with her visit in the very download that renames the question of its weight.
 # Right: the visit keeps its weight, or it clashes. Wrong: the weight is gone, with exit 0. CONTROL=1: nobody is removed.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 alone
 # download HEADING WEIGHT NAME...: the last member has the visit.
 download() {
@@ -12,5 +13,5 @@ download() {
 download q1 61 Ana Bea; load --source h "$W/h.zip"
 edit office "ALTER TABLE h_visit RENAME COLUMN q1 TO weight"
 if triggered; then download weight '' Bea; else download weight '' Ana Bea; fi
-imports weight office --source h "$W/h.zip"
+imports_or_asks weight office --source h "$W/h.zip"
 want "Bea's visit" "$(ask office "SELECT day, weight FROM h_visit")" Monday,61

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # T172. Lists have dated names. One slip is put back before its commit. Later lists change that cell, with --base now, and bring it
 # back to 0. Right (model-labelled): the next list comes in, as the correction is long overwritten. Control: they bring it to 1.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 alone
 lines 1.csv id,n 1,0 2,0; load homes "$W/1.csv" --key id
 lines 2.csv id,n 1,99 2,1; must on office import homes "$W/2.csv" --update; edit office "UPDATE homes SET n = 0 WHERE id = 1"

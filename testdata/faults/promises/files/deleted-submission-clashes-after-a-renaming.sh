@@ -1,5 +1,6 @@
 # F71. After a question is renamed, the server's deletion of any older submission clashes, though the office never touched that row.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 alone
 lines h.csv village,q1,KEY Oak,30,uuid:a Ash,41,uuid:b
 load --source h "$W/h.csv" --replace

@@ -1,5 +1,6 @@
 # F31. A nightly script imports a plain file, fills a column that the file lacks, and commits. From the second night on it is refused.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 alone "CREATE TABLE t (id INTEGER PRIMARY KEY, grams REAL, kg REAL)"
 lines t.csv id,grams 1,1000 2,5000
 must on office import t t.csv --update

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # T171. The office imports the wrong file, discards all of that, imports the right one and commits. Both change one same cell.
 # Right (model-labelled): the next list, with a value that no file had, comes in. Control: the wrong file is never imported.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 alone
 lines list.csv id,n 1,1 2,2 3,3; load homes "$W/list.csv" --key id
 if triggered; then

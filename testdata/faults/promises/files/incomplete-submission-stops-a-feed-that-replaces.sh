@@ -1,5 +1,6 @@
 # F34. ODK never got the encrypted data of one new submission. A feed with --replace is refused every night, though it would delete nothing.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 alone
 lines h.csv village,KEY,SubmitterID,Status Oak,uuid:a,1,
 load --source h h.csv --replace

@@ -1,6 +1,7 @@
 # T85. F24 with an import and edits by SQL that 0.5.0 committed together. After the upgrade, Ben's import of Ana's later save undoes those edits.
 # In the control the new program does it all.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 [ -x "${OLD5:-}" ] || broke "name 0.5.0 in OLD5"
 NEW=$T
 ! triggered || T=$OLD5

@@ -1,5 +1,6 @@
 # F10. A source leaves out the members' names. Bea replaces Ana, with the same other answers, and gets Ana's row in the office's table of results.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 alone
 # download EDITS NAME
 download() {
@@ -11,5 +12,5 @@ download 0 Ana
 load --source h "$W/h.zip" --ignore member.name
 edit office "CREATE TABLE lab (id INTEGER PRIMARY KEY, member TEXT REFERENCES h_member, result TEXT); INSERT INTO lab VALUES (1, 'uuid:a/member[1]', 'positive')"
 ! triggered || download 1 Bea
-imports 'member' office --source h "$W/h.zip"
+imports_or_asks 'member' office --source h "$W/h.zip"
 want "members with Ana's result" "$(ask office "SELECT count(*) FROM lab JOIN h_member ON member = KEY")" "$(pick 0 1)"

@@ -2,7 +2,8 @@
 # F143. The office replaces a table from a list each night. One night it corrects the one new row before the commit.
 # The next list has that correction, and changes an older row. The expected result is model-labelled.
 # Right: it goes through unasked. Control: the list was right, and nothing is corrected.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 alone
 lines list.csv id,n 1,1 9,9; load homes "$W/list.csv" --key id
 lines list.csv id,n 1,1 2,2 3,3; load homes "$W/list.csv" --replace

@@ -1,5 +1,6 @@
 # F49. A repeat with one row leaves a Kobo form. Its row is deleted with no question, though its submission was never edited.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 needs python3 -c 'import openpyxl'
 # workbook SHEET...: each is a name and rows, with semicolons between.
 workbook() {
@@ -20,5 +21,5 @@ workbook "$form" "${repeat[@]}"
 load --source h "$W/h.xlsx"
 ! triggered || repeat=()
 workbook "$form;Elm,12,ub,2" "${repeat[@]}"
-imports 'no sheet' office --source h "$W/h.xlsx"
+imports_or_asks 'no sheet' office --source h "$W/h.xlsx"
 want "the members" "$(ask office "SELECT name FROM h_member")" Ana

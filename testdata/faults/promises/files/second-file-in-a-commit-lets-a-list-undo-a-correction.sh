@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # T165. F15, but another file is imported between the correction and the commit.
 # Right (model-labelled): the next list asks, or keeps the correction. In the control no file comes between.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 alone
 lines list.csv id,n 1,1; load homes "$W/list.csv" --key id
 lines list.csv id,n 1,1 2,400; must on office import homes "$W/list.csv" --update
@@ -10,5 +11,5 @@ if triggered; then lines other.csv id,n 9,9; must on office import homes "$W/oth
 must on office commit -m lists
 CONTROL= # a refusal is right in both
 echo 3,3 >>list.csv
-imports '--base' office homes "$W/list.csv" --update
+imports_or_asks '--base' office homes "$W/list.csv" --update
 want "the second home" "$(ask office "SELECT n FROM homes WHERE id = 2")" 4

@@ -1,5 +1,6 @@
 # F33. A question that is left out moves into a group, and the office names it again. Every later new question still stops the feed.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 alone
 lines h.csv village,phone,KEY Oak,555,uuid:a
 load --source h h.csv --ignore phone

@@ -1,6 +1,7 @@
 # F80. A question of a nested repeat is renamed, and its old answers stay. Ana is then removed, and Bea moves up with her visit.
 # Right: the visit keeps its weight, or it clashes. Wrong: the weight is gone, with exit 0. CONTROL=1: nobody is removed.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 alone
 # download HEADING WEIGHT NAME...: the last member has the visit.
 download() {
@@ -14,5 +15,5 @@ edit office "ALTER TABLE h_visit RENAME COLUMN q1 TO weight"
 download weight '' Ana Bea; load --source h "$W/h.zip"
 given "the spared weight" "$(ask office "SELECT day, weight FROM h_visit")" Monday,61
 ! triggered || download weight '' Bea
-imports weight office --source h "$W/h.zip"
+imports_or_asks weight office --source h "$W/h.zip"
 want "Bea's visit" "$(ask office "SELECT day, weight FROM h_visit")" Monday,61

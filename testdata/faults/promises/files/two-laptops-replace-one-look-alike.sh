@@ -1,5 +1,6 @@
 # F73. Two laptops import one edited household whose members' names are left out, so each replaces their rows. That merges, and the feed goes on.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE notes (id INTEGER PRIMARY KEY)" ben
 # download EDITS SEX
 download() {

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # T170. The office imports Saturday's and Sunday's lists, and commits once. A cell goes 1, 2, 1. Nobody edits anything by hand.
 # Right (model-labelled): Monday's list, with a value that the cell never had, comes in. Control: each list has its own commit.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 alone
 lines fri.csv id,n 1,1 2,1; load homes "$W/fri.csv" --key id
 lines sat.csv id,n 1,2 2,2; must on office import homes "$W/sat.csv" --update

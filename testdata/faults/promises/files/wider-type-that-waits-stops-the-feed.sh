@@ -1,5 +1,6 @@
 # F43. A member's nightly import widens a guessed INTEGER, which waits for review. From then on the same download is refused, even after a rejection.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE notes (id INTEGER PRIMARY KEY)" bot; rules
 lines h.csv depth,KEY 1,uuid:a
 load --source h "$W/h.csv"; must on office sync; must on bot sync

@@ -1,6 +1,7 @@
 # F44. A submission is only approved on the server. A non-reader's import of Central's OData takes that for an edit, and clashes with the office's correction.
-. "$(dirname "$0")/lib.sh"
-survey "$SITES" bot
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+private_survey "$SITES" bot
 download() { echo '{"value":[{"__id":"uuid:a","village":"Oak","phone":"0101","__system":{"reviewState":"'"$1"'","edits":0}}]}' >h.json; }
 download hasIssues
 must on office import --source h "$W/h.json" --type 'phone=PRIVATE(office)'; must on office commit -m first

@@ -1,6 +1,7 @@
 # G150. A sync seals a late value, which gives its commit a new hash. The office corrects that work. A backup of the laptop's folder then syncs, and must not undo the corrections.
-. "$(dirname "$0")/lib.sh"
-survey "CREATE TABLE nests (id INTEGER PRIMARY KEY, phone TEXT); $SITES" ana
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+private_survey "CREATE TABLE nests (id INTEGER PRIMARY KEY, phone TEXT); $SITES" ana
 save office "ALTER TABLE nests ALTER COLUMN phone TYPE PRIVATE(office)"
 triggered || syncs ana
 edit ana "INSERT INTO nests VALUES (1, '$SECRET'); UPDATE sites SET name = 'slip' WHERE id = 1"

@@ -1,6 +1,7 @@
 # G136. A curator approves a visit, accepts a review of another table, and commits something else. The approval lands over a count that she has never seen.
-. "$(dirname "$0")/lib.sh"
-survey "$VISITS; $SITES" ana
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+private_survey "$VISITS; $SITES" ana
 rules frozen "visits WHERE approved" locked sites; syncs ana
 edit office "UPDATE visits SET approved = true WHERE id = 1"
 save ana "UPDATE birds SET n = 500 WHERE id = 1"

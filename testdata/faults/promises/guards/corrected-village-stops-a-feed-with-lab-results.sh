@@ -1,6 +1,7 @@
 # F47. A repeat has private names, and a table refers to its rows. One corrected village has a non-reader's every download refused, new submissions too.
-. "$(dirname "$0")/lib.sh"
-survey "$SITES" bot
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+private_survey "$SITES" bot
 download() {
   printf '%s\n' village,KEY "$@" >h.csv
   printf '%s\n' name,age,PARENT_KEY,KEY 'Ana,30,uuid:a,uuid:a/member[1]' 'Bo,4,uuid:a,uuid:a/member[2]' >h-member.csv

@@ -1,7 +1,8 @@
 # G172. A side branch has work of Ana, who has left, and of Ben, whose stolen laptop a colleague has just revoked. The curator's merge asks only about Ana's.
 # Right: Ben's work waits. Wrong: it lands. CONTROL=1: Ana is not revoked, so the merge asks nothing.
-. "$(dirname "$0")/lib.sh"
-survey "$SITES" ana ben tom; rules curators office@example.org,tom@example.org; syncs ana ben tom
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+private_survey "$SITES" ana ben tom; rules curators office@example.org,tom@example.org; syncs ana ben tom
 must on ana switch -c north; save ana "UPDATE sites SET name = 'ana' WHERE id = 1"
 syncs ben; must on ben switch north; save ben "UPDATE sites SET name = 'thief' WHERE id = 2"
 ! triggered || must on office members revoke ana@example.org

@@ -1,6 +1,7 @@
 # G153. A curator's merge asks about one frozen bird. A colleague has just approved the visit of another. In the control she is asked nothing.
-. "$(dirname "$0")/lib.sh"
-survey "$VISITS; UPDATE visits SET approved = true WHERE id = 1" ana tom
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+private_survey "$VISITS; UPDATE visits SET approved = true WHERE id = 1" ana tom
 rules curators office@example.org,tom@example.org frozen "visits WHERE approved"; syncs ana tom
 must on ana switch -c north; save ana "UPDATE birds SET n = 99 WHERE id >= $(pick 1 2)"; syncs office
 save tom "UPDATE visits SET approved = true WHERE id = 2"

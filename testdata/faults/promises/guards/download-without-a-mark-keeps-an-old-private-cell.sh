@@ -1,7 +1,8 @@
 # I13. A download has KEY but no count of edits, and only a phone number changes. A laptop that is no reader goes by an earlier
 # night's --private keep. Right: it asks, as for a list. Wrong: the old number stays, with only a note.
-. "$(dirname "$0")/lib.sh"
-survey "$SITES" ana
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+private_survey "$SITES" ana
 # download PHONE EDITS
 download() { printf '%s\n' "village,phone,KEY$(pick '' ,Edits)" "Oak,$1,uuid:a$(pick '' ",$2")" >h.csv; }
 download x1 0

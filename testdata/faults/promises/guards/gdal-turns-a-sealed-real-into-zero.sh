@@ -1,6 +1,7 @@
 # J50. GDAL takes a column with no type for what its first cell is. So an edit of another cell writes 0 over a sealed REAL.
-. "$(dirname "$0")/lib.sh"
-survey "CREATE TABLE nests (id INTEGER PRIMARY KEY, eggs INTEGER, lat PRIVATE(office, REAL)); INSERT INTO nests VALUES (1, 1, 50.5), (2, 2, 52.25)" ana
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+private_survey "CREATE TABLE nests (id INTEGER PRIMARY KEY, eggs INTEGER, lat PRIVATE(office, REAL)); INSERT INTO nests VALUES (1, 1, 50.5), (2, 2, 52.25)" ana
 must on ana link "$W/l.sqlite"
 lite l.sqlite "UPDATE nests SET lat = $(pick 51.5 "'51.5'") WHERE id = 1"
 python3 -c 'from osgeo import ogr

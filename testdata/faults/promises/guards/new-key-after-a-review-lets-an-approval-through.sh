@@ -1,6 +1,7 @@
 # A91. A curator approves a visit, accepts a review of another table, and then corrects the visit's key. The approval lands over a count that she had not seen.
-. "$(dirname "$0")/lib.sh"
-survey "CREATE TABLE visits (id INTEGER PRIMARY KEY, approved BOOLEAN DEFAULT false); INSERT INTO visits (id) VALUES (1), (2);
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+private_survey "CREATE TABLE visits (id INTEGER PRIMARY KEY, approved BOOLEAN DEFAULT false); INSERT INTO visits (id) VALUES (1), (2);
   CREATE TABLE birds (id INTEGER PRIMARY KEY, visit INTEGER REFERENCES visits ON UPDATE CASCADE, n INTEGER); INSERT INTO birds VALUES (1, 1, 5), (2, 2, 5); $SITES" ana
 rules frozen "visits WHERE approved" locked sites; syncs ana
 edit office "UPDATE visits SET approved = true WHERE id = 1"

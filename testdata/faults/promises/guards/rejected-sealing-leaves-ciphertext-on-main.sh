@@ -1,6 +1,7 @@
 # G156. A curator's sealing of a column waits for review, and is then rejected. A member's value that was synced meanwhile must be on main as she wrote it, or wait.
-. "$(dirname "$0")/lib.sh"
-survey "CREATE TABLE nests (id INTEGER PRIMARY KEY, phone TEXT); INSERT INTO nests VALUES (1, 'a')" ana ben
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+private_survey "CREATE TABLE nests (id INTEGER PRIMARY KEY, phone TEXT); INSERT INTO nests VALUES (1, 'a')" ana ben
 edit ana "INSERT INTO nests VALUES (2, '$SECRET')"
 edit office "ALTER TABLE nests ALTER COLUMN phone TYPE PRIVATE(office)"
 save ben "UPDATE nests SET phone = 'b'"

@@ -1,6 +1,7 @@
 # G131. With --type code=TEXT and --type member.code=PRIVATE(office), the repeat's column is public in about one run of eight. So this tries 150.
-. "$(dirname "$0")/lib.sh"
-survey "$SITES"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+private_survey "$SITES"
 own=$(pick code serial)
 printf '%s\n' "$own,KEY" 7,uuid:a >h.csv
 printf '%s\n' code,PARENT_KEY,KEY "$SECRET,uuid:a,uuid:a/member[1]" >h-member.csv

@@ -1,6 +1,7 @@
 # F46. A feed's column is made private. On a laptop that is no reader, the server's edit of an old cell clashes, though nobody has corrected it.
-. "$(dirname "$0")/lib.sh"
-survey "$SITES" ana
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+private_survey "$SITES" ana
 printf '%s\n' village,phone,KEY,Edits Oak,x1,uuid:a,0 >h.csv
 must on office import --source h "$W/h.csv" --type "phone=$(pick TEXT 'PRIVATE(office)')"; must on office sync -m first
 ! triggered || save office "ALTER TABLE h ALTER COLUMN phone TYPE PRIVATE(office)"

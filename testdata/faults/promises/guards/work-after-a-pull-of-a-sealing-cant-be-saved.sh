@@ -1,8 +1,9 @@
 # G171. Ana has an unsent phone number, pulls its column's sealing, settles the clash, and works on. Her sync is refused, and says to undo,
 # "which keeps their changes". But undo can pass the merge only by merge --abort, which drops all her later commits.
 # Right: her later work is saved, at the latest once she has followed the advice. CONTROL=1: she writes no phone number.
-. "$(dirname "$0")/lib.sh"
-survey "CREATE TABLE nests (id INTEGER PRIMARY KEY, phone TEXT)" ana
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+private_survey "CREATE TABLE nests (id INTEGER PRIMARY KEY, phone TEXT)" ana
 sealing="ALTER TABLE nests ALTER COLUMN phone TYPE PRIVATE(office)"
 edit ana "INSERT INTO nests VALUES (1, $(pick "'$SECRET'" NULL))"; save office "$sealing"
 run on ana pull

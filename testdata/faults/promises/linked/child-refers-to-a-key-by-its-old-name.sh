@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Z33. One commit renames a parent's key and drops another of its columns, so that its table is written again.
 # Right: a program that enforces foreign keys can still add a child. Wrong: the child's table refers to the key by its old name.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE sites (id INTEGER PRIMARY KEY, note TEXT); CREATE TABLE visits (id INTEGER PRIMARY KEY, site INTEGER REFERENCES sites);
   INSERT INTO sites VALUES (1, 'dry')"
 must on office link "$W/f.sqlite"

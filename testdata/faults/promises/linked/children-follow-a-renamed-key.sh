@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Z33. A parent's key gets another name beside other changes, or while a view in the file is broken.
 # Right: each table refers to its parent's key by its new name, keeps its rows, and is still watched.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 rename="ALTER TABLE sites RENAME id TO number"
 story() {
   mkdir "$W/$1"; cd "$W/$1" || broke "no folder"

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Z31. A column is dropped. Right: the file keeps its size. Wrong: every row is written again under a lock, and the file doubles.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE readings (id INTEGER PRIMARY KEY, depth REAL, note TEXT); INSERT INTO readings SELECT value, value / 7.0, 'clear water' FROM generate_series(1, 50000)"
 must on office link "$W/f.sqlite"
 before=$(wc -c <f.sqlite)

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # J40. Ana and Ben each add 1 to a COUNTER in their linked files. A refresh had replaced it, so each is asked, and keeps the file's 6.
 # Right: the two clash, as they do when nobody was asked, which is the control. Wrong: the count is 6, with no word.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE traps (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO traps VALUES (1, 4)" ana ben
 if triggered; then for who in ana ben; do must on $who link "$W/$who.sqlite"; done; fi
 save office "UPDATE traps SET n = n + 1"
@@ -13,5 +14,5 @@ for who in ana ben; do
 done
 must on ana sync
 run on ben sync
-asked && right "a clash"
+clashed && right "a clash"
 want "the count" "$(ask ben "SELECT n FROM traps")" 7

@@ -1,6 +1,7 @@
 # J52. The office and a contractor add one species with equal values, and the two become one row. The office then corrects its name.
 # Right: the contractor's next visit comes in. Wrong: each later row that refers to that species clashes.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE species (code TEXT PRIMARY KEY, name TEXT); CREATE TABLE sites (id INTEGER PRIMARY KEY, watershed TEXT);
   CREATE TABLE visits (id INTEGER PRIMARY KEY, site INTEGER REFERENCES sites, species TEXT REFERENCES species); INSERT INTO sites VALUES (1, 'Gila')"
 must on office link "$W/gila.sqlite" --only "sites WHERE watershed = 'Gila'" --with species

@@ -1,6 +1,7 @@
 # J52. The office adds a species, imports a contractor's equal one and corrects its name, all in one commit.
 # Right: the contractor's next visit comes in. Wrong: it clashes. CONTROL=1: the name is not corrected.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE species (code TEXT PRIMARY KEY, name TEXT); CREATE TABLE sites (id INTEGER PRIMARY KEY, watershed TEXT);
   CREATE TABLE visits (id INTEGER PRIMARY KEY, site INTEGER REFERENCES sites, species TEXT REFERENCES species); INSERT INTO sites VALUES (1, 'Gila')"
 must on office link "$W/gila.sqlite" --only "sites WHERE watershed = 'Gila'" --with species

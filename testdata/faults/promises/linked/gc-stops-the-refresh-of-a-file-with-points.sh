@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Z41. A file is linked with --point at a commit that is then undone and collected. Right: it follows the next new column.
 # Wrong: every refresh fails with "missing chunk". The control has no gc.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE s (id INTEGER PRIMARY KEY, x REAL, y REAL); INSERT INTO s VALUES (1, 5, 5)"
 edit office "ALTER TABLE s ADD slip TEXT"
 must on office link "$W/f.gpkg" --point x,y

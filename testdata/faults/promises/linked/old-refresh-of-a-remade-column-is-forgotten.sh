@@ -1,6 +1,7 @@
 # T80. J10 with a refresh that 0.5.0 made, which noted too little. After the upgrade, a script's stale 6 overwrites Ben's 7 unasked.
 # In the control the new program does it all.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 [ -x "${OLD5:-}" ] || broke "name 0.5.0 in OLD5"
 NEW=$T
 ! triggered || T=$OLD5
@@ -11,5 +12,5 @@ save ben "ALTER TABLE s ADD COLUMN m INTEGER; UPDATE s SET m = n; ALTER TABLE s 
 T=$NEW
 lite f.sqlite "UPDATE s SET n = 6"
 run on office sync
-asked && right "a clash"
+clashed && right "a clash"
 want "the count" "$(ask office "SELECT n FROM s")" 7

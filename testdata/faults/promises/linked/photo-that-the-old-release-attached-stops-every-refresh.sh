@@ -1,6 +1,7 @@
 # T88. J21 with a photo that 0.5.0 attached, which left no receipt. The upgrade doesn't end that, and no sync refreshes the file.
 # In the control the new program does it all.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 [ -x "${OLD5:-}" ] || broke "name 0.5.0 in OLD5"
 NEW=$T
 ! triggered || T=$OLD5

@@ -1,6 +1,7 @@
 # T81. J18 with a part that 0.5.0 refreshed after the renaming, and that has forgotten the name. The new owners enter it after the upgrade.
 # In the control the new program does it all.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 [ -x "${OLD5:-}" ] || broke "name 0.5.0 in OLD5"
 NEW=$T
 ! triggered || T=$OLD5

@@ -1,5 +1,6 @@
 # J32. A user's trigger writes to a log, whose own trigger writes to a survey's table. A refresh fires both, and that is later committed.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 must "$T" init office
 edit office "CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER, edits INTEGER); INSERT INTO t VALUES (1, 1, 0), (2, 2, 0)"
 must on office link f.sqlite

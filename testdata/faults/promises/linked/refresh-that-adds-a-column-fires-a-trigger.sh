@@ -1,5 +1,6 @@
 # J34. A refresh brings a new column and an edit together. It fires the user's trigger, whose write is later committed.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 must "$T" init office
 edit office "CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER, edits INTEGER); INSERT INTO t VALUES (1, 1, 0), (2, 2, 0)"
 must on office link f.sqlite

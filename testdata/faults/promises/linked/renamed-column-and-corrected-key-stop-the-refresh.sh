@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Z40. One sync brings a renamed column and a corrected key. Right: the linked file has both.
 # Wrong: every refresh fails with "no such column", even with --discard. The control corrects a plain cell.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE s (id INTEGER PRIMARY KEY, n INTEGER, note TEXT); INSERT INTO s VALUES (1, 1, 'dry')" ben
 must on office link "$W/f.gpkg"
 save ben "ALTER TABLE s RENAME note TO remark"

@@ -1,6 +1,7 @@
 # J77. One curator keeps 5 against a contractor's file. Another, who has not heard of that, takes a held 7 in the same cell.
 # Right: the two decisions clash. Wrong: the later one wins. CONTROL=1: the file is an export, and no linked one.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE t (id INTEGER PRIMARY KEY, x INTEGER); INSERT INTO t VALUES (1, 4)" tom cy
 rules curators office@example.org,tom@example.org
 if triggered; then

@@ -1,5 +1,6 @@
 # J33. A whole file was linked by 0.5.0, and the new release has seen it. Once it is deleted, link refuses to make it again.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 [ -x "${OLD5:-}" ] || broke "name 0.5.0 in OLD5"
 new=$T; T=$(pick "$OLD5" "$T")
 must "$T" init office

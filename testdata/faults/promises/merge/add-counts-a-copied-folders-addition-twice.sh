@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A151. Ana adds 5 herons and syncs. She goes on in a backup from before that commit, corrects the site's code, and does that
 # in a second backup too. Her work is so held twice. Right: `--add` doesn't count the 5 again. Control: there is no second backup.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 # twice SQL: Ana syncs an edit, and commits it again in a backup.
 twice() { must on ana sql "$1"; cp -r ana backup; on ana sync -m first >/dev/null 2>&1; mv ana "$(mktemp -dp .)"; mv backup ana; must on ana commit -m again; }
 start "$SURVEY" ana

@@ -2,7 +2,8 @@
 # A214. Ann adds 50 herons to 10 by a slip, and Bob mends that by typing 10. He then adds 1. Ann syncs, reverts her slip,
 # and answers the clash with resolve --add.
 # Right: the clash stays open, since both sides set the count. Control: she reverts before she syncs, and the office answers.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY" ann bob
 edit ann "UPDATE sites SET herons = herons + 50 WHERE code = 'A'"; slip=$(last ann); hears ann bob
 save bob "UPDATE sites SET herons = 10 WHERE code = 'A'"

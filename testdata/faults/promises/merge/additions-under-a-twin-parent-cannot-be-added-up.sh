@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A105. Ann and Bob enter the same sample, each with a count of their own. Cy deletes the site. Ann adds 1 to her count and Bob 10
 # to both, and those wait. Right: theirs, with --add where that works, gives 12 and 11. Control: only Ann enters the sample.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY; CREATE TABLE counts (sample TEXT REFERENCES samples ON UPDATE CASCADE ON DELETE CASCADE, taxon TEXT, n COUNTER, PRIMARY KEY (sample, taxon))" ann bob cy
 sample="INSERT INTO samples VALUES ('S3', 'A', 1);"
 save ann "$sample INSERT INTO counts VALUES ('S3', 'x', 1)"

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A26. Four branches clash on a site's name. The last two also note in a plot, whose key the office has swapped. The curator settles those
 # tangles, and then answers for the sites. Right: the plots stay settled. Control: the last two leave the site alone.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT); CREATE TABLE plots (id INTEGER PRIMARY KEY, name TEXT, note TEXT);
   INSERT INTO sites VALUES (1, ''); INSERT INTO plots VALUES (1, 'north', ''), (2, 'south', '')" ann bob cy di
 save office "UPDATE sites SET name = 'office'; UPDATE plots SET id = -id; UPDATE plots SET id = 3 + id"

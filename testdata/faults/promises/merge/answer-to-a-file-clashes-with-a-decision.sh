@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # B70. Ana gives up her linked file's edit of a cell. A curator settles another clash in that cell before she syncs.
 # Right: her sync lands, since it changes nothing there. Control: she never edits that cell in the file.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER, x INTEGER); INSERT INTO t VALUES (1, 4, 4);
   CREATE TABLE u (name TEXT PRIMARY KEY)" ana ben cy
 must on ana link "$W/ana.sqlite"

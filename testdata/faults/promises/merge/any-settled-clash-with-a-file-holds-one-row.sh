@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # V10. Ana settles her linked file's clash over a count or a whole row, or with a third value, and Ben changes that row again before she syncs.
 # Right: only that row waits, and either answer in the review gives that side's row. Control: she makes her change with SQL.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER, x INTEGER); INSERT INTO t SELECT value, 4, 4 FROM generate_series(1, 30);
   CREATE TABLE u (id INTEGER PRIMARY KEY)" ana ben
 must on ana link "$W/ana.sqlite"

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A153. Ana reloads the sites. Ben reloads the samples under new keys, and deletes the weir. The office takes the base.
 # Right: the weir has its sample once. Control: Ben reloads nothing.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO sites VALUES (1, 'weir');
   CREATE TABLE samples (id INTEGER PRIMARY KEY, site INTEGER REFERENCES sites, n COUNTER); INSERT INTO samples VALUES (1, 1, 16)" ana ben
 # reload TABLE CELLS

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A231. The curator has kept Ann's copy of a sheet, and dropped Bob's. Ann reverts hers, imports another day's, and adds a sample.
 # Right: only the old sheet's rows wait, and her sample lands. Control: she imports nothing.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY; CREATE TABLE birds (id INTEGER PRIMARY KEY, site TEXT REFERENCES sites, day DATE, species TEXT, n INTEGER)" ann bob
 { echo site,day,species,n; for i in $(seq 20); do echo "A,2026-05-04,sp$i,$i"; done; } >sheet.csv
 enters() { must on "$1" import birds "$PWD/sheet.csv"; must on "$1" commit -m sheet; }

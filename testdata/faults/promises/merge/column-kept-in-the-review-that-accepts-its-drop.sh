@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A220. Cy's 140 land. One review accepts Ann's stale drop of the column, and then keeps the column for Bob's held addition.
 # Right: it has the 140. Control: Ann has heard of them.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT, n COUNTER); INSERT INTO sites VALUES (1, 'weir', 10), (2, 'ford', 0)" ann bob cy
 save cy "UPDATE sites SET n = n + 140 WHERE id = 1; UPDATE sites SET name = 'mill' WHERE id = 2"
 if triggered; then clash ann "ALTER TABLE sites DROP COLUMN n"; else hears ann; save ann "ALTER TABLE sites DROP COLUMN n"; fi

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A81. Ann types a count. Bob's stale commit adds 1 at both sites, of which one waits. He reverts that commit.
 # Right: nothing waits, and both additions are gone. Control: Bob typed his counts.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY" ann bob
 save ann "UPDATE sites SET herons = 3 WHERE code = 'A'"
 edit bob "UPDATE sites SET herons = $(pick "herons + 1" 11)"; his=$(last bob)

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # V21. Ana deletes a locked site, which takes 290 counts. The curator accepts the deletion of the counts, and turns down that of the site.
 # Right: the counts stay, and nothing says that their deletion was accepted. Control: she turns down both.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE sites (id INTEGER PRIMARY KEY); INSERT INTO sites VALUES (1);
   CREATE TABLE counts (id INTEGER PRIMARY KEY, site INTEGER REFERENCES sites ON DELETE CASCADE);
   WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 290) INSERT INTO counts SELECT i, 1 FROM n" ana

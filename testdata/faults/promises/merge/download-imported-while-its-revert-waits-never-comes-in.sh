@@ -2,7 +2,8 @@
 # T142. Ann reverts a download, and most-rows holds that. The nightly job imports the same submissions before the office
 # accepts the revert, and again afterwards. The expected result is model-labelled.
 # Right: all the server's submissions are then in the table, or something asks. Control: no job runs while the revert waits.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE birds (species TEXT PRIMARY KEY, n INTEGER)" ann
 rules most-rows 10; hears ann
 night() {

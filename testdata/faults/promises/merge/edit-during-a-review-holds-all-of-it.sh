@@ -1,6 +1,7 @@
 # V27. A colleague edits a settled cell before the curator has synced her review. Right: her answer about another row lands.
 # Control: he edits a third row.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT); INSERT INTO t VALUES (1, ''), (2, ''), (3, '')" ana ben cy
 save office "UPDATE t SET v = 'office'"
 clash ana "UPDATE t SET v = 'ana' WHERE id = 1"

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A200. Bob's revert of Ann's import is held, and the office accepts it. Ann adds a row to her file, and imports it again.
 # Right: each row is there once. Control: the office rejects the revert.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY; CREATE TABLE birds (id INTEGER PRIMARY KEY, site TEXT REFERENCES sites, species TEXT, n INTEGER);
   INSERT INTO birds VALUES (1, 'A', 'owl', 1)" ann bob
 rules most-rows 10; hears ann

@@ -2,7 +2,8 @@
 # A209. Ann's export has three new rows, which a lock holds. The office rejects them while Bob, the other curator, accepts
 # them, and a review lets Bob's decision stand. The lock is lifted, and Ann imports her file again with one more row.
 # Right: only that row comes in, or the import asks. Control: the office rejects nothing.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY; CREATE TABLE birds (id INTEGER PRIMARY KEY, site TEXT REFERENCES sites, species TEXT, n INTEGER);
   INSERT INTO birds VALUES (1, 'A', 'owl', 1)" ann bob
 rules curators office@example.org,bob@example.org locked birds; hears ann

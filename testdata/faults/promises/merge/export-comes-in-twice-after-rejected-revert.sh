@@ -2,7 +2,8 @@
 # A200. Ann adds 20 rows to her export, and imports it. Bob reverts that by a slip, most-rows holds his revert, and the
 # office rejects it. Ann adds one more row to her file, and imports it again.
 # Right: only the new row comes in, or the import asks. Control: Bob's slip is a DELETE.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY; CREATE TABLE birds (id INTEGER PRIMARY KEY, site TEXT REFERENCES sites, species TEXT, n INTEGER);
   INSERT INTO birds VALUES (1, 'A', 'owl', 1)" ann bob
 rules most-rows 10; hears ann

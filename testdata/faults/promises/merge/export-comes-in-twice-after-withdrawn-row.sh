@@ -2,7 +2,8 @@
 # A201. Ann adds 20 rows to her export and corrects a count, which Bob has corrected too. The 20 land, and she withdraws
 # the count that waits with revert origin/BRANCH. She adds one more row to her file, and imports it again.
 # Right: the 20 rows are there once. Control: the office turns her count down.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY; CREATE TABLE birds (id INTEGER PRIMARY KEY, site TEXT REFERENCES sites, species TEXT, n INTEGER);
   INSERT INTO birds VALUES (1, 'A', 'owl', 1)" ann bob
 must on ann export birds "$PWD/ann.csv"

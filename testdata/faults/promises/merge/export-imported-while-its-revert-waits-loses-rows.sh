@@ -2,7 +2,8 @@
 # F140. Ann's export has 20 new rows and one wrong edit. She reverts its import, and most-rows holds that. She mends the
 # file, imports it again and syncs. The office then accepts the revert. The expected result is model-labelled.
 # Right: the 20 rows are there once, or the import or the review asks. Control: the office accepts before she imports.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE birds (id INTEGER PRIMARY KEY, species TEXT, n INTEGER); INSERT INTO birds VALUES (1, 'owl', 1)" ann
 rules most-rows 10; hears ann
 accepts() {

@@ -2,7 +2,8 @@
 # F140. Bob's revert of Ann's import is held. Ann adds a row to her file, and imports it again.
 # Right: it is refused with the reason, and changes nothing. Once the revert is accepted, each row comes in once.
 # Control: she waits for the review.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY; CREATE TABLE birds (id INTEGER PRIMARY KEY, site TEXT REFERENCES sites, species TEXT, n INTEGER);
   INSERT INTO birds VALUES (1, 'A', 'owl', 1)" ann bob
 rules most-rows 10; hears ann

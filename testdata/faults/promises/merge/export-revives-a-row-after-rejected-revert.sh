@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A200. The office rejects Bob's revert of Ann's import, and then deletes one of her rows. She imports her file again.
 # Right: that row stays deleted. Control: Bob's slip is a DELETE.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY; CREATE TABLE birds (id INTEGER PRIMARY KEY, site TEXT REFERENCES sites, species TEXT, n INTEGER);
   INSERT INTO birds VALUES (1, 'A', 'owl', 1)" ann bob
 rules most-rows 10; hears ann

@@ -2,7 +2,8 @@
 # A201, with typed keys. Ann's export corrects two depths, and one clashes, so she withdraws it with revert origin/BRANCH.
 # Bob finds her other depth wrong, and puts the old one back. Ann corrects a name in her file, and imports it again.
 # Right: Bob's depth stays, or the import asks about it. Control: the office rejects what waits.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY; CREATE TABLE birds (id INTEGER PRIMARY KEY, site TEXT REFERENCES sites, species TEXT, n INTEGER);
   INSERT INTO birds VALUES (1, 'A', 'owl', 1)" ann bob
 must on ann export sites "$PWD/ann.csv"

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # T174. Ann's revert of a download is held. The office reverts the same commit itself, and that lands, so the rows are gone.
 # Right (model-labelled): the next download comes in, since the table has none of the reverted rows. Control: the office accepts her revert.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE birds (species TEXT PRIMARY KEY, n INTEGER)" ann
 rules most-rows 10; hears ann
 printf 'species,n\nowl,1\n' >d.csv; must on ann import birds "$PWD/d.csv" --source f; must on ann sync -m Sunday

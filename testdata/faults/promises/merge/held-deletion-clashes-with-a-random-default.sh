@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A82. Ann's new column with a random default waits, and so does Bob's deletion of a locked site. The curator accepts hers, and then his.
 # Right: the site goes with no further question. Control: the curator accepts both in one review.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY" ann bob
 rules locked sites; hears ann bob
 edit bob "DELETE FROM sites WHERE code = 'B'"

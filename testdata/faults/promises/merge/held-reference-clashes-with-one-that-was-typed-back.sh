@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A106. Bob's edit of a sample's count and site waits, for the count. Ann corrects a code, moves the sample to the other site, and
 # moves it back. Right: the site clashes too, since she has typed it. Only a cascade is no write.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY; INSERT INTO sites (code) VALUES ('C')" ann bob
 save ann "UPDATE samples SET mayflies = 13"
 clash bob "UPDATE samples SET mayflies = 14, site = 'B'"

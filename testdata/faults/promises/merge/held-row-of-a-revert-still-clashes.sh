@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A172. Ann's revert clashes with Bob's equal depth at the weir. She renames the weir before she hears that it is held.
 # Right: the ford's depth goes back at once, and the review asks about the weir's. Control: Bob measures 4, which clashes too.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY" ann bob
 edit ann "UPDATE sites SET depth = 3"; slip=$(last ann); hears ann
 triggered || hears bob

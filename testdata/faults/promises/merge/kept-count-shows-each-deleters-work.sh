@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # B101. Ann and Cy change a count and delete its site, and Bob adds 5. No side of the kept count sums a typed number, and nothing goes unshown.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY; INSERT INTO sites SELECT column1, 'pool', 1, 10 FROM (VALUES ('C'), ('D'), ('E'))" ann bob cy
 edit ann "UPDATE sites SET herons = 4 WHERE code IN ('C', 'D'); UPDATE sites SET herons = herons + 1 WHERE code = 'E'"
 save ann "DELETE FROM sites WHERE code > 'B'"

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A57. Cy enters 7 voles, which Dee hears of, and adds 5. Ann deletes the site. Bob's edit of the site and Dee's +1 wait.
 # The curator takes theirs until nothing remains. Right: 13, as the first conflict row shows. Control: Bob has heard of the 7 too.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY; CREATE TABLE counts (site TEXT REFERENCES sites ON DELETE CASCADE, species TEXT, n COUNTER, PRIMARY KEY (site, species))" ann bob cy dee
 save cy "INSERT INTO counts VALUES ('A', 'vole', 7)"
 hears dee; triggered || hears bob

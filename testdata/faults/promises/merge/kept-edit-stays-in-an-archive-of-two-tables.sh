@@ -2,7 +2,8 @@
 # Y163. The office makes a backup of the spring's plots. Its next commit moves the spring's and the summer's plots to one archive.
 # Ana's edit of a spring plot waits, and the office keeps it. Right: the plot is back, and leaves the archive, and the backup is whole.
 # CONTROL=1: the summer's plots are moved by a commit of their own.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE spring (plot TEXT PRIMARY KEY, n INTEGER); CREATE TABLE summer (plot TEXT PRIMARY KEY, n INTEGER);
   CREATE TABLE archive (plot TEXT PRIMARY KEY, n INTEGER); INSERT INTO spring VALUES ('p1', 10), ('p2', 20); INSERT INTO summer VALUES ('q1', 30)" ana
 moves() { must on office sql "INSERT INTO archive SELECT * FROM $1; DELETE FROM $1"; }

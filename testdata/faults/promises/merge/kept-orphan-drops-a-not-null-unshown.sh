@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # I11. Ann empties a site's name and adds a sample there. Cy makes names NOT NULL and deletes that site. The curator lets the deletion
 # stand, and then keeps the orphan. Right: the constraint stays, or she was shown beforehand that it would go. Control: Ann corrects the name.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT); CREATE TABLE samples (id INTEGER PRIMARY KEY, site INTEGER REFERENCES sites);
   INSERT INTO sites VALUES (1, 'wier'), (2, 'ford')" ann cy
 save ann "UPDATE sites SET name = $(pick NULL "'weir'") WHERE id = 1; INSERT INTO samples VALUES (1, 1)"

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A29. Ann adds a sample at the weir. Later she deletes the weir with its samples, and gives the ford its key. Bob adds a sample at the weir too.
 # She takes his side. Right: her sample is at the weir, or stays deleted. Control: the two samples have different numbers.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT);
   CREATE TABLE samples (site INTEGER REFERENCES sites, id INTEGER, who TEXT, n COUNTER, PRIMARY KEY (site, id));
   INSERT INTO sites VALUES (1, 'weir'), (2, 'ford')" ann bob

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A157. Ana moves a sample to the ford. Ben swaps the sites' codes, and deletes the weir. While that waits, he respells the weir's code.
 # Right: once the office has kept ours, nothing asks about the sample's site. Control: he respells nothing.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE sites (id INTEGER PRIMARY KEY, code TEXT COLLATE NOCASE UNIQUE); INSERT INTO sites VALUES (1, 'a'), (2, 'b');
   CREATE TABLE samples (id INTEGER PRIMARY KEY, site TEXT REFERENCES sites (code)); INSERT INTO samples VALUES (1, 'a')" ana ben
 save ana "UPDATE samples SET site = 'b'"

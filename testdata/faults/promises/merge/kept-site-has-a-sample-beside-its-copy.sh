@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A73. Bob renumbers the samples with a query, and later deletes their site. Ann edits the site and a sample, and the curator keeps her side.
 # Right: each sample is there once, whoever synced first. Control: Bob only deletes the site.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 for side in ours theirs; do
   mkdir "$W/$side"; cd "$W/$side" || broke "no folder"
   start "CREATE TABLE sites (code TEXT PRIMARY KEY, note TEXT); INSERT INTO sites VALUES ('weir', NULL);

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A150. Ana renumbers the samples with a query, and then deletes the weir. The office keeps it for Ben's edit.
 # Right: its sample is back once. Control: she renumbers nothing.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO sites VALUES (1, 'weir');
   CREATE TABLE samples (id INTEGER PRIMARY KEY, site INTEGER REFERENCES sites, n COUNTER); INSERT INTO samples VALUES (1, 1, 16)" ana ben
 ! triggered || edit ana "INSERT INTO samples SELECT id + 100, site, n FROM samples; DELETE FROM samples WHERE id < 100"

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A152. Ana renumbers the sites with a query, and with them the keys of their samples. Then she deletes the weir. The office
 # takes the sites as Ben has them. Right: the weir has its sample. Control: the site is no part of a sample's key.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO sites VALUES (1, 'weir'), (2, 'ford');
   CREATE TABLE samples (id INTEGER, site INTEGER REFERENCES sites, n COUNTER, PRIMARY KEY ($(pick 'site, id' id)));
   INSERT INTO samples VALUES (1, 1, 16)" ana ben

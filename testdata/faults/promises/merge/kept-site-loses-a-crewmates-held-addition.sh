@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A59. Bob's name for a site lands. On a stick, Cy gives it another name and adds 5 herons, and Ann then deletes it. Both wait at home.
 # The curator answers ours. Right: Bob's name and 15 herons. Control: Ann deletes the other site.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY" ann bob cy
 for n in ann cy; do must on $n remote add stick "$PWD/usb"; must on $n sync stick; done
 save bob "UPDATE sites SET name = 'old weir' WHERE code = 'A'"

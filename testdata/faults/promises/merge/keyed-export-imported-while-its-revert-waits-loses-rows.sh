@@ -2,7 +2,8 @@
 # T141. F140, in a table whose rows have keys of their own. Ann's export has 20 new rows and one wrong edit. She reverts its
 # import, and most-rows holds that. She mends the file and imports it. The office accepts the revert, and she imports it once more.
 # Right (model-labelled): the 20 rows are there, or something asks. Control: the office accepts before she imports.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE birds (species TEXT PRIMARY KEY, n INTEGER); INSERT INTO birds VALUES ('owl', 1)" ann
 rules most-rows 10; hears ann
 accepts() {

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A111. Ann's revert of a depth of 3 lands. Bob has meanwhile changed it to 5, and measured 3 again.
 # Right: somebody is asked. Control: he measures 4.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY" ann bob
 edit ann "UPDATE sites SET depth = 3"; slip=$(last ann); hears ann bob
 edit bob "UPDATE sites SET depth = 5 WHERE code = 'A'"

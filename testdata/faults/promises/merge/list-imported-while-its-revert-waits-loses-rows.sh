@@ -2,7 +2,8 @@
 # T141, for a list that is no export. Ann reverts its import, and most-rows holds that. She mends the list and imports it.
 # Right (model-labelled): it is refused, another list goes through, and hers comes in once the revert is accepted.
 # Control: she waits for the review.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE birds (species TEXT PRIMARY KEY, n INTEGER); INSERT INTO birds VALUES ('owl', 1)" ann
 rules most-rows 10; hears ann
 { echo species,n; printf 'sp%s,1\n' $(seq 20); } >list.csv

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Y9. The survey has a curator. Bob's new sample lands, and his count waits. Right: Ann can't withdraw it, he can, and his sample stays.
 # Control: Ann doesn't try.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY" ann bob
 rules; hears ann bob
 save ann "UPDATE samples SET mayflies = 14"

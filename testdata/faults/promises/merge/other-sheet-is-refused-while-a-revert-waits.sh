@@ -2,7 +2,8 @@
 # Y164. Ann reverts her sheet of five birds, and one row of that waits, since Bob has corrected it. Bob imports his own sheet of
 # twelve birds, of which three were on hers by chance. Right: it comes in, or the refusal says how to bring it in now.
 # CONTROL=1: two were on hers.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE birds (id INTEGER PRIMARY KEY, species TEXT, n INTEGER)" ann bob
 sheet() { echo species,n; printf '%s,1\n' "$@"; }
 sheet heron gull tern coot crow >hers.csv

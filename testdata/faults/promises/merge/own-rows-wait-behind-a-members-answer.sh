@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # B13, with no crewmate. Ben's row is held, and he hasn't heard. He edits it again, pulls, answers the clash, and adds a row to another table.
 # Right: that row lands. Control: he doesn't pull.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT); CREATE TABLE visits (id INTEGER PRIMARY KEY); INSERT INTO t VALUES (1, '')" ben
 rules; hears ben
 save office "UPDATE t SET v = 'office'"

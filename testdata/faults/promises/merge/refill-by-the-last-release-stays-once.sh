@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # 0.5.0 refills the sites under other keys, and records no filling. Bob's note is taken. Right: each site is there once.
 # In the control 0.5.0 commits the refill too, and otherwise it leaves that to this release.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 old() { TABLETRAIL_AUTHOR="office <office@example.org>" "$OLD5" -C office "$@"; }
 must "$OLD5" init office
 must old sql "CREATE TABLE sites (code TEXT PRIMARY KEY, name TEXT, note TEXT); INSERT INTO sites VALUES ('a', 'weir', NULL), ('b', 'ford', NULL)"

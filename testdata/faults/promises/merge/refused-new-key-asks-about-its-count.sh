@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A53. Cy adds 5 to 10 herons, and Ann corrects the site's code. Bob's stale edit waits, and the curator takes it.
 # Right: the herons get a conflict row, each answer to it gives what it shows, and a later addition counts.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 # story BOBS_EDIT ANSWER SITE
 story() {
   cd "$(mktemp -dp "$W")"

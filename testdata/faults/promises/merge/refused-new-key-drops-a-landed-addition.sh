@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A53. Cy's +5 on 10 herons lands. Ann hears, and corrects the site's code. Bob's stale correction of its name waits, and is taken.
 # Right: 15 herons, once any counts that clash are added up. Control: Ann deletes the site instead, after which the same answer gives 15.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY" ann bob cy
 save cy "UPDATE sites SET herons = herons + 5 WHERE code = 'A'"
 hears ann

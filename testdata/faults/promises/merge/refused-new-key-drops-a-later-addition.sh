@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A80. Ann corrects a site's code. Cy hears, and adds 5 to its 10 herons. Bob's stale correction of its name waits, and is taken.
 # Right: 15 herons, or a question about them. Control: Ann corrects its name, and not its code.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY" ann bob cy
 adds() { hears cy; save cy "UPDATE sites SET herons = herons + 5 WHERE name = 'weir'"; hears ann; }
 triggered || adds

@@ -2,7 +2,8 @@
 # T131. Ann gives a partial download --replace by a slip. most-rows holds the deletions, and the office rejects them.
 # The next night's partial download has no flag. The expected result is model-labelled.
 # Right: it deletes nothing. Control: she reverts her commit instead.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY" ann; rules most-rows 2; hears ann
 downloads() { { echo label,site,mayflies; printf 'S%s,A,1\n' $1; } >d.csv; must on ann import samples "$PWD/d.csv" --source f "${@:2}"; }
 downloads "2 3 4 5"; must on ann sync -m Monday

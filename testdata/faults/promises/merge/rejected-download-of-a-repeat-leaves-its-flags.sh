@@ -2,7 +2,8 @@
 # T152. Ann gives one download --null 0 by a slip, which changes only rows of a repeat. All of them wait, and the office rejects
 # them. The next night's import has no flag. The expected result is model-labelled.
 # Right: the zeros stay, and the new one comes in. Control: the form's own row has a zero too, so that it is rejected as well.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY" ann
 downloads() {
   printf '%s\n' village,dogs,KEY "Oak,$(pick 1 0),uuid:a" ${2:+"Elm,0,uuid:b"} >h.csv

@@ -2,7 +2,8 @@
 # T140. Ann gives a partial download --replace by a slip, and most-rows holds its deletions. One more night's download
 # lands before the office rejects them. No later download has a flag. The expected result is model-labelled.
 # Right: the next one deletes nothing, or asks. Control: no download comes before the rejection.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY" ann; rules most-rows 2; hears ann
 lists() { { echo label,site,mayflies; printf 'S%s,A,1\n' $1; } >d.csv; }
 downloads() { lists "$1"; must on ann import samples "$PWD/d.csv" --source f "${@:2}"; }

@@ -2,7 +2,8 @@
 # A205. Ann reverts her sheet, most-rows holds the revert, and the office rejects it. Bob corrects one of the sheet's rows.
 # The office then finds the sheet bad after all, and reverts it.
 # Right: a conflict row for Bob's row, and the other 19 go. Control: Ann's rejected work is a DELETE.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY; CREATE TABLE birds (id INTEGER PRIMARY KEY, site TEXT REFERENCES sites, species TEXT, n INTEGER);
   INSERT INTO birds VALUES (1, 'A', 'owl', 1)" ann bob
 rules most-rows 10; hears ann

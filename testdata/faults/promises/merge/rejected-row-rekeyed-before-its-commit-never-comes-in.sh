@@ -2,7 +2,8 @@
 # T153. F142, but Ann corrects the new row's label before she commits the download. The table is locked, the office rejects
 # both rows, and she imports the download again. The expected result is model-labelled.
 # Right: both rejected rows come in. Control: she commits the download before she corrects it.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY" ann; rules locked samples; hears ann
 printf 'label,site,mayflies\nS2,B,1\ns3,B,2\n' >d.csv
 must on ann import samples "$PWD/d.csv" --source f

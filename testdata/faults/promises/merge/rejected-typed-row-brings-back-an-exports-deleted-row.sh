@@ -2,7 +2,8 @@
 # T175, for an export. Ann imports it, deletes one of its new rows, types a row of her own, and commits. Her typed row clashes with
 # the office's, which rejects it. Right (model-labelled): the file's next save leaves that row deleted, or asks.
 # Control: her typed row doesn't clash.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE birds (species TEXT PRIMARY KEY, n INTEGER); INSERT INTO birds VALUES ('owl', 1)" ann
 must on ann export birds "$PWD/d.csv"
 save office "INSERT INTO birds VALUES ('$(pick heron egret)', 7)"

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # T143's other side. Ann's revert of a download is held and accepted. She then restores the table from that revert's commit.
 # Right (model-labelled): that withdraws nothing, so the next download brings the rows. Control: she restores nothing.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE birds (species TEXT PRIMARY KEY, n INTEGER); INSERT INTO birds VALUES ('owl', 1)" ann
 rules most-rows 10; hears ann
 { echo species,n; printf 'sp%s,1\n' $(seq 20); } >d.csv

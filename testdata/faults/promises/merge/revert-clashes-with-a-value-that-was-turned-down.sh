@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A56. Ann's name for a site lands. Bob's waits, and the curator keeps Ann's. Ann then reverts her commit.
 # Right: the revert is clean, since the shared cell has had only her value since. Control: Bob edits another site.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY" ann bob
 save ann "UPDATE sites SET name = 'old weir' WHERE code = 'A'"; hers=$(last ann)
 if triggered; then

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A262. Bob takes a heron off the weir, and adds one at the ford. Ann, who hasn't heard, adds 140 at the weir and takes one
 # off the ford. She syncs, and reverts that. Right: nobody is asked, and his work stays. Control: she had heard of it.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY" ann bob
 save bob "UPDATE sites SET herons = herons + iif(code = 'A', -1, 1)"
 triggered || hears ann

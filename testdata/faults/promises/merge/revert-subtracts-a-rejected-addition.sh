@@ -2,7 +2,8 @@
 # A207. The herons are 10. Ann types 12, and Bob adds 2 in a commit that also has a slip. The office rejects his addition.
 # Ann adds 5 more. Bob syncs, and reverts his commit because of the slip.
 # Right: 17, or a conflict row. Control: Ann typed 13, and the result is 18 or a conflict row.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY" ann bob
 typed=$(pick 12 13)
 save ann "UPDATE sites SET herons = $typed WHERE code = 'A'"

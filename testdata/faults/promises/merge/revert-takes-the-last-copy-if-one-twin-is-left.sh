@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A182. Ann and Bob import one sheet, and he corrects one count. The curator keeps both copies, and deletes his 19 exact duplicates.
 # Ann, who has not heard, reverts hers. Right: somebody is asked before the last copy of those goes. Control: all 20 of his are deleted.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY; CREATE TABLE birds (id INTEGER PRIMARY KEY, site TEXT REFERENCES sites, day DATE, species TEXT, n INTEGER)" ann bob
 { echo site,day,species,n; for i in $(seq 20); do echo "A,2026-05-04,sp$i,$i"; done; } >sheet.csv
 enters() { must on "$1" import birds "$PWD/sheet.csv"; must on "$1" commit -m sheet; }

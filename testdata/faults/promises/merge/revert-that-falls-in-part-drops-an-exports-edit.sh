@@ -2,7 +2,8 @@
 # M221. Ann's export has two edits, one a wrong 100. She reverts its import. That row is frozen, and the office rejects that
 # part of the revert. She puts the 1 back in the file, and imports it again. The expected result is model-labelled.
 # Right: the import asks whether it is a later save, or takes the 1. Control: both rows are frozen, so the whole revert is rejected.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE birds (id INTEGER PRIMARY KEY, species TEXT, n INTEGER); INSERT INTO birds VALUES (1, 'owl', 1), (2, 'tit', 2)" ann
 must on ann export birds "$PWD/ann.csv"
 sed -i 's/^1,owl,1,/1,owl,100,/; s/^2,tit,2,/2,tit,3,/' ann.csv

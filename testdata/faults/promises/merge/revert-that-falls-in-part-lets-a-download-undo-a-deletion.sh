@@ -2,7 +2,8 @@
 # M220. Ann reverts a download. One of its rows is frozen, and the office rejects that part of the revert. It later deletes
 # that row. The expected result is model-labelled.
 # Right: the next download leaves it deleted. Control: both rows are frozen, so the whole revert is rejected.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE birds (species TEXT PRIMARY KEY, n INTEGER)" ann
 printf 'species,n\nowl,1\n' >d.csv; must on ann import birds "$PWD/d.csv" --source f; must on ann sync -m Sunday
 printf 'tit,2\nwren,3\n' >>d.csv

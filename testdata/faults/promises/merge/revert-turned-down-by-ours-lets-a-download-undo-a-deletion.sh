@@ -2,7 +2,8 @@
 # T145. Ann reverts a download by a slip. most-rows holds that, and the office keeps all the rows with resolve --ours.
 # It then deletes a test submission. The expected result is model-labelled.
 # Right: the next download leaves it deleted. Control: the office uses review --reject.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE birds (species TEXT PRIMARY KEY, n INTEGER)" ann
 rules most-rows 10; hears ann
 printf 'species,n\nowl,1\n' >d.csv; must on ann import birds "$PWD/d.csv" --source f; must on ann sync -m Sunday

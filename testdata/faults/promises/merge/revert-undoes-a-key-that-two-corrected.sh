@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A111. Ann and Bob give the weir one new code, and Ann reverts her commit.
 # Right: his code stays, or somebody is asked. Control: he also corrects its name.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY" ann bob
 edit ann "UPDATE sites SET code = 'Z' WHERE code = 'A'"; hers=$(last ann); hears ann
 save bob "UPDATE sites SET code = 'Z', name = '$(pick weir dam)' WHERE code = 'A'"

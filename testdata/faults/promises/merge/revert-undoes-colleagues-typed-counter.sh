@@ -2,7 +2,8 @@
 # A208. Ann and Bob both correct the herons from 10 to 3, and his commit also has a slip. The office keeps Ann's count.
 # Bob syncs, and reverts his commit because of the slip.
 # Right: Ann's 3 stays, or there is a conflict row. Control: they correct the depth, which is no COUNTER.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY" ann bob
 column=$(pick herons depth)
 save ann "UPDATE sites SET $column = 3 WHERE code = 'A'"

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A112. Ann reverts her import, and imports the corrected sheet. Bob has corrected one of the old rows, and that is kept.
 # Right: the sheet's 20 rows, each once. Control: she deletes the old rows in the commit of her second import.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY; CREATE TABLE birds (id INTEGER PRIMARY KEY, site TEXT REFERENCES sites, day DATE, species TEXT, n INTEGER)" ann bob
 { echo site,day,species,n; for i in $(seq 20); do echo "A,2026-05-04,sp$i,$i"; done; } >sheet.csv
 enters() { must on "$1" import birds "$PWD/sheet.csv"; must on "$1" commit -m sheet; }

@@ -2,7 +2,8 @@
 # T173. Tuesday's download is given --null -99. Wednesday's inherits that, and its -99 is stored as NULL. Tuesday's commit is then
 # reverted. Thursday's download has Wednesday's row unchanged.
 # Right (model-labelled): that row's cell stays NULL, or the import asks. Control: nothing is reverted.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE birds (species TEXT PRIMARY KEY, n INTEGER)" ann
 night() { echo "$1" >>d.csv; must on ann import birds "$PWD/d.csv" --source f "${@:2}"; must on ann sync -m night; }
 echo species,n >d.csv; night owl,1

@@ -2,7 +2,8 @@
 # T140, with a revert. Ann gives a partial download --replace by a slip. One more lands before she reverts it.
 # Right (model-labelled): the next one deletes nothing, and a --replace that she then gives is remembered.
 # Control: no download comes before the revert.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY" ann
 downloads() {
   { echo label,site,mayflies; printf 'S%s,A,1\n' $1; } >d.csv

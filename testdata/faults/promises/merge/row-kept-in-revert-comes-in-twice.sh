@@ -2,7 +2,8 @@
 # A206. Ann adds three rows to her export and imports it, and Bob corrects one. Ann syncs, reverts her import, and keeps
 # Bob's row in the revert's conflict. She then imports the file again. Nothing waits, and no curator takes part.
 # Right: that row is there once, or the import asks. Control: she lets the revert delete it.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY; CREATE TABLE birds (id INTEGER PRIMARY KEY, site TEXT REFERENCES sites, species TEXT, n INTEGER);
   INSERT INTO birds VALUES (1, 'A', 'owl', 1)" ann bob
 must on ann export birds "$PWD/ann.csv"

@@ -2,7 +2,8 @@
 # A210. Ann's export has two new rows at a site that Bob has deleted, and the office turns them down with resolve --ours.
 # The office then reverts the deletion, and Ann imports her file again.
 # Right: the two rows come in, or the import asks. Control: the office uses review --reject.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY; CREATE TABLE birds (id INTEGER PRIMARY KEY, site TEXT REFERENCES sites, species TEXT, n INTEGER);
   INSERT INTO birds VALUES (1, 'A', 'owl', 1)" ann bob
 must on ann export birds "$PWD/ann.csv"

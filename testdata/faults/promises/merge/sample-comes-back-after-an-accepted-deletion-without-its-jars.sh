@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A191. Cy's new sample and its jar land, and a curator accepts Ann's stale deletion of their site. Then she takes Bob's edit of it.
 # Right: the sample is back with its jar. Control: Ann has heard of Cy's work, so that her deletion lands.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY; CREATE TABLE jars (label TEXT PRIMARY KEY, sample TEXT REFERENCES samples ON DELETE CASCADE)" ann bob cy
 save cy "UPDATE sites SET herons = herons + 5 WHERE code = 'A'; INSERT INTO samples VALUES ('S2', 'A', 7); INSERT INTO jars VALUES ('J2', 'S2')"
 if triggered; then

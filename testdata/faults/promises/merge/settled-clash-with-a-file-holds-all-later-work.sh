@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # V10. Ana keeps her linked file's value against Ben's, and he changes that cell again before she syncs. She then edits another table.
 # Right: only the one row waits, she gets Ben's later work, and the curator is asked. Control: she types her value with SQL.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER); INSERT INTO t VALUES (1, 4); CREATE TABLE u (id INTEGER PRIMARY KEY)" ana ben
 must on ana link "$W/ana.sqlite"
 save ben "UPDATE t SET n = 40"; hears ana

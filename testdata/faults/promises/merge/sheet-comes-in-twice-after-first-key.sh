@@ -2,7 +2,8 @@
 # A212. Ann imports a sheet into a table without a key. The office gives that table a key of UUIDs.
 # Ann imports the very same file again.
 # Right: the import asks. Control: the new column is not made the key.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY; CREATE TABLE birds (id INTEGER PRIMARY KEY, site TEXT REFERENCES sites, species TEXT, n INTEGER);
   INSERT INTO birds VALUES (1, 'A', 'owl', 1)" ann bob
 save office "CREATE TABLE seen (site TEXT, species TEXT, n INTEGER)"; hears ann

@@ -2,7 +2,8 @@
 # A202. Ann imports a sheet of 100 rows, whose first 8 are of a site that Bob has deleted. Those wait, and 92 land.
 # Bob reverts his deletion, and Ann, who misses her 8 rows, imports the very same file again.
 # Right: the import or her sync asks. Control: only 7 rows are of that site.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY; CREATE TABLE birds (id INTEGER PRIMARY KEY, site TEXT REFERENCES sites, species TEXT, n INTEGER);
   INSERT INTO birds VALUES (1, 'A', 'owl', 1)" ann bob
 first=$(pick 8 7)

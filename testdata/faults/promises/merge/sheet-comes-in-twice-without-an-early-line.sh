@@ -2,7 +2,8 @@
 # A203. Ann imports a sheet of 100 rows. Its third line is a slip, so she deletes that row from the table and from the sheet.
 # Later she adds a line at the sheet's end, and imports it again.
 # Right: the import asks. Control: she leaves the third line in the sheet.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY; CREATE TABLE birds (id INTEGER PRIMARY KEY, site TEXT REFERENCES sites, species TEXT, n INTEGER);
   INSERT INTO birds VALUES (1, 'A', 'owl', 1)" ann bob
 { echo site,species,n; for i in $(seq 100); do echo "A,sp$i,$i"; done; } >sheet.csv

@@ -3,7 +3,8 @@
 # Right: keeping his correction leaves each row once. The import is refused until that is decided.
 # If it then names that row, she takes it out of the sheet.
 # Control: her second sheet lacks that row.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY; CREATE TABLE birds (id INTEGER PRIMARY KEY, site TEXT REFERENCES sites, day DATE, species TEXT, n INTEGER)" ann bob
 { echo site,day,species,n; for i in $(seq 20); do echo "A,2026-05-04,sp$i,$i"; done; } >sheet.csv
 enters() { must on "$1" import birds "$PWD/sheet.csv"; must on "$1" commit -m sheet; }

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A192. Cy's work at a site lands. The office has deleted the site, pulls, and answers for its deletion. Then it takes Bob's addition.
 # Right: 16 herons and both samples, as after a review. Control: the office syncs, and gives that answer in a review.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY" bob cy
 save cy "UPDATE sites SET herons = herons + 5 WHERE code = 'A'; INSERT INTO samples VALUES ('S2', 'A', 7)"
 edit office "DELETE FROM sites WHERE code = 'A'"

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A192. Dee accepts Ann's stale deletion of a site. More of Cy's work lands before she syncs, so her review waits, and the office
 # accepts that. Then it takes Bob's addition. Right: 16 herons and both samples. Control: all of Cy's work lands before Dee's review.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY" ann bob cy dee
 MORE="UPDATE sites SET herons = herons + 3 WHERE code = 'A'; INSERT INTO samples VALUES ('S2', 'A', 7)"
 save cy "UPDATE sites SET herons = herons + 2 WHERE code = 'A'"

@@ -2,7 +2,8 @@
 # A260. The curator has kept Ann's copy of a sheet, and dropped Bob's. Ann's revert of hers waits, and she imports it again, sorted,
 # and then with a line corrected too.
 # Right: she is refused, or the sheet waits, so the survey has it once. Control: she imports other days', which land.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY; CREATE TABLE birds (id INTEGER PRIMARY KEY, site TEXT REFERENCES sites, day DATE, species TEXT, n INTEGER)" ann bob
 # sheet DAY NUMBER...
 sheet() { echo site,day,species,n; for i in "${@:2}"; do echo "A,$1,sp$i,$i"; done; }

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A101. Samples are locked. The office deletes a site. Cy, who hasn't heard, deletes its sample. Bob's edit of the site is taken.
 # Right: the sample is back, or a conflict row asks about it. Control: Cy deletes nothing.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY" bob cy
 rules locked samples; hears bob cy
 save office "DELETE FROM sites WHERE code = 'A'"

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A101. Samples and jars are locked. The office deletes a site. Cy hasn't heard, deletes its samples and empties its jar's site. Bob's edit of the site is taken.
 # Right: the curator can keep one sample and let the other go, and the jar has its site.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY; CREATE TABLE jars (id TEXT PRIMARY KEY, site TEXT REFERENCES sites ON DELETE SET NULL);
   INSERT INTO samples VALUES ('S2', 'A', 30); INSERT INTO jars VALUES ('J1', 'A')" bob cy
 rules locked samples,jars; hears bob cy

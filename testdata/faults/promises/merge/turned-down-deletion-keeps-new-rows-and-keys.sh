@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A103. Ann adds rows or corrects keys, and then deletes by a slip what a rule holds. The curator answers ours to the rule, and
 # theirs to what follows. Right: the tables are as Ann had them before the slip.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 tables() { ask "$1" "SELECT (SELECT group_concat(code) FROM sites) || ' ' || (SELECT group_concat(label || site || mayflies) FROM samples)
   || ' ' || (SELECT group_concat(sample || taxon || n) FROM counts)"; }
 # story RULE SLIP EDIT...

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A58. Ann renames a site and later deletes it, and the lock on sites holds that. The curator answers the rule with ours.
 # Right: the new name is not in the table, and has a conflict row. Control: she deletes the other site, so the rule is about both changes.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY" ann
 rules locked sites; hears ann
 edit ann "UPDATE sites SET name = 'old weir' WHERE code = 'A'"

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A107. Offline, Ann corrects a sample's label, and later deletes its site by a slip. The lock on sites holds that, and the curator
 # answers ours. Right: the sample has the new label, or a conflict row asks. Control: no lock, and Bob's edit holds the deletion.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY" ann bob
 rules $(pick "locked sites" ""); hears ann bob
 triggered || save bob "UPDATE sites SET depth = 3 WHERE code = 'A'"

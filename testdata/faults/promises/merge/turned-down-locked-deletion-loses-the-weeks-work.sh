@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A58. Offline, Ann commits a new sample and a correction at a site. Later she deletes the site by a slip, and the lock on sites holds that.
 # The curator answers ours. Right: the site has her earlier work. Control: no lock, and Bob's edit holds the deletion instead.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY" ann bob
 rules $(pick "locked sites" ""); hears ann bob
 triggered || save bob "UPDATE sites SET depth = 3 WHERE code = 'A'"

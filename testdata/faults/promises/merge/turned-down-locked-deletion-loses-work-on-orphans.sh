@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A58. Jars lose their site by SET NULL. Ann adds to each, and enters two more. Later she deletes a site, and the lock holds that.
 # The curator answers ours. Right: all of her work on jars stands, and each has its site. Control: she deletes a site without jars.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY; INSERT INTO sites VALUES ('C', 'pool', 3, 0);
   CREATE TABLE jars (id TEXT PRIMARY KEY, site TEXT REFERENCES sites ON DELETE SET NULL, n COUNTER); INSERT INTO jars VALUES ('J1', 'A', 1), ('J2', 'C', 2)" ann
 rules locked sites; hears ann

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A103. Offline, Ann commits three corrections and a new sample. Then she empties the table by a slip, and most-rows holds that.
 # The curator answers ours to the rule, and theirs to what follows. Right: her earlier work is there. Control: she adds no sample.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY; INSERT INTO samples VALUES ('S2', 'B', 30), ('S3', 'B', 40), ('S4', 'B', 50)" ann
 rules most-rows 3; hears ann
 edit ann "UPDATE samples SET mayflies = 1 WHERE site = 'B'"

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A115. Ann and Bob each add 1 to an INTEGER of 10, and correct the species' spelling in the same commit.
 # Right: the equal counts clash. Control: each corrects the spelling in a commit of its own.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY; CREATE TABLE counts (site TEXT REFERENCES sites, species TEXT, n INTEGER, PRIMARY KEY (site, species));
   INSERT INTO counts VALUES ('A', 'mayfyl', 10)" ann bob
 for who in ann bob; do

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A173. Ann's revert of a slip has landed. Bob, who has not heard, mistypes one of its cells, puts that back, and adds a sample.
 # Right: his sample lands. Control: Ann undoes her slip with UPDATE.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY" ann bob
 edit ann "UPDATE sites SET depth = 3 WHERE code = 'A'"; slip=$(last ann); hears ann bob
 if triggered; then must on ann revert "$slip"; else edit ann "UPDATE sites SET depth = 1 WHERE code = 'A'"; fi

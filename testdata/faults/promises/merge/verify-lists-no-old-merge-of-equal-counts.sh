@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A43. Under 0.5.0, which OLD5 names, two crews' equal counts become one. Today's rules would hold the second.
 # Right: verify --merges lists that merge. Control: their labels differ, and it lists none.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 [ -x "${OLD5:-}" ] || broke "name 0.5.0 in OLD5"
 new=$T; T=$OLD5
 start "$SURVEY" ann bob

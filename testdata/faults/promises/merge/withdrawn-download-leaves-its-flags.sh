@@ -2,7 +2,8 @@
 # F141. Ann gives one download --null 0 by a slip. most-rows holds the emptied counts, and she withdraws them all.
 # The next night's import has no flag. The expected result is model-labelled.
 # Right: the zeros stay, and the new one comes in. Control: she reverts her commit instead of the review branch.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY" ann; rules most-rows 2; hears ann
 printf 'label,site,mayflies\nS2,A,0\nS3,B,0\nS4,A,0\nS5,A,3\n' >d.csv
 must on ann import samples "$PWD/d.csv" --source f; must on ann sync -m Monday

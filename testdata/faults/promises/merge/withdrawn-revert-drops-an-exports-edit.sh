@@ -2,7 +2,8 @@
 # T144. Ann's export has 20 new rows and a wrong 100. She reverts its import, most-rows holds that, and she withdraws it.
 # Instead she puts the 1 back in the file, and imports it again. The expected result is model-labelled.
 # Right: the import asks whether it is a later save, or takes the 1. Control: the office rejects the revert instead.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE birds (id INTEGER PRIMARY KEY, species TEXT, n INTEGER); INSERT INTO birds VALUES (1, 'owl', 1)" ann
 rules most-rows 10; hears ann
 must on ann export birds "$PWD/ann.csv"

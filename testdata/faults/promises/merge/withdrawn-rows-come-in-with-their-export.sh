@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A201. Two of the three new rows in Ann's export wait, since Bob has deleted their site. She withdraws them, he reverts
 # his slip, and she imports her file twice more. Right: each row is there once. Control: the office rejects the two.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$SURVEY; CREATE TABLE birds (id INTEGER PRIMARY KEY, site TEXT REFERENCES sites, species TEXT, n INTEGER);
   INSERT INTO birds VALUES (1, 'A', 'owl', 1)" ann bob
 must on ann export birds "$PWD/ann.csv"

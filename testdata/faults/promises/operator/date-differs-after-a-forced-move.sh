@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # T30. The home is lost, and the office, which never saw Tuesday's work, names a new one by force. It asks for a time on Tuesday.
 # Right: it gets Ben's count, or is refused or warned. CONTROL=1: the office had synced on Tuesday night.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE counts (n INTEGER); INSERT INTO counts VALUES (10); CREATE TABLE notes (x TEXT)" ben
 save ben "UPDATE counts SET n = 99"; tuesday=$(moment); save ben "INSERT INTO notes VALUES ('later')"
 triggered || must on office sync

@@ -1,7 +1,9 @@
 #!/usr/bin/env bash
 # T40. Monday's backup is put back with cp -r, and the office, which never saw Tuesday's work, recovers it. It asks for a time on Tuesday.
 # Right: it gets Ben's count, or is refused or warned. CONTROL=1: the office had synced on Tuesday night.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE counts (n INTEGER); INSERT INTO counts VALUES (10); CREATE TABLE notes (x TEXT)" ben
 cp -r host backup
 save ben "UPDATE counts SET n = 99"; tuesday=$(moment); save ben "INSERT INTO notes VALUES ('later')"

@@ -1,6 +1,7 @@
 # T65. 0.5.0 missed an edit of a large linked table that was made with triggers off (I5). After the upgrade the file is still called up to date.
 # Right: the new program takes it. In the control that makes the first sync.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 [ -x "${OLD5:-}" ] || broke "name 0.5.0 in OLD5"
 T=$OLD5
 start "CREATE TABLE s (id INTEGER PRIMARY KEY, n INTEGER); INSERT INTO s SELECT value, 0 FROM generate_series(1, 100001)"

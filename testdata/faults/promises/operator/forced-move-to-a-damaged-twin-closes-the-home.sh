@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # X60. The office names a copy that lacks a pack with --also, and then with --force, as the refusal of a plain move advises.
 # Right: that is refused, or the sound home stays open, or a clone of the copy has every row. CONTROL=1: the copy is whole.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE counts (id INTEGER PRIMARY KEY, n INTEGER)" ben
 save office "WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < 50000) INSERT INTO counts SELECT i, random() FROM s"
 cp -a host copy; ! triggered || must rm copy/packs/*

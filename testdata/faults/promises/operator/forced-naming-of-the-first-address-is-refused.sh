@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # X51. Ana names a copy with --also, and saves there. The office has a remote for each host, and names the real one with --force.
 # Right: that works, and closes the copy. CONTROL=1: the office has no stick, whose record of the home is read last.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE counts (id INTEGER PRIMARY KEY)" ana ben
 cp -a host copy
 if triggered; then mkdir stick; must on office remote add crew "$W/stick"; must on office sync crew; fi

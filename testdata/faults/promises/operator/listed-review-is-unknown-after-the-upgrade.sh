@@ -1,5 +1,6 @@
 # T70. On a copy of 0.5.0, review --list names a branch that show doesn't know, and whose rows trail_held lacks. In the control a fetch comes first.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 [ -x "${OLD5:-}" ] || broke "name 0.5.0 in OLD5"
 T=$OLD5
 start "CREATE TABLE t (id INTEGER PRIMARY KEY, x TEXT); INSERT INTO t VALUES (1, 'a')" ben

@@ -1,7 +1,9 @@
 #!/usr/bin/env bash
 # I45, with members. The lost main has revoked Ana, whose sync the backup has in its queue, and Ben merges that again.
 # Right: it goes back with no review and no warning, and she stays revoked. In the control Ben has also saved a row, so it must wait.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start_bucket "CREATE TABLE t (id INTEGER PRIMARY KEY, v BLOB); INSERT INTO t VALUES (1, NULL)"
 export AWS_ENDPOINT_URL=$via
 rules; joins ana; joins ben; must on ana sync; must on office sync; save office "INSERT INTO t VALUES (2, randomblob(40000))"

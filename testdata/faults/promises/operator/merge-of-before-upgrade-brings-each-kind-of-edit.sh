@@ -1,7 +1,8 @@
 # T60. In an open merge of 0.5.0, a curator keeps a deleted site, which comes back without Cy's landed work, and makes edits of every kind.
 # Right: merging before-upgrade brings them all, asks about the count that she typed over the old release's, and keeps Cy's work.
 # In the control she answers after the upgrade.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 [ -x "${OLD5:-}" ] || broke "name 0.5.0 in OLD5"
 T=$OLD5
 start "CREATE TABLE sites (code TEXT PRIMARY KEY, herons COUNTER); CREATE TABLE notes (id INTEGER PRIMARY KEY, note TEXT); CREATE TABLE diary (line TEXT);

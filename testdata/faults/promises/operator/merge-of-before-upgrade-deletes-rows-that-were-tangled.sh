@@ -1,6 +1,7 @@
 # T60. An open review of 0.5.0 has one edit by hand and no answer. Ana's new plots were in a tangle there, and are in none after the upgrade.
 # Right: merging before-upgrade brings just that edit. Wrong: it deletes her plots too. In the control they were never tangled.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 [ -x "${OLD5:-}" ] || broke "name 0.5.0 in OLD5"
 T=$OLD5
 start "CREATE TABLE plots (year INTEGER, plot INTEGER, cover INTEGER, PRIMARY KEY (year, plot)); CREATE TABLE notes (note TEXT PRIMARY KEY);

@@ -1,6 +1,7 @@
 # T60. Under 0.5.0 a curator keeps a deleted site, which comes back without Cy's landed work (A1), and writes a note. The upgrade makes the review again,
 # with Cy's work. Right: merging before-upgrade brings just her note. Wrong: it destroys Cy's work too. The control answers after the upgrade.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 [ -x "${OLD5:-}" ] || broke "name 0.5.0 in OLD5"
 T=$OLD5
 start "CREATE TABLE sites (code TEXT PRIMARY KEY, herons COUNTER); CREATE TABLE notes (note TEXT PRIMARY KEY);

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # T43. A photo rots on the host, and verify --remote --repair can't mend it. The office copies its file back from the backup, the
 # check says ok, and the home is moved. Right: the new home has the photo. CONTROL=1: the first check has no --repair.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE visits (id INTEGER PRIMARY KEY, photo FILE)" ana
 photo weir.jpg; save ana "INSERT INTO visits VALUES (1, attach('weir.jpg'))"; must on ana files drop; must on office sync
 cp -r host backup; rot host

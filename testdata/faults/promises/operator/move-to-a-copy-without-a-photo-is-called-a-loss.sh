@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # T24. The office deletes a branch that Ben has seen, and moves the home to a copy from before his photo. Ana's sync of a photo is refused with the new address.
 # Right: both follow with `remote set` alone, all photos open, and the branch stays deleted. CONTROL=1: the new home is filled by a sync.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE visits (id INTEGER PRIMARY KEY, photo FILE)" ana ben
 triggered && cp -r host moved
 photo weir.jpg; save ben "INSERT INTO visits VALUES (1, attach('$W/weir.jpg'))"; must on office sync

@@ -2,7 +2,8 @@
 # T21. A photo came home by a carrier, and one byte of the carrier's copy has since rotted. The office moves the home to that carrier,
 # and then deletes all of the old home but manifest and home/, as docs/hosts.md allows. Right: the photo opens, or the move fails.
 # CONTROL=1: nothing rots.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE visits (id INTEGER PRIMARY KEY, photo FILE)"
 mkdir moved; must on office remote add new "$W/moved"; must on office sync new
 photo weir.jpg; save office "INSERT INTO visits VALUES (1, attach('weir.jpg'))" new

@@ -1,6 +1,7 @@
 # T101. T62 in a DECIMAL, and the same in a REAL: Ana and Ben each add 1.5 with 0.5.0, and sync after the upgrade.
 # Right: they clash. Wrong: 10 becomes 11.5. In the control they add after the upgrade.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 [ -x "${OLD5:-}" ] || broke "name 0.5.0 in OLD5"
 T=$OLD5
 start "CREATE TABLE catches (id INTEGER PRIMARY KEY, kg DECIMAL(8, 2)); INSERT INTO catches VALUES (1, 10)" ana ben

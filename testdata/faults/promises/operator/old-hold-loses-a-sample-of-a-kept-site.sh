@@ -1,6 +1,7 @@
 # T71. A28 with a sync that 0.5.0 held. The curator reviews it after the upgrade, and keeps the site. Its moved sample stays deleted, with no word.
 # In the control Bob syncs after the upgrade.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 [ -x "${OLD5:-}" ] || broke "name 0.5.0 in OLD5"
 T=$OLD5
 start "CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT); CREATE TABLE samples (label TEXT PRIMARY KEY, site INTEGER REFERENCES sites);

@@ -1,6 +1,7 @@
 # T64. J28 in a file that 0.5.0 refreshed last: after the upgrade and a sync, a script's stale 6 goes through ogr2ogr, and overwrites Ben's 7 unasked.
 # In the control the new program brings the 7.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 [ -x "${OLD5:-}" ] || broke "name 0.5.0 in OLD5"
 T=$OLD5
 start "CREATE TABLE s (id INTEGER PRIMARY KEY, n INTEGER); INSERT INTO s VALUES (1, 5)" ben

@@ -3,7 +3,8 @@
 # docs/hosts.md and the refusal say: she fetches from the stick in camp, syncs in town without it, does both again with the stick
 # plugged in, and empties it. Right: the home has the photo.
 # CONTROL=1: the stick is plugged in during her first sync.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE visits (id INTEGER PRIMARY KEY, photo FILE)"; rules
 mkdir usb
 for n in ana ben; do joins $n; save $n "INSERT INTO visits (photo) VALUES (NULL)"; must on $n remote add stick "$W/usb"; must on $n sync stick; done

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # T42. A photo rots on the host, and the office's files fetch names it as damaged. The office attaches the original, syncs, and
 # empties its cache. Right: a new clone opens the photo, or the sync is not called saved. CONTROL=1: verify --remote names it instead.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE visits (id INTEGER PRIMARY KEY, photo FILE)" ana
 photo weir.jpg; save ana "INSERT INTO visits VALUES (1, attach('weir.jpg'))"; must on office sync
 rot host

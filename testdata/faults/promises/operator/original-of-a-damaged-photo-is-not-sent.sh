@@ -3,7 +3,8 @@
 # attaches it to its cell again and to a new row, deletes the original as docs/photos.md allows, syncs, and empties its cache.
 # Right: the photo can be opened.
 # CONTROL=1: nothing rots.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE visits (id INTEGER PRIMARY KEY, photo FILE)" ana
 photo weir.jpg; save ana "INSERT INTO visits VALUES (1, attach('weir.jpg'))"; must on ana files drop
 must on office sync

@@ -1,7 +1,9 @@
 #!/usr/bin/env bash
 # X41. The home is restored without Ana's photo, tag and side branch, and the office recovers it. She adds it as a second remote, and syncs by that.
 # Right: that one sync puts all three back. CONTROL=1: she syncs by origin.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start_bucket "CREATE TABLE visits (id INTEGER PRIMARY KEY, photo FILE)" ana
 [ -n "$url" ] || broke "no endpoint"
 download monday

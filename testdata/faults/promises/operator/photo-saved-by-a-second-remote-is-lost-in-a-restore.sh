@@ -1,7 +1,9 @@
 #!/usr/bin/env bash
 # T23. Ana has two remotes for the home, and saves a photo and a tag by the second. The home is restored from a backup without them.
 # She recovers and syncs, as docs/guides/backups.md says, and then empties her cache. Right: the photo is back. CONTROL=1: she saves by origin.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start_bucket "CREATE TABLE visits (id INTEGER PRIMARY KEY, photo FILE)" ana
 [ -n "$url" ] || broke "no endpoint"
 must on ana remote add lan $S3 --endpoint "$url"; must also ana lan; must on ana sync lan; must on ana sync

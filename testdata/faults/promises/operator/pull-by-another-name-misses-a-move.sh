@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # X40. The office moves the home, and so pulls from a remote that is not called origin. Ana then moves the home again.
 # Right: the office's next pull fails. CONTROL=1: the office has given origin the second address.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE counts (n INTEGER)" ana
 move_home
 if ! triggered; then rm -rf office; must "$T" clone "$W/moved" office; fi

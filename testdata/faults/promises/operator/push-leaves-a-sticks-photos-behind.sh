@@ -2,7 +2,8 @@
 # T15. Ben saves a photo on the crew's stick. Ana runs pull stick and then push, with the stick still plugged in.
 # Right: the home has the photo, or the push exits 7 or speaks of the files.
 # CONTROL=1: she runs sync in place of push.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE visits (id INTEGER PRIMARY KEY, photo FILE)" ana ben
 mkdir usb; for n in ana ben; do must on $n remote add stick "$W/usb"; must on $n sync stick; done
 photo weir.jpg; save ben "INSERT INTO visits VALUES (1, attach('weir.jpg'))" stick

@@ -2,7 +2,8 @@
 # T18. On an encrypted host the office revokes Ben on Tuesday. Monday's backup is restored. Dev, a curator who missed Tuesday, revokes
 # Cat and then saves a row. Ana recovers and syncs, as her laptop tells her to. Right: Cat can't read Dev's row.
 # CONTROL=1: nobody is revoked on Tuesday.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 must "$T" init office; mkdir host; must on office remote add origin "$W/host" --encrypt
 save office "CREATE TABLE notes (x TEXT PRIMARY KEY)"; rules curators office@example.org,dev@example.org
 for n in ana ben cat dev; do joins $n; save $n "INSERT INTO notes VALUES ('$n')"; done

@@ -1,6 +1,7 @@
 # T67. A curator's merge of a member's side branch is open at the upgrade. It is made again without the question about her edit of a frozen row.
 # Right: that is asked, so ours keeps the row. In the control the merge begins after the upgrade.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 [ -x "${OLD5:-}" ] || broke "name 0.5.0 in OLD5"
 T=$OLD5
 start "CREATE TABLE visits (id INTEGER PRIMARY KEY, note TEXT); INSERT INTO visits VALUES (1, 'open'), (2, 'approved')" ana

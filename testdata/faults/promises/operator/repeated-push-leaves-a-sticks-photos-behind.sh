@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # T45. Cat clones the crew's stick, and pushes home without it, which exits 7. She plugs it in and pushes again.
 # Right: the home has Ben's photo, or the push fails again. CONTROL=1: she repeats with sync.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE visits (id INTEGER PRIMARY KEY, photo FILE)" ben
 mkdir usb; must on ben remote add stick "$W/usb"
 photo weir.jpg; save ben "INSERT INTO visits VALUES (1, attach('weir.jpg'))" stick

@@ -1,6 +1,7 @@
 # T66. A revocation is committed, but doesn't reach the host, as after a kill or with the drive out. The same command then says that all is revoked.
 # Right: it sends the revocation, or says to sync. In the control the first one got through.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE notes (note TEXT PRIMARY KEY)"; rules; joins ben; must on office sync
 ! triggered || mv host away
 run on office members revoke ben@example.org

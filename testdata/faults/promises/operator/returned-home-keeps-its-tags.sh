@@ -2,7 +2,8 @@
 # T16. Ana shares a tag, and her laptop is never heard of again. The home goes down, and the office names a new one with --force.
 # The old home comes back, and the office syncs with it and then with the new one, as docs/hosts.md says. Right: the tag is shared.
 # CONTROL=1: the office had fetched the tag before the home went down.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE visits (id INTEGER PRIMARY KEY)" ana
 save ana "INSERT INTO visits VALUES (1)"; must on ana tag report; must on ana push origin report
 triggered || must on office sync

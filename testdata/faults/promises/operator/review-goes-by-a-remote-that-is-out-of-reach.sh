@@ -1,7 +1,9 @@
 #!/usr/bin/env bash
 # X52. The office last synced by 'lan', a second remote for the home, which is now out of reach. origin works.
 # Right: 'review --reject' reaches the home by origin. CONTROL=1: its last sync was by origin.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start_bucket "CREATE TABLE counts (id INTEGER PRIMARY KEY, n INTEGER); INSERT INTO counts VALUES (1, 1)" ana ben
 proxy lan; lan=$!; [ -n "$via" ] || broke "no endpoint"
 must on office remote add lan $S3 --endpoint "$via"; must also office lan

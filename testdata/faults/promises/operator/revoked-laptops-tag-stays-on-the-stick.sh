@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Q16. Ben is revoked, and pushes a tag to the crew's stick. Right: Ana's sync names the tag and doesn't share it, and she can't
 # remove the stick's remote by mistake. CONTROL=1: she shares the tag by name.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE visits (id INTEGER PRIMARY KEY, n INTEGER)"; rules; mkdir usb
 for n in ana ben; do joins $n; save $n "INSERT INTO visits (n) VALUES (1)"; must on $n remote add stick "$W/usb"; must on $n sync stick; done
 must on office members revoke ben@example.org; must on office sync

@@ -1,6 +1,7 @@
 # T68. Once before-upgrade is merged, branch -d still says to merge it first. That brings back a row which Ben has deleted meanwhile.
 # In the control it is not merged again.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 [ -x "${OLD5:-}" ] || broke "name 0.5.0 in OLD5"
 T=$OLD5
 start "CREATE TABLE visits (id INTEGER PRIMARY KEY, note TEXT); INSERT INTO visits VALUES (1, NULL)" ben

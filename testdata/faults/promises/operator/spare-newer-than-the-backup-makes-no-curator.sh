@@ -2,7 +2,8 @@
 # T14. The curator backs the host up, and then writes her spare invitation. The host and every laptop are lost. She follows
 # docs/guides/backups.md. Right: her work lands, or join tells her that this backup doesn't know the invitation.
 # CONTROL=1: she writes the spare first.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE visits (id INTEGER PRIMARY KEY)"; rules; joins ana; save ana "INSERT INTO visits VALUES (1)"
 triggered && cp -r host backup
 must on office invite "$W/spare" --name "office <office@example.org>" --no-key

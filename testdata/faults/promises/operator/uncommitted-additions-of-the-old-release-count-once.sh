@@ -1,6 +1,7 @@
 # T62. Ana and Ben each run n = n + 1 on an INTEGER with 0.5.0, and commit only after the upgrade. Right: those clash, and their later equal
 # corrections of another row don't. In the control they add after the upgrade.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 [ -x "${OLD5:-}" ] || broke "name 0.5.0 in OLD5"
 T=$OLD5
 start "CREATE TABLE counts (id INTEGER PRIMARY KEY, n INTEGER); INSERT INTO counts VALUES (1, 10), (2, 150)" ana ben

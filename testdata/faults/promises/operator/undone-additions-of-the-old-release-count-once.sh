@@ -1,6 +1,7 @@
 # T103. T62 after undo: Ana's n = n + 1 of 0.5.0 is undone and committed again after the upgrade, and Ben types 11.
 # Right: they clash, as docs/counts.md says. Wrong: they become one. The control has no undo.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 [ -x "${OLD5:-}" ] || broke "name 0.5.0 in OLD5"
 T=$OLD5
 start "CREATE TABLE counts (id INTEGER PRIMARY KEY, n INTEGER); INSERT INTO counts VALUES (1, 10)" ana ben

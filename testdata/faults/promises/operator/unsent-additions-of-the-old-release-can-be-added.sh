@@ -1,6 +1,7 @@
 # T62. Under 0.5.0, Ana and Ben each add 1 to an INTEGER, and both correct the same name and reference. They sync after the upgrade.
 # Right: only the count is asked about, and add makes it 12. In the control all is done after the upgrade.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 [ -x "${OLD5:-}" ] || broke "name 0.5.0 in OLD5"
 ! triggered || T=$OLD5
 start "CREATE TABLE sites (id INTEGER PRIMARY KEY); INSERT INTO sites VALUES (1), (2);

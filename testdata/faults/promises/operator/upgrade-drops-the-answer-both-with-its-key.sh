@@ -1,6 +1,7 @@
 # T63. In an open review of 0.5.0, two new sites are kept by the answer both with a new key. That still fits after the upgrade.
 # Right: it is kept. Wrong: the rows ask again. In the control the answer is theirs.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 [ -x "${OLD5:-}" ] || broke "name 0.5.0 in OLD5"
 T=$OLD5
 start "CREATE TABLE sites (id INTEGER PRIMARY KEY, herons COUNTER)" ana ben

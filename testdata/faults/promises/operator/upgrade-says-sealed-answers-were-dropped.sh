@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # T20. With 0.5.0 ($OLD5) a curator accepts a plain value that came late for a private column, edits nothing, and upgrades.
 # Right: no word of dropped edits, and no branch before-upgrade. CONTROL=1: she turns the value down.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 [ -x "${OLD5:-}" ] || broke "OLD5 must name a build of edda767b"; T=$OLD5
 start "CREATE TABLE nests (id INTEGER PRIMARY KEY, phone TEXT); INSERT INTO nests VALUES (1, '555')"; rules; joins ana
 must on office readers add staff office@example.org --spare "$W/spare"

@@ -1,6 +1,7 @@
 # T61. Under 0.5.0, Bob's pull makes two crews' equal counts one. Today's rules would ask.
 # Right: verify --merges lists that merge. In the control his sync makes it.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 [ -x "${OLD5:-}" ] || broke "name 0.5.0 in OLD5"
 T=$OLD5
 start "CREATE TABLE visits (id INTEGER PRIMARY KEY); INSERT INTO visits VALUES (1);

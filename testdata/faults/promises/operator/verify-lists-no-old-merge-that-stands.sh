@@ -1,6 +1,7 @@
 # T61. Under 0.5.0, people pull, merge a side branch, answer clashes, and accept and reject held work, and today's rules would do just the same.
 # Right: verify --merges lists none of it. In the control the new program does it all.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 [ -x "${OLD5:-}" ] || broke "name 0.5.0 in OLD5"
 ! triggered || T=$OLD5
 start "CREATE TABLE sites (id INTEGER PRIMARY KEY, note TEXT, depth INTEGER, herons COUNTER); CREATE TABLE species (name TEXT PRIMARY KEY);

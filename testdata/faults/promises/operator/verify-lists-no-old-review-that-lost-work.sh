@@ -1,6 +1,7 @@
 # T61. Under 0.5.0 a curator keeps a deleted site, which comes back without Cy's landed work (A1). Today's rules would keep that.
 # Right: verify --merges lists her merge. In the control she reviews after the upgrade, and nothing is lost.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 [ -x "${OLD5:-}" ] || broke "name 0.5.0 in OLD5"
 T=$OLD5
 start "CREATE TABLE sites (code TEXT PRIMARY KEY, herons COUNTER);

@@ -2,7 +2,8 @@
 # T17. After Monday's backup Ana syncs a photo in a row that is held for review. The host is restored by the guide, from the office.
 # Right: step 4, verify --remote, names the photo and exits 1, as docs/photos.md says.
 # CONTROL=1: her row lands, and is not held.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE visits (id INTEGER PRIMARY KEY, n INTEGER, photo FILE)" ana
 save office "INSERT INTO visits VALUES ($(pick 1 2), 5, NULL)"
 cp -r host backup

@@ -1,7 +1,9 @@
 #!/usr/bin/env bash
 # X25. Under 0.5.0 Ana reaches the home at two addresses, by a variable. After the upgrade she saves at the second, the first, and the second again.
 # Right: all three land, since the changelog counts an address that a laptop has used. CONTROL=1: she leaves the first out. It needs a build of 0.5.0 in OLD5.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 [ -x "${OLD5:-}" ] || broke "name a build of 0.5.0 in OLD5"
 serve bucket; proxy link; [ -n "$url" ] && [ -n "$via" ] || broke "no endpoint"
 export AWS_ENDPOINT_URL=$url

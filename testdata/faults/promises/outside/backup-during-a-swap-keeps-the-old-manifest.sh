@@ -1,8 +1,10 @@
 #!/usr/bin/env bash
 # X17. Ana's lid closes just before the last rename of her swap, and the nightly `cp -r` then goes over last night's backup.
 # Right: the guide's check fails, or the backup has the count that Ben saved that day. In the control her sync ends first.
-. "$(dirname "$0")/lib.sh"
-share plain nas z; mkdir nas/rivers backup
+# timed
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+mount_share plain nas z; mkdir nas/rivers backup
 must "$T" init office; must on office remote add origin "$W/z/rivers"; save office "$COUNTS"
 for n in ana ben; do must "$T" clone "$W/z/rivers" $n; done
 must cp -r nas/rivers backup

@@ -1,9 +1,11 @@
 #!/usr/bin/env bash
 # X17, its last case. Ana's lid closes with the manifest aside, and the copy of host/* gets neither that nor the lock.
 # Right: in a new folder, which the guide asks for, the check fails. Over an older backup, that one stays whole. In the control her sync ends first.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 passes() { rm -rf check; run "$T" clone "$W/$1" check; ((code != 0)) || run on check verify --remote; ((code == 0)); }
-share plain nas z; mkdir nas/rivers older new
+mount_share plain nas z; mkdir nas/rivers older new
 must "$T" init office; must on office remote add origin "$W/z/rivers"; save office "$COUNTS; INSERT INTO counts VALUES (3, 30)"
 for n in ana ben; do must "$T" clone "$W/z/rivers" $n; done
 must cp -r nas/rivers/* older

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # X24. The home is restored at a new address. Ana is there first, and names that with --also. The office then takes the steps of docs/guides/backups.md.
 # The old home comes back, and the office syncs with it. Right: that closes it, so Ben is refused there. CONTROL=1: Ana waits for the office.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$COUNTS" ana ben; rules
 cp -a host new; mv host down
 must on ana remote set origin "$W/new"

@@ -1,7 +1,9 @@
 #!/usr/bin/env bash
 # X31. The office reaches the home by AWS_ENDPOINT_URL. That is left naming a standby copy while she invites Ana.
 # Right: the invitation is refused, or Ana's work is not called saved at the home. In the control the variable names the home.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 serve bucket; home=$url; [ -n "$home" ] || broke "no server"
 export AWS_ENDPOINT_URL=$home
 must "$T" init office; must on office remote add origin $S3; save office "$COUNTS"

@@ -1,9 +1,11 @@
 #!/usr/bin/env bash
 # X2: Ana's lid closes just before the last rename of her swap. Ben saves meanwhile, and a laptop of 0.5.0 tries to sync and to recover the host.
 # Right: the old laptop writes no manifest, and both counts stay. In the control she doesn't sleep. It needs a build of 0.5.0 in OLD5.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 [ -x "${OLD5:-}" ] || broke "name a build of 0.5.0 in OLD5"
-share plain nas z; mkdir nas/rivers
+mount_share plain nas z; mkdir nas/rivers
 must "$OLD5" init old; T=$OLD5 must on old remote add origin "$W/nas/rivers"; T=$OLD5 save old "$COUNTS"
 must "$OLD5" clone "$W/nas/rivers" ben; must "$OLD5" clone "$W/z/rivers" ana
 T=$OLD5 save ana "INSERT INTO counts VALUES (0, 5)"; save ben "INSERT INTO counts VALUES (3, 30)"

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # X42. The home's files are copied to a new server. Ana names that with --also and saves there, before the office moves the home.
 # Right: the move closes the old home, or fails until it is forced, and no count is lost. CONTROL=1: Ana saves at the old home.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$COUNTS" ana ben
 cp -a host new
 if triggered; then must on ana remote set origin "$W/new"; must also ana; fi

@@ -1,9 +1,11 @@
 #!/usr/bin/env bash
 # X2: Ana has 0.5.0, and her lid closes between her swap's comparison and its rename. Ben upgrades, and saves. Right: her rename fails, and she is told
 # to upgrade. In the control she doesn't sleep. It needs a build of 0.5.0 in OLD5.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 [ -x "${OLD5:-}" ] || broke "name a build of 0.5.0 in OLD5"
-share plain nas z; mkdir nas/rivers
+mount_share plain nas z; mkdir nas/rivers
 must "$OLD5" init ben; T=$OLD5 must on ben remote add origin "$W/nas/rivers"; T=$OLD5 save ben "$COUNTS"; must "$OLD5" clone "$W/z/rivers" ana
 T=$OLD5 edit ana "INSERT INTO counts VALUES (1, 10)"
 triggered && touch z.late

@@ -1,7 +1,9 @@
 #!/usr/bin/env bash
 # T47. A backup by cp -r gets the home's letter, and lacks Ana's saved count. Right: the office's pull gets it, or says that this is a copy.
 # CONTROL=1: the office runs sync.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "$COUNTS" ana
 sleep 2.1 # a drive may round a time by 2 s
 cp -r host backup; save ana "INSERT INTO counts VALUES (1, 10)"; mv host drawer; mv backup host

@@ -1,8 +1,10 @@
 #!/usr/bin/env bash
 # X17. As in backup-during-a-swap-keeps-the-old-manifest, but the host is encrypted, and the backup is restored unchecked.
 # Right: the office's recovery brings the count of Ben's lost laptop. In the control Ana's sync ends before the copy.
-. "$(dirname "$0")/lib.sh"
-share plain nas z; mkdir nas/rivers backup
+# timed
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+mount_share plain nas z; mkdir nas/rivers backup
 must "$T" init office; must on office remote add origin "$W/z/rivers" --encrypt; save office "$COUNTS"; rules
 for n in ana ben; do joins $n; save $n "INSERT INTO counts (n) VALUES (0)"; done
 must on office sync

@@ -1,7 +1,9 @@
 #!/usr/bin/env bash
 # T44. Ana's push exits 7 with a photo unsent. That night's backup then gets the home's letter, and she pushes again and empties her cache.
 # Right: once the home is back, it gets the photo. CONTROL=1: she repeats with sync, which is refused.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE visits (id INTEGER PRIMARY KEY, photo FILE)" ana
 head -c 30000 /dev/urandom >weir.jpg; edit ana "INSERT INTO visits VALUES (1, attach('weir.jpg'))"
 touch host/files; exits 7 on ana push; rm host/files

@@ -1,7 +1,9 @@
 #!/usr/bin/env bash
 # X7. A copy by cp -r has the home's path. Right: it takes no push either, and takes both a push and a sync once it is recovered.
 # CONTROL=1: the copy took the home's place under 0.5.0 ($OLD5), so the upgrade asks nothing.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 new=$T
 triggered || T=${OLD5:-}
 [ -x "$T" ] || broke "OLD5 must name a build of edda767b"

@@ -1,7 +1,9 @@
 #!/usr/bin/env bash
 # X22. Ana has two remotes for the home. Her sync by the second holds a row, and is up to date.
 # Right: trail_held lists the row, and status has nothing unsaved. CONTROL=1: she syncs by origin.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start_bucket "$COUNTS; INSERT INTO counts VALUES (1, 10)" ana
 [ -n "$url" ] || broke "no endpoint"
 must on ana remote add lan $S3 --endpoint "$url"; must also ana lan

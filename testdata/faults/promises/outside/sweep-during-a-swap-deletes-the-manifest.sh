@@ -1,8 +1,10 @@
 #!/usr/bin/env bash
 # X21. A file server's clock is two days behind, so Ben's sync takes the files of Ana's swap for litter. Her swap falls between two of his removals.
 # Right: the host keeps its manifest, and all counts. CONTROL=1: the clock is right. Like NTFS, the share lists names in order.
-. "$(dirname "$0")/lib.sh"
-mkdir mocks; python3 - "$MOCKS/share.py" "$(pick 172800 0)" >mocks/share.py <<'END' || broke "share.py has changed"
+# timed
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+mkdir mocks; python3 - "$FAULTS/lib/share.py" "$(pick 172800 0)" >mocks/share.py <<'END' || broke "share.py has changed"
 import sys
 start, end = open(sys.argv[1]).read().split("fusepy.FUSE(Share()")
 print(start + f'''
@@ -24,7 +26,7 @@ class Skewed(Share):
         if "/part-" in path and path.endswith(".new"): self.wait()
 fusepy.FUSE(Skewed()''' + end)
 END
-MOCKS=$W/mocks; share plain nas x; share plain nas y; share plain nas z; mkdir nas/rivers
+MOCKS=$W/mocks; mount_share plain nas x; mount_share plain nas y; mount_share plain nas z; mkdir nas/rivers
 must "$T" init office; must on office remote add origin "$W/x/rivers"; save office "$COUNTS"
 must "$T" clone "$W/y/rivers" ana; must also ana; must "$T" clone "$W/z/rivers" ben; must also ben
 save office "INSERT INTO counts VALUES (0, 5)"; must on office tag report; must on office push origin report; rm -rf office

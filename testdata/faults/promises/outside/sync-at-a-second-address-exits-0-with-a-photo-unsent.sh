@@ -1,7 +1,9 @@
 #!/usr/bin/env bash
 # X23. Ana's sync saves her row, and exits 7 without its photo. She changes to another address of the home, and syncs again.
 # Right: that sends the photo, or fails. CONTROL=1: she keeps the address.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start_bucket "CREATE TABLE visits (id INTEGER PRIMARY KEY, photo FILE)" ana
 [ -n "$url" ] || broke "no endpoint"
 seq 5000 >weir.jpg; edit ana "INSERT INTO visits VALUES (1, attach('$W/weir.jpg'))"

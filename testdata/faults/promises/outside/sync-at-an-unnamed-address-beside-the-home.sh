@@ -1,7 +1,9 @@
 #!/usr/bin/env bash
 # P9, P98. Ana has a second remote for the home, at an address that nobody has named, so it may be a copy. Right: a sync there claims neither
 # "saved" nor "up to date", says how to go on, and refuses her work. In the control she has named it, and the sync brings the office's row.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start_bucket "$COUNTS" ana; proxy lan; [ -n "$via" ] || broke "no endpoint"
 must on ana remote add lan $S3 --endpoint "$via"
 save office "INSERT INTO counts VALUES (1, 10)"

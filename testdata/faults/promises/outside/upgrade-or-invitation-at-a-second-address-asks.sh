@@ -1,7 +1,9 @@
 #!/usr/bin/env bash
 # Ana has used a second address of the home since 0.5.0, and Ben is invited to a third. Right: both save without a question. It needs a build of 0.5.0 in OLD5.
 # In the control all use one address.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 [ -x "${OLD5:-}" ] || broke "name a build of 0.5.0 in OLD5"
 T=$OLD5 start_bucket "$COUNTS"
 triggered && proxy second

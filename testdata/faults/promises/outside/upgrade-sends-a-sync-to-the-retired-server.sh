@@ -2,7 +2,9 @@
 # X18. MinIO's disk is copied to a new server, and the old one still runs. Under 0.5.0 all laptops follow by AWS_ENDPOINT_URL, which wins there.
 # Ana upgrades. Right: her sync is refused, or reaches the new server. In the control she has set the remote's endpoint too.
 # It needs a build of 0.5.0 in OLD5, and MinIO in MINIO_BIN.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 [ -x "${OLD5:-}" ] || broke "name a build of 0.5.0 in OLD5"
 T=$OLD5 start_minio ana
 cp -r disk new-disk; minio new-disk; [ -n "$url" ] || broke "no endpoint"

@@ -1,6 +1,7 @@
 # B60. The weir has 10. Ben adds 1 and Ana 20, and both land. Ben, who hasn't heard of hers, reverts his. Cy adds 300, and he and Ana both
 # delete the weir. The office keeps it, and the count's conflict row has a base that Ben never had. So `resolve --add` takes Ana's 20 out.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT, n COUNTER); INSERT INTO sites VALUES (1, 'weir', 10)" ana ben cy
 save ben "UPDATE sites SET n = n + 1"; save ana "UPDATE sites SET n = n + 20"; must on cy sync; must on ben revert HEAD
 edit cy "UPDATE sites SET n = n + 300"; edit cy "DELETE FROM sites"

@@ -1,6 +1,7 @@
 # B55. Cy adds 3 to the weir's 10. Ben gets that by the stick, and adds a sample there. Ana has deleted the weir, so both wait.
 # The office keeps Ben's sample. Cy's addition then clashes with itself, and `resolve --add` counts it twice.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT, n COUNTER); INSERT INTO sites VALUES (1, 'weir', 10);
   CREATE TABLE samples (id INTEGER PRIMARY KEY, site INTEGER REFERENCES sites ON DELETE CASCADE)" ana ben cy
 for who in ben cy; do must on $who remote add stick "$W/stick"; done

@@ -2,8 +2,10 @@
 # B171. A survey of 0.5.0 has a curator. Her first sync with the new program runs out of time while it downloads Ana's work. It needs OLD5.
 # Right: the home is converted, so that upgraded Ana can save. Or else that sync fails, or says that it has not upgraded the home.
 # CONTROL=1: her download doesn't stall.
+# timed
 [ -x "${OLD5:-}" ] && OLD5=$(realpath "$OLD5") || { echo "the set-up broke: name a build of edda767b in OLD5"; exit 2; }
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 new=$T T=$OLD5
 start_bucket "CREATE TABLE t (b BLOB)" ana
 rules; must on ana sync; save ana "INSERT INTO t VALUES (randomblob(100000))"

@@ -1,6 +1,8 @@
 # X30, what is left of B8. As in date-is-wrong-after-a-stalled-lander-is-closed, but the office, which read the survey during
 # the stall, doesn't sync again. Ben's later work settles that time, and it has Ana's rows.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start_bucket "CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER); INSERT INTO t VALUES (1, 10)" ana ben
 touch link.early; edit ana "UPDATE t SET n = 11"
 if triggered; then rule link hold 'PUT .*/manifest'; begin ana sync; caught link; fi

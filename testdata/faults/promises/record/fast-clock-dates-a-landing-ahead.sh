@@ -1,9 +1,11 @@
 # B14. The laptops' clocks are a minute ahead of the host's, and Ana's read of the manifest is slow. Her row lands, and Ben fetches it.
 # A time after that, by the host's clock, is called settled and lacks her row. The control has the slow read with right clocks.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 skew=$(pick 60 0)
 serve bucket; [ -n "$url" ] || broke "no server"
-python3 "$HERE/behind.py" "$url" "$(free_port)" $skew >behind.url 2>behind.errors &
+python3 "$FAULTS/lib/behind.py" "$url" "$(free_port)" $skew >behind.url 2>behind.errors &
 within 10 grep -qs http behind.url || broke "no proxy"; via=$(cat behind.url)
 must "$T" init office; must on office remote add origin $S3 --endpoint "$via"; save office "CREATE TABLE t (id INTEGER PRIMARY KEY)"
 for n in ana ben; do must "$T" clone $S3 $n --endpoint "$via"; done

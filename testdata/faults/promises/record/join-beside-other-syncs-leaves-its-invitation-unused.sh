@@ -1,6 +1,8 @@
 # B51. Ana joins while a colleague keeps saving, so main has moved at each of her tries. The join exits 0 and says that she can delete the
 # invitation, but that is still unused. Whoever finds it becomes Ana, and her own work then waits.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start_bucket "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT)"; rules; export AWS_ENDPOINT_URL=$via
 must on office invite "$W/ana.invitation" --name "ana <ana@example.org>" --no-key; apart office
 stopped() { [ -e link.caught ] || ended $join; }

@@ -1,6 +1,7 @@
 # B104. As B59, but the stale office drops the column. Keeping it for Ben's 5 brings back the 140 that Cy had reverted.
 # Right: 15, or a conflict row. Wrong: 155. CONTROL=1: the office has heard of the revert.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT, n COUNTER); INSERT INTO sites VALUES (1, 'weir', 10)" ben cy
 save cy "UPDATE sites SET n = n + 140"; must on ben sync; must on cy revert HEAD; must on cy sync
 triggered || must on office sync

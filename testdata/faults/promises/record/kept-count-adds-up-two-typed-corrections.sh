@@ -1,6 +1,7 @@
 # B101. Ana and Cy each correct the weir's 10 to 4, and later delete the weir. Ben adds 5. The office keeps the weir, with the survey's count.
 # Right: 4. Wrong: -2, which nobody wrote. CONTROL=1: only Ana corrects it.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT, n COUNTER); INSERT INTO sites VALUES (1, 'weir', 10)" ana ben cy
 edit ana "UPDATE sites SET n = 4"; save ana "DELETE FROM sites"
 ! triggered || edit cy "UPDATE sites SET n = 4"

@@ -1,6 +1,7 @@
 # B58. Ana adds a sample and 3 herons at the weir, and later deletes it. She syncs with the stick, deletes the ford too, and syncs with the home.
 # Ben has edited both sites, so the deletions wait. The office turns them down, and the weir comes back without her earlier work.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT, n COUNTER); INSERT INTO sites VALUES (1, 'weir', 10), (2, 'ford', 20);
   CREATE TABLE samples (id INTEGER PRIMARY KEY, site INTEGER REFERENCES sites ON DELETE CASCADE)" ana ben
 must on ana remote add stick "$W/stick"; save ben "UPDATE sites SET n = n + 5"

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # B18. Ana adds 3 at the weir and later deletes it. That waits, since Ben has added 5. Ben syncs and deletes it too, and Cy's new sample there waits.
 # The office keeps the sample, and so the weir. Right: it has both additions. CONTROL=1: Ana syncs after Ben's deletion, so nothing of hers waits.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE sites (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO sites VALUES (1, 10);
   CREATE TABLE samples (id INTEGER PRIMARY KEY, site INTEGER REFERENCES sites ON DELETE CASCADE)" ana ben cy
 edit ana "UPDATE sites SET n = n + 3"; edit ana "DELETE FROM sites"

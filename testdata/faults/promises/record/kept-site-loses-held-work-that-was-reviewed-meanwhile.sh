@@ -2,7 +2,8 @@
 # B120. The weir has 10. Ana adds 3 and a sample, and later deletes the weir. That waits, since Ben has added 5. Ben then deletes it too, and Cy's sample waits.
 # The office reviews Ana's branch, which now has no clash, while Tom reviews Cy's and keeps the weir. Whatever is asked, the weir is kept.
 # Right: it has 18 and both samples. CONTROL=1: Tom hears of the office's review before he begins his own.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE sites (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO sites VALUES (1, 10);
   CREATE TABLE samples (id TEXT PRIMARY KEY, site INTEGER REFERENCES sites ON DELETE CASCADE)" ana ben cy tom
 edit ana "UPDATE sites SET n = n + 3; INSERT INTO samples VALUES ('ana', 1)"

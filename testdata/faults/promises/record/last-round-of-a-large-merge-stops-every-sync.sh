@@ -1,6 +1,8 @@
 # Z32. The office machine merges Ana's large sync quickly, but Ben pushes a costly CHECK just before that lands. The queue waits for the
 # next round, which takes hours. Right: Carla gets up to date, and her side branch is saved. In the control that CHECK is cheap.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 check() { echo "ALTER TABLE t ADD CONSTRAINT costly CHECK (length(replace(hex(zeroblob($1 + n % 2)), '0', '1')) > 0)"; }
 start_bucket "CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER); CREATE TABLE notes (id INTEGER PRIMARY KEY)" ana ben carla; apart office
 save ben "$(check 5000000)" # only so that Ana's work is left in the queue

@@ -1,6 +1,8 @@
 # B15. All clocks are right. Ana's sync is paused while the host answers her read of the manifest, and then lands a row with a photo.
 # A time in that pause, after which Ben still lacked her row, is called settled and has it. In the control the pause comes before her sync.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 head -c 50000 /dev/urandom >weir.jpg
 start_bucket "CREATE TABLE t (id INTEGER PRIMARY KEY, photo FILE)" ana ben; apart ana
 save ana "INSERT INTO t VALUES (1, NULL)"; edit ana "INSERT INTO t VALUES (2, attach('$W/weir.jpg'))"

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # The other side of B172. Ana's stick is filled anew with another survey. Right: `remote recover` refuses, and changes nothing there.
 # CONTROL=1: it is filled anew with her own survey, and is recovered.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE t (v TEXT)" ana cy
 must on ana remote add stick "$W/stick"; must on ana sync stick
 save office "INSERT INTO t VALUES ('office')"; must on cy sync

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # B172. The crew's stick is lost. Cy, who has been to town, fills a new one. Ana has stayed in camp, and her sync with it tells her to run `remote recover`.
 # Right: she can then save her work on it, since it holds her survey. CONTROL=1: the office had saved nothing since Ana last synced.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE t (v TEXT)" ana cy
 for name in ana cy; do must on $name remote add stick "$W/stick"; done
 must on ana sync stick

@@ -1,6 +1,8 @@
 # B16. Ben's sync is cut off once its entry is queued. He commits one more row, and syncs again. That call holds his clashing row,
 # and reports "landed", held_rows 0 and exit 0. Without the first try it is "in-review" and exit 3.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start_bucket "CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER); INSERT INTO t VALUES (1, 12)" ben; apart ben
 save office "UPDATE t SET n = 14; $(series 2 3000) INSERT INTO t SELECT i, random() FROM s"
 edit ben "UPDATE t SET n = 15"; edit ben "INSERT INTO t VALUES (0, 1)"

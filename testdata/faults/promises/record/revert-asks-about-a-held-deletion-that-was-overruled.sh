@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A340. Ben names a bird gull, and Ana's deletion of it waits. The office overrules her, while Ben deletes it too.
 # He syncs, and reverts his deletion. Right: the bird is back unasked. CONTROL=1: the office rejects her whole branch.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE birds (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO birds VALUES (1, 'unknown')" ana ben
 save ben "UPDATE birds SET name = 'gull'"; clash ana "DELETE FROM birds"
 must on ben sync; edit ben "DELETE FROM birds"; must on ben tag his

@@ -2,7 +2,8 @@
 # Y161. Ben types 15 herons. Ana types 14 and adds a note, and her row waits. Ben hears of that, and adds 5. The office turns
 # her 14 down, and her note comes in. Ben reverts his addition. Right: the count is 15 again, unasked, whether or not he has
 # heard of the review, since nobody has set it after his addition. CONTROL=1: Ana writes no note.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 failed=0
 for heard in yes no; do
   cd "$(mktemp -d "$W/story.XXXX")" || broke "no folder"

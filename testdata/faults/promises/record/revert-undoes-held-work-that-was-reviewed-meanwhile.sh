@@ -2,7 +2,8 @@
 # B122. Ben names a bird gull. Ana names it heron, or deletes it, and that waits. Ben then does as she did, and the office reviews her branch, which has no clash left.
 # Ben, who hasn't heard of that, reverts his second commit. Right: his revert waits, and Ana's work stands meanwhile.
 # CONTROL=1: Ana makes her change after the gull has reached her, so that it is never held.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE birds (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO birds VALUES (1, 'unknown'), (2, 'unknown')" ana ben cy
 story() {
   must on ana sync; must on "$1" sync

@@ -2,7 +2,8 @@
 # Y160. Ben names a plot's bird heron, and the office gives its site a new code. Ana, who has heard of neither and has a week of
 # commits, names it heron too. Her row waits over its note, and the office lets it in. Ben then reverts his naming.
 # Right: the revert asks, since Ana has typed the same value. CONTROL=1: the site keeps its code.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE sites (code TEXT PRIMARY KEY); CREATE TABLE days (day INTEGER PRIMARY KEY);
   CREATE TABLE plots (site TEXT REFERENCES sites ON UPDATE CASCADE, no INTEGER, bird TEXT, note TEXT, PRIMARY KEY (site, no));
   INSERT INTO sites VALUES ('A'); INSERT INTO plots VALUES ('A', 1, 'unknown', 'none')" ana ben

@@ -2,7 +2,8 @@
 # B122 and B160. Ben names a bird gull, and Ana's change to it waits. Ben hears of that, changes the bird again, and later reverts that commit.
 # Right: the revert is asked about only if her work has been let in, and it would undo some of that. It makes no difference
 # whether he has heard what became of hers. CONTROL=1: he has heard in every story.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 branch() { on office review --list | grep -o '^review/ana[^ ]*'; }
 waits() { :; }
 accepted() { must on office review; }
@@ -19,10 +20,10 @@ story() {
     must on ben tag his
     must on office sync; "$3"; must on office sync -m review
     [ "$heard" = no ] || must on ben sync
-    on ben revert his >said 2>&1 && on ben sync >said 2>&1; code=$?
+    on ben revert his >heard 2>&1 && on ben sync >heard 2>&1; code=$?
     must on office sync
     got="$code $(ask office "SELECT coalesce(max(name || '/' || note), 'gone') FROM birds")"
-    [ "$got" = "$4" ] || { echo "$1, $2, $3, heard $heard: got '$got', want '$4'"; cat said; failed=$((failed + 1)); }
+    [ "$got" = "$4" ] || { echo "$1, $2, $3, heard $heard: got '$got', want '$4'"; cat heard; failed=$((failed + 1)); }
   done
 }
 failed=0

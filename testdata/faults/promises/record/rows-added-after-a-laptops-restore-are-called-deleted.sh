@@ -2,7 +2,8 @@
 # B121. Ana's folder is backed up while her linked file has a new row. She adds a heron there and syncs. Her folder is then put back, and she adds an otter.
 # The office answers any conflict row for the waiting work. Right: nobody deleted a row, so all three are there.
 # CONTROL=1: she syncs before the backup, so that its linked file has no edit.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE seen (what TEXT)" ana
 must on ana link "$PWD/ana/survey.sqlite"
 lite ana/survey.sqlite "INSERT INTO seen (what) VALUES ('dipper')"

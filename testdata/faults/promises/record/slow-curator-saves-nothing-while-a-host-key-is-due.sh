@@ -1,6 +1,8 @@
 # B53. The office revokes a laptop on a link with a round trip of 3.1 s, while two colleagues keep syncing. The swap for the new host key
 # is always lost, and each sync of the office tries that first. So the office's rows are not saved, for as long as they go on.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 serve bucket; [ -n "$url" ] || broke "no endpoint"; export AWS_ENDPOINT_URL=$url
 must "$T" init office; must on office remote add origin $S3 --endpoint "$url" --encrypt
 save office "CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER)"; rules; joins ben; joins cy; joins thief; unset AWS_ENDPOINT_URL; apart office; must on office sync

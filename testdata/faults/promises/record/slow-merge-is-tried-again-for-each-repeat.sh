@@ -1,6 +1,8 @@
 # B17. Ana's merge would take half an hour. Her sync seems to hang, so she stops it and runs it again, and the queue has her commit three times.
 # Right: Carla waits about 45 s, as she does in the control, where Ana tries once.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER); CREATE TABLE notes (id INTEGER PRIMARY KEY)" ana ben carla
 save ben "$(series 1 20000) INSERT INTO t SELECT i, i FROM s"
 edit ana "ALTER TABLE t ADD CONSTRAINT costly CHECK (length(replace(hex(zeroblob(5000000 + n % 2)), '0', '1')) > 0)"

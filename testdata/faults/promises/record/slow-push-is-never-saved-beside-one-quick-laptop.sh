@@ -1,5 +1,7 @@
 # B54, where Ana pushes a side branch, and so must be named the guest. In the control the quick colleague syncs only once.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start_bucket "CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER)" ana ben; apart ana; save ana "INSERT INTO t VALUES (1, 0)"; must on ben sync
 must on ana branch north; must on ana switch north; edit ana "INSERT INTO t VALUES (2, 0)"; echo 2 >ana-link.delay; : >ana-link.log
 busy() { until [ -e done ]; do quiet ben sql "INSERT INTO t (n) VALUES (1)"; quiet ben sync -m work; triggered || break; sleep 0.3; done; }

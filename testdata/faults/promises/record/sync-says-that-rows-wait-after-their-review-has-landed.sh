@@ -2,7 +2,9 @@
 # B170. Ben's value clashes with Ana's. His link stalls once he has posted his work. Meanwhile his row is held, and the office reviews it.
 # His sync then goes on, and catches up with the review. Right: it doesn't say that his row waits, by exit 3 or by held_rows, since its own copy lists no held row.
 # CONTROL=1: nobody reviews the row, and exit 3 is right.
-. "$(dirname "$0")/lib.sh"
+# timed
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start_bucket "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT); INSERT INTO t VALUES (1, 'old'); CREATE TABLE bulk (b BLOB)" ana ben
 apart ben
 save ana "UPDATE t SET v = 'ana'; INSERT INTO bulk VALUES (randomblob(100000))"  # with this to download, Ben posts a ticket

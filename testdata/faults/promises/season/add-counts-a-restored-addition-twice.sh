@@ -1,6 +1,7 @@
 # Y37: the office takes one table of a side branch with restore, and merges the branch later. add counts its 5 herons twice.
-. "$(dirname "$0")/lib.sh"
-survey "CREATE TABLE sites (code TEXT PRIMARY KEY, herons COUNTER); CREATE TABLE notes (note TEXT); INSERT INTO sites VALUES ('weir', 10)"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+season_survey "CREATE TABLE sites (code TEXT PRIMARY KEY, herons COUNTER); CREATE TABLE notes (note TEXT); INSERT INTO sites VALUES ('weir', 10)"
 must on office switch -c north
 edit office "UPDATE sites SET herons = herons + 5; INSERT INTO notes VALUES ('a draft')"
 must on office switch main

@@ -1,6 +1,7 @@
 # Y90. The curator gives Ben's late row 2026, and then Ana's 2025. Both land as 2025. In the control both rows are Ana's.
-. "$(dirname "$0")/lib.sh"
-survey "CREATE TABLE covers (plot TEXT PRIMARY KEY, cover INTEGER); INSERT INTO covers VALUES ('p1', 10)" ana ben
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+season_survey "CREATE TABLE covers (plot TEXT PRIMARY KEY, cover INTEGER); INSERT INTO covers VALUES ('p1', 10)" ana ben
 save office "ALTER TABLE covers ADD year INTEGER DEFAULT 2025"
 save office "UPDATE covers SET year = 2026; ALTER TABLE covers ALTER year SET DEFAULT 2026"
 clash ana "INSERT INTO covers VALUES ('p3', 5)$(pick "" ", ('p4', 6)")"

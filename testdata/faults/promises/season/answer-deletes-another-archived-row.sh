@@ -1,6 +1,7 @@
 # Y51. Two tables go into one archive. The answer for a deleted fish count deletes the bird count of that plot, and the false count stays.
-. "$(dirname "$0")/lib.sh"
-survey "CREATE TABLE fish (plot TEXT PRIMARY KEY, n INTEGER); INSERT INTO fish VALUES ('p1', 10), ('p2', 999);
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+season_survey "CREATE TABLE fish (plot TEXT PRIMARY KEY, n INTEGER); INSERT INTO fish VALUES ('p1', 10), ('p2', 999);
   CREATE TABLE birds (plot TEXT PRIMARY KEY, n INTEGER); INSERT INTO birds VALUES ('$(pick p2 p9)', 77);
   CREATE TABLE archive (kind TEXT, plot TEXT, n INTEGER, PRIMARY KEY (kind, plot))" ana
 save office "INSERT INTO archive SELECT 'birds', * FROM birds; INSERT INTO archive SELECT 'fish', * FROM fish; DELETE FROM fish; DELETE FROM birds"

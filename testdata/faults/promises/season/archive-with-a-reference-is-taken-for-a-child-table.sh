@@ -1,6 +1,7 @@
 # Y96. A site moves to a table of retired ones, which refers to each one's successor. Keeping a stale addition leaves it in both. The control has no foreign key.
-. "$(dirname "$0")/lib.sh"
-survey "CREATE TABLE sites (code TEXT PRIMARY KEY, name TEXT, herons COUNTER); INSERT INTO sites VALUES ('A', 'weir', 10), ('B', 'ford', 20);
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+season_survey "CREATE TABLE sites (code TEXT PRIMARY KEY, name TEXT, herons COUNTER); INSERT INTO sites VALUES ('A', 'weir', 10), ('B', 'ford', 20);
   CREATE TABLE retired (code TEXT PRIMARY KEY, name TEXT, herons COUNTER, successor TEXT $(pick "REFERENCES sites" ""))" ben
 save office "INSERT INTO retired SELECT *, 'B' FROM sites WHERE code = 'A'; DELETE FROM sites WHERE code = 'A'"
 clash ben "UPDATE sites SET herons = herons + 1 WHERE code = 'A'"

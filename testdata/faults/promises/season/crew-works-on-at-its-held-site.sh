@@ -1,7 +1,8 @@
 # Y6. A crew goes on working at a site that waits at home, through two trips to town. Right: the stick takes all their work, the site
 # waits on one branch until it is accepted, and all else lands. Control: the site is not locked.
-. "$(dirname "$0")/lib.sh"
-RULES=$(pick "locked sites" "") survey "CREATE TABLE sites (code TEXT PRIMARY KEY); INSERT INTO sites VALUES ('weir');
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+RULES=$(pick "locked sites" "") season_survey "CREATE TABLE sites (code TEXT PRIMARY KEY); INSERT INTO sites VALUES ('weir');
   CREATE TABLE visits (id INTEGER PRIMARY KEY, site TEXT REFERENCES sites, n COUNTER)" ana ben cy
 shares() { edit "$1" "$2"; run on "$1" sync stick; ((code == 0)) || wrong "the stick takes none of $1's work"; }
 crew ana ben cy

@@ -1,6 +1,7 @@
 # Y75. A crew's row lands with the present default in its key. A mate's deletion of it then makes the whole table clash.
-. "$(dirname "$0")/lib.sh"
-survey "CREATE TABLE covers (plot TEXT PRIMARY KEY, cover INTEGER); INSERT INTO covers VALUES ('p1', 10)" ana ben
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+season_survey "CREATE TABLE covers (plot TEXT PRIMARY KEY, cover INTEGER); INSERT INTO covers VALUES ('p1', 10)" ana ben
 crew ana ben
 evening ana "INSERT INTO covers VALUES ('p3', 5)"
 must on ben sync stick

@@ -1,7 +1,8 @@
 # Y13. The unit changes while a crew is away, and Ana settles the stick's clash over the old column. If she drops Ben's mass, the curator's
 # review shows it. Control: she converts it, and then all lands unasked.
-. "$(dirname "$0")/lib.sh"
-survey "CREATE TABLE catches (jar TEXT PRIMARY KEY, mass_g REAL); INSERT INTO catches VALUES ('J1', 0.5)" ana ben
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+season_survey "CREATE TABLE catches (jar TEXT PRIMARY KEY, mass_g REAL); INSERT INTO catches VALUES ('J1', 0.5)" ana ben
 crew ana ben
 save office "$MILLIGRAMS"; town ana
 evening ben "INSERT INTO catches VALUES ('J3', 0.25)"

@@ -1,6 +1,7 @@
 # Y68. One commit edits rows without a key, and moves them to an archive. A row that Ana has deleted stays there, unasked.
-. "$(dirname "$0")/lib.sh"
-survey "CREATE TABLE counts (plot TEXT, n INTEGER, checked INTEGER); INSERT INTO counts VALUES ('p1', 10, 0), ('p2', 999, 0)" ana
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+season_survey "CREATE TABLE counts (plot TEXT, n INTEGER, checked INTEGER); INSERT INTO counts VALUES ('p1', 10, 0), ('p2', 999, 0)" ana
 triggered || save office "UPDATE counts SET checked = 1"
 save office "UPDATE counts SET checked = 1; CREATE TABLE archive AS SELECT * FROM counts; DELETE FROM counts"
 edit ana "DELETE FROM counts WHERE plot = 'p2'"

@@ -1,6 +1,7 @@
 # Y91. The office corrects a default's spelling and a visit's key. Ben's new count under that visit makes both tables clash whole. The control keeps the key.
-. "$(dirname "$0")/lib.sh"
-survey "CREATE TABLE visits (id TEXT PRIMARY KEY); INSERT INTO visits VALUES ('V1'), ('V2');
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+season_survey "CREATE TABLE visits (id TEXT PRIMARY KEY); INSERT INTO visits VALUES ('V1'), ('V2');
   CREATE TABLE counts (visit TEXT REFERENCES visits ON UPDATE CASCADE, species TEXT, n COUNTER, PRIMARY KEY (visit, species));
   INSERT INTO counts VALUES ('V1', 'mayfly', 10), ('V2', 'mayfly', 50)" ben
 save office "ALTER TABLE counts ADD method TEXT DEFAULT 'kik'"

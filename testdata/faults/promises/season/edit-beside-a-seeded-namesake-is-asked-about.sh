@@ -1,8 +1,9 @@
 # Y15. A table is renamed, and one that was seeded from it takes its old name. Nothing says which a stale edit is for, so it waits.
 # In the control the copy is whole and the original is dropped, so the edit lands in the copy.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 COVERS="CREATE TABLE covers (plot TEXT PRIMARY KEY, cover INTEGER)"
-survey "$COVERS; INSERT INTO covers VALUES ('p1', 10), ('p2', 20)" ana
+season_survey "$COVERS; INSERT INTO covers VALUES ('p1', 10), ('p2', 20)" ana
 save office "ALTER TABLE covers RENAME TO kept; $COVERS; INSERT INTO covers SELECT plot, $(pick 0 cover) FROM kept"
 if ! triggered; then
   save office "DROP TABLE kept"

@@ -1,6 +1,7 @@
 # Y111. The office keeps two totals in a table. Two people then delete the same two counts, and the second waits. The control has no totals.
-. "$(dirname "$0")/lib.sh"
-survey "CREATE TABLE counts (visit TEXT, species TEXT, n INTEGER, PRIMARY KEY (visit, species));
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+season_survey "CREATE TABLE counts (visit TEXT, species TEXT, n INTEGER, PRIMARY KEY (visit, species));
   INSERT INTO counts VALUES ('V1', 'mayfly', 10), ('V1', 'midge', 30), ('V2', 'mayfly', 50)" ana ben
 ! triggered || save office "CREATE TABLE totals AS SELECT species, sum(n) AS n FROM counts GROUP BY species"
 must on ana sync; save ana "DELETE FROM counts WHERE visit = 'V1'"

@@ -1,7 +1,8 @@
 # Y11. The curator accepts a crew's new site. Before she syncs, a visit to it comes home with a second new site.
 # Right: her site and the visit land, and the second site waits. Control: she syncs first.
-. "$(dirname "$0")/lib.sh"
-RULES="locked sites" survey "CREATE TABLE sites (code TEXT PRIMARY KEY); INSERT INTO sites VALUES ('weir');
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+RULES="locked sites" season_survey "CREATE TABLE sites (code TEXT PRIMARY KEY); INSERT INTO sites VALUES ('weir');
   CREATE TABLE visits (id INTEGER PRIMARY KEY, site TEXT REFERENCES sites)" ana ben
 crew ana ben
 evening ana "INSERT INTO sites VALUES ('ford')"

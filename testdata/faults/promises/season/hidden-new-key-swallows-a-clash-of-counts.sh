@@ -1,6 +1,7 @@
 # A161. Ben renumbers a frozen bird, adds 1 and deletes its visit, while the office adds 2. The visit is kept, and add gives 6 for 5 + 1 + 2. The control keeps the key.
-. "$(dirname "$0")/lib.sh"
-survey "CREATE TABLE visits (id INTEGER PRIMARY KEY, approved BOOLEAN); INSERT INTO visits VALUES (1, true);
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+season_survey "CREATE TABLE visits (id INTEGER PRIMARY KEY, approved BOOLEAN); INSERT INTO visits VALUES (1, true);
   CREATE TABLE birds (id INTEGER PRIMARY KEY, visit INTEGER REFERENCES visits ON DELETE CASCADE, n COUNTER); INSERT INTO birds VALUES (1, 1, 5)" ben
 rules frozen "visits WHERE approved"; must on ben sync
 edit ben "UPDATE birds SET id = $(pick 7 1), n = n + 1"

@@ -1,6 +1,7 @@
 # Y110. A site moves in two commits to a table that refers to the sites. Keeping a stale addition leaves it in both. The control has no foreign key.
-. "$(dirname "$0")/lib.sh"
-survey "CREATE TABLE sites (code TEXT PRIMARY KEY, name TEXT, herons COUNTER); INSERT INTO sites VALUES ('A', 'weir', 10), ('B', 'ford', 20);
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+season_survey "CREATE TABLE sites (code TEXT PRIMARY KEY, name TEXT, herons COUNTER); INSERT INTO sites VALUES ('A', 'weir', 10), ('B', 'ford', 20);
   CREATE TABLE retired (code TEXT PRIMARY KEY, name TEXT, herons COUNTER, successor TEXT $(pick "REFERENCES sites" ""))" ben
 save office "INSERT INTO retired SELECT *, 'B' FROM sites WHERE code = 'A'"
 save office "DELETE FROM sites WHERE code = 'A'"

@@ -1,6 +1,7 @@
 # Y93. After a backup, the table is emptied by a slip, which is reverted. Keeping a stale edit of a row that was deleted later deletes it from the backup. The control has no slip.
-. "$(dirname "$0")/lib.sh"
-survey "CREATE TABLE covers (plot TEXT PRIMARY KEY, cover INTEGER); INSERT INTO covers VALUES ('p1', 10), ('p2', 20), ('p3', 30)" ana
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+season_survey "CREATE TABLE covers (plot TEXT PRIMARY KEY, cover INTEGER); INSERT INTO covers VALUES ('p1', 10), ('p2', 20), ('p3', 30)" ana
 save office "CREATE TABLE backup AS SELECT * FROM covers"
 if triggered; then save office "DELETE FROM covers"; must on office revert HEAD; fi
 save office "DELETE FROM covers WHERE plot = 'p2'"

@@ -1,6 +1,7 @@
 # Y90. The curator gives Ben's late row 2026, and keeps Ana's edit of a deleted row of 2025. In the control that row stays deleted.
-. "$(dirname "$0")/lib.sh"
-survey "CREATE TABLE covers (plot TEXT PRIMARY KEY, cover INTEGER); INSERT INTO covers VALUES ('p1', 10)" ana ben
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+season_survey "CREATE TABLE covers (plot TEXT PRIMARY KEY, cover INTEGER); INSERT INTO covers VALUES ('p1', 10)" ana ben
 save office "ALTER TABLE covers ADD year INTEGER DEFAULT 2025"
 save office "DELETE FROM covers; ALTER TABLE covers ALTER year SET DEFAULT 2026"
 clash ana "UPDATE covers SET cover = 11"

@@ -1,6 +1,7 @@
 # A70: Ben changes a site's locked owner and its note, and later deletes it. The curator keeps the site, and his owner lands with no question.
-. "$(dirname "$0")/lib.sh"
-RULES="locked sites.owner" survey "CREATE TABLE sites (code TEXT PRIMARY KEY, owner TEXT, note TEXT, depth REAL); INSERT INTO sites VALUES ('weir', 'mill', NULL, 1)" ana ben
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+RULES="locked sites.owner" season_survey "CREATE TABLE sites (code TEXT PRIMARY KEY, owner TEXT, note TEXT, depth REAL); INSERT INTO sites VALUES ('weir', 'mill', NULL, 1)" ana ben
 save ana "UPDATE sites SET depth = 2"
 edit ben "UPDATE sites SET owner = '$(pick ben mill)', note = 'dry'"
 clash ben "DELETE FROM sites"

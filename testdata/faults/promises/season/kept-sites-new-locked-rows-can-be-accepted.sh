@@ -1,6 +1,7 @@
 # A90. Ben adds guarded rows, and later deletes their site. The curator keeps it, is asked about each, and accepts them.
-. "$(dirname "$0")/lib.sh"
-RULES="locked permits,visits.approved" survey "CREATE TABLE sites (code TEXT PRIMARY KEY, note TEXT); CREATE TABLE permits (id INTEGER PRIMARY KEY, site TEXT REFERENCES sites ON DELETE CASCADE); CREATE TABLE visits (id INTEGER PRIMARY KEY, site TEXT REFERENCES sites ON DELETE CASCADE, approved BOOLEAN DEFAULT false); INSERT INTO sites VALUES ('weir', NULL)" ana ben
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+RULES="locked permits,visits.approved" season_survey "CREATE TABLE sites (code TEXT PRIMARY KEY, note TEXT); CREATE TABLE permits (id INTEGER PRIMARY KEY, site TEXT REFERENCES sites ON DELETE CASCADE); CREATE TABLE visits (id INTEGER PRIMARY KEY, site TEXT REFERENCES sites ON DELETE CASCADE, approved BOOLEAN DEFAULT false); INSERT INTO sites VALUES ('weir', NULL)" ana ben
 save ana "UPDATE sites SET note = 'deep'"
 edit ben "INSERT INTO permits VALUES (1, 'weir'); INSERT INTO visits VALUES (1, 'weir', true)"
 clash ben "DELETE FROM sites"

@@ -1,6 +1,7 @@
 # Y36: the curator brings the type TEXT back. Old labels get their zeros again, but one that landed meanwhile stays 3 for 003.
-. "$(dirname "$0")/lib.sh"
-survey "CREATE TABLE birds (id TEXT PRIMARY KEY, ring TEXT); INSERT INTO birds VALUES ('b1', '001'), ('b2', '002')" ana ben
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+season_survey "CREATE TABLE birds (id TEXT PRIMARY KEY, ring TEXT); INSERT INTO birds VALUES ('b1', '001'), ('b2', '002')" ana ben
 save ben "INSERT INTO birds VALUES ('b3', '003')"
 triggered || must on ana sync
 must on office sync; save office "ALTER TABLE birds ALTER COLUMN ring TYPE INTEGER"

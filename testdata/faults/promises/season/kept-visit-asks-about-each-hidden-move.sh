@@ -1,13 +1,14 @@
 # Y77. Ben moves or renumbers a bird in, into or out of an approved visit, and deletes its visit. He has heard of the approval, or not.
 # Right: ours leaves the approved visit as it was, with no bird lost, and theirs for what follows takes his edit.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 birds() { ask office "SELECT group_concat(id || '@' || ifnull(visit, '-'), ' ') FROM (SELECT * FROM birds ORDER BY id)"; }
 # story ACTION KEY EDIT DELETED OURS [THEIRS]: without THEIRS, the rule that is turned down may take the edit along.
 story() {
   local heard side
   for heard in no yes; do for side in ours ${6:+theirs}; do
     cd "$(mktemp -dp "$W")"
-    survey "CREATE TABLE visits (id INTEGER PRIMARY KEY, approved BOOLEAN DEFAULT false, note TEXT);
+    season_survey "CREATE TABLE visits (id INTEGER PRIMARY KEY, approved BOOLEAN DEFAULT false, note TEXT);
       CREATE TABLE birds (id INTEGER, visit INTEGER REFERENCES visits ON DELETE $1, PRIMARY KEY ($2));
       INSERT INTO visits (id) VALUES (1), (2); INSERT INTO birds VALUES (4, 1), (5, 2)" ben
     rules frozen "visits WHERE approved"

@@ -1,6 +1,7 @@
 # Y78. Ben adds a bird to an approved visit, and deletes the visit, under SET NULL. The curator answers ours, and the bird lands in it.
-. "$(dirname "$0")/lib.sh"
-survey "CREATE TABLE visits (id INTEGER PRIMARY KEY, approved BOOLEAN DEFAULT false); CREATE TABLE birds (id INTEGER PRIMARY KEY, visit INTEGER REFERENCES visits ON DELETE SET NULL); INSERT INTO visits VALUES (1, false), (2, false); INSERT INTO birds VALUES (5, 2)" ben
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+season_survey "CREATE TABLE visits (id INTEGER PRIMARY KEY, approved BOOLEAN DEFAULT false); CREATE TABLE birds (id INTEGER PRIMARY KEY, visit INTEGER REFERENCES visits ON DELETE SET NULL); INSERT INTO visits VALUES (1, false), (2, false); INSERT INTO birds VALUES (5, 2)" ben
 rules frozen "visits WHERE approved"
 save office "UPDATE visits SET approved = true WHERE id = 1"
 must on ben sync

@@ -1,7 +1,8 @@
 # A134. Ben has not heard that a visit is approved. He adds a bird to it, and deletes it under SET NULL. The rule holds only its old bird,
 # and the curator turns that down. Right: a conflict row asks about the new bird's visit. Control: he has heard.
-. "$(dirname "$0")/lib.sh"
-survey "CREATE TABLE visits (id INTEGER PRIMARY KEY, approved BOOLEAN DEFAULT false); CREATE TABLE birds (id INTEGER PRIMARY KEY, visit INTEGER REFERENCES visits ON DELETE SET NULL);
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+season_survey "CREATE TABLE visits (id INTEGER PRIMARY KEY, approved BOOLEAN DEFAULT false); CREATE TABLE birds (id INTEGER PRIMARY KEY, visit INTEGER REFERENCES visits ON DELETE SET NULL);
   INSERT INTO visits VALUES (1, false); INSERT INTO birds VALUES (4, 1)" ben
 rules frozen "visits WHERE approved"
 save office "UPDATE visits SET approved = true"

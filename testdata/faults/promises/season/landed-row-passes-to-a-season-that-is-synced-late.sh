@@ -1,7 +1,8 @@
 # Y65. The office copies and clears a season before it has Ana's row, which has landed. That row passes to the new season, unasked.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 COVERS="CREATE TABLE covers (plot TEXT PRIMARY KEY, cover INTEGER)"
-survey "$COVERS; INSERT INTO covers VALUES ('p1', 10)" ana
+season_survey "$COVERS; INSERT INTO covers VALUES ('p1', 10)" ana
 save ana "INSERT INTO covers VALUES ('p3', 5)"
 triggered || must on office sync
 edit office "ALTER TABLE covers RENAME TO covers_2025; $COVERS; INSERT INTO covers SELECT * FROM covers_2025; UPDATE covers SET cover = 0"

@@ -1,6 +1,7 @@
 # Y140. A mistyped default is corrected while one row is deleted, and a revert puts that row back with the slip. Ana's late row gets the slip unasked. The control has no revert.
-. "$(dirname "$0")/lib.sh"
-survey "CREATE TABLE covers (plot TEXT PRIMARY KEY, n INTEGER); INSERT INTO covers VALUES ('p1', 10), ('p2', 20)" ana
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+season_survey "CREATE TABLE covers (plot TEXT PRIMARY KEY, n INTEGER); INSERT INTO covers VALUES ('p1', 10), ('p2', 20)" ana
 save office "ALTER TABLE covers ADD year INTEGER DEFAULT 2052"
 save office "DELETE FROM covers WHERE plot = 'p1'"
 deletion=$(ask office "SELECT commit_hash FROM trail_log LIMIT 1")

@@ -1,11 +1,12 @@
 # Y15 with a new season that 0.5.0 committed, whose table took the ID of the old one. Right: after the upgrade, work for the old season does not land in it.
 # In the control the new program does it all.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 [ -x "${OLD5:-}" ] || broke "name 0.5.0 in OLD5"
 NEW=$T
 ! triggered || T=$OLD5
 COVERS="CREATE TABLE covers (plot TEXT PRIMARY KEY, cover INTEGER)"
-survey "$COVERS; INSERT INTO covers VALUES ('p1', 10), ('p2', NULL)" ana
+season_survey "$COVERS; INSERT INTO covers VALUES ('p1', 10), ('p2', NULL)" ana
 save office "ALTER TABLE covers RENAME TO covers_2025; $COVERS; INSERT INTO covers (plot) SELECT plot FROM covers_2025"
 T=$NEW
 must on office sync

@@ -1,6 +1,7 @@
 # Y80. Ana has heard of a copy, but not that it took its original's name. Her count lands in the original, unasked.
-. "$(dirname "$0")/lib.sh"
-survey "CREATE TABLE covers (plot TEXT PRIMARY KEY, cover INTEGER); INSERT INTO covers VALUES ('p1', 10)" ana
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+season_survey "CREATE TABLE covers (plot TEXT PRIMARY KEY, cover INTEGER); INSERT INTO covers VALUES ('p1', 10)" ana
 save office "CREATE TABLE better (plot TEXT PRIMARY KEY, cover INTEGER NOT NULL); INSERT INTO better SELECT * FROM covers"
 ! triggered || must on ana sync
 save office "ALTER TABLE covers RENAME TO backup; ALTER TABLE better RENAME TO covers"

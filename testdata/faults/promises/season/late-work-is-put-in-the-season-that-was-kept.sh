@@ -1,7 +1,8 @@
 # Y65. Late work waits beside a season that was copied and cleared. The curator puts it in last season's table, as docs/keys.md says.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 COVERS="CREATE TABLE covers (plot TEXT PRIMARY KEY, cover INTEGER)"
-survey "$COVERS; INSERT INTO covers VALUES ('p1', 10); CREATE TABLE notes (note TEXT)" ana
+season_survey "$COVERS; INSERT INTO covers VALUES ('p1', 10); CREATE TABLE notes (note TEXT)" ana
 save office "ALTER TABLE covers RENAME TO covers_2025; $COVERS; INSERT INTO covers SELECT plot, $(pick cover 0) FROM covers_2025"
 save office "UPDATE covers SET cover = 1"
 edit ana "INSERT INTO covers VALUES ('p3', 5); INSERT INTO notes VALUES ('rain')"

@@ -1,7 +1,8 @@
 # Y71. A table under the rule locked is copied whole, and the copy is emptied. A member then overwrites last season's row, unasked.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 COVERS="CREATE TABLE covers (plot TEXT PRIMARY KEY, cover INTEGER, approved BOOLEAN DEFAULT false)"
-survey "$COVERS; INSERT INTO covers VALUES ('p1', 10, true); CREATE TABLE notes (note TEXT)" ana
+season_survey "$COVERS; INSERT INTO covers VALUES ('p1', 10, true); CREATE TABLE notes (note TEXT)" ana
 rules locked covers
 save office "ALTER TABLE covers RENAME TO covers_2025; $COVERS; $(pick "INSERT INTO covers SELECT * FROM covers_2025;" "") DELETE FROM covers"
 must on ana sync

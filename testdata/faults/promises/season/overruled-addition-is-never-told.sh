@@ -1,6 +1,7 @@
 # Y30: Ana and then Cy add to a count, and the curator takes the number that Ben typed. Only Cy is told.
-. "$(dirname "$0")/lib.sh"
-survey "CREATE TABLE sites (code TEXT PRIMARY KEY, herons COUNTER); INSERT INTO sites VALUES ('weir', 10)" ana ben cy
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+season_survey "CREATE TABLE sites (code TEXT PRIMARY KEY, herons COUNTER); INSERT INTO sites VALUES ('weir', 10)" ana ben cy
 save ana "UPDATE sites SET herons = herons + 20"
 if triggered; then must on cy sync; save cy "UPDATE sites SET herons = herons + 1"; fi
 clash ben "UPDATE sites SET herons = 9"

@@ -1,7 +1,8 @@
 # B13. Ana's new site waits under the rule locked. Ben has it from the stick, enters a visit there and another elsewhere, and pulls.
 # Right: his other visit lands, and the site still waits. Control: he doesn't pull.
-. "$(dirname "$0")/lib.sh"
-RULES="locked sites" survey "CREATE TABLE sites (code TEXT PRIMARY KEY); INSERT INTO sites VALUES ('weir');
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+RULES="locked sites" season_survey "CREATE TABLE sites (code TEXT PRIMARY KEY); INSERT INTO sites VALUES ('weir');
   CREATE TABLE visits (id INTEGER PRIMARY KEY, site TEXT REFERENCES sites)" ana ben
 crew ana ben
 evening ana "INSERT INTO sites VALUES ('ford')"

@@ -1,6 +1,7 @@
 # Y38: Ana withdraws a slip, and runs it again with its WHERE. The curator has rejected the slip, and the new commit is lost too.
-. "$(dirname "$0")/lib.sh"
-RULES="most-rows 2" survey "CREATE TABLE covers (plot TEXT PRIMARY KEY, cover INTEGER); INSERT INTO covers VALUES ('p1', 10), ('p2', 20), ('p3', 30)" ana
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+RULES="most-rows 2" season_survey "CREATE TABLE covers (plot TEXT PRIMARY KEY, cover INTEGER); INSERT INTO covers VALUES ('p1', 10), ('p2', 20), ('p3', 30)" ana
 edit ana "UPDATE covers SET cover = 55"; slip=$(ask ana "SELECT commit_hash FROM trail_log LIMIT 1")
 exits 3 on ana sync
 must on office review --reject $(waiting) -m "The WHERE was missing"

@@ -1,6 +1,7 @@
 # Y26: two curators each add temp. One renames hers before she has heard, and his air temperature becomes a water temperature.
-. "$(dirname "$0")/lib.sh"
-survey "CREATE TABLE visits (id TEXT PRIMARY KEY); INSERT INTO visits VALUES ('V1'), ('V2')" dev
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+season_survey "CREATE TABLE visits (id TEXT PRIMARY KEY); INSERT INTO visits VALUES ('V1'), ('V2')" dev
 must on office rule curators office@example.org,dev@example.org; must on office sync -m Dev; must on dev sync
 save office "ALTER TABLE visits ADD COLUMN temp REAL; UPDATE visits SET temp = 11 WHERE id = 'V1'"
 edit office "ALTER TABLE visits RENAME COLUMN temp TO water_temp"

@@ -1,6 +1,7 @@
 # Y33: two samples had one label, and Ben got S3b, as in docs/guides/corrections.md. His revert can take out only both or neither.
-. "$(dirname "$0")/lib.sh"
-survey "CREATE TABLE samples (label TEXT PRIMARY KEY, mayflies INTEGER)" ana ben
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+season_survey "CREATE TABLE samples (label TEXT PRIMARY KEY, mayflies INTEGER)" ana ben
 save ana "INSERT INTO samples VALUES ('S3', 20)"
 edit ben "INSERT INTO samples VALUES ('$(pick S3 S3b)', 9)"; his=$(ask ben "SELECT commit_hash FROM trail_log LIMIT 1")
 run on ben sync

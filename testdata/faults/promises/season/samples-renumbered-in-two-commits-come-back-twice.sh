@@ -1,6 +1,7 @@
 # A162. Ana renumbers the samples by a query in two commits, and deletes their site. It is kept, and has them twice. In the control she takes one commit.
-. "$(dirname "$0")/lib.sh"
-survey "CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO sites VALUES (1, 'weir');
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+season_survey "CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO sites VALUES (1, 'weir');
   CREATE TABLE samples (id INTEGER PRIMARY KEY, site INTEGER REFERENCES sites, n COUNTER); INSERT INTO samples VALUES (1, 1, 16)" ana ben
 must on ana sql "INSERT INTO samples SELECT id + 100, site, n FROM samples"
 ! triggered || must on ana commit -m copies

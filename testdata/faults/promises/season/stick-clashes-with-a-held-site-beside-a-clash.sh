@@ -1,7 +1,8 @@
 # B30. As Y6, but the sync with the crew's new site also has a true clash, so its review can't be joined on the stick.
 # Right: the stick takes Cy's work. Control: the office changes another row.
-. "$(dirname "$0")/lib.sh"
-RULES="locked sites" survey "CREATE TABLE sites (code TEXT PRIMARY KEY); INSERT INTO sites VALUES ('weir');
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+RULES="locked sites" season_survey "CREATE TABLE sites (code TEXT PRIMARY KEY); INSERT INTO sites VALUES ('weir');
   CREATE TABLE visits (id INTEGER PRIMARY KEY, site TEXT REFERENCES sites);
   CREATE TABLE notes (id INTEGER PRIMARY KEY, v TEXT); INSERT INTO notes VALUES (1, ''), (2, '')" ana ben cy
 crew ana ben cy

@@ -1,7 +1,8 @@
 # Y39. The locked weir has too many samples for its cascade to list. Keeping it brings the ford's false sample back.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 n=$(pick 5000 50)
-RULES="locked sites most-rows 10000" survey "CREATE TABLE sites (code TEXT PRIMARY KEY); INSERT INTO sites VALUES ('weir'), ('ford');
+RULES="locked sites most-rows 10000" season_survey "CREATE TABLE sites (code TEXT PRIMARY KEY); INSERT INTO sites VALUES ('weir'), ('ford');
   CREATE TABLE samples (label TEXT PRIMARY KEY, site TEXT REFERENCES sites ON DELETE CASCADE); INSERT INTO samples VALUES ('false', 'ford');
   INSERT INTO samples VALUES $(seq -s, -f "('S%g','weir')" "$n")" ben
 edit ben "DELETE FROM samples WHERE label = 'false'"

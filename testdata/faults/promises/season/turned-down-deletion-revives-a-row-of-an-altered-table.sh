@@ -1,6 +1,7 @@
 # Y81. As Y39, but Ben's sync also adds a column to the samples. Keeping the weir brings the ford's false sample back.
-. "$(dirname "$0")/lib.sh"
-RULES="locked sites" survey "CREATE TABLE sites (code TEXT PRIMARY KEY); INSERT INTO sites VALUES ('weir'), ('ford');
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+RULES="locked sites" season_survey "CREATE TABLE sites (code TEXT PRIMARY KEY); INSERT INTO sites VALUES ('weir'), ('ford');
   CREATE TABLE samples (label TEXT PRIMARY KEY, site TEXT REFERENCES sites ON DELETE CASCADE);
   INSERT INTO samples VALUES ('S1', 'weir'), ('false', 'ford')" ben
 edit ben "$(pick "ALTER TABLE samples ADD depth INTEGER;" "") DELETE FROM samples WHERE label = 'false'"

@@ -1,5 +1,6 @@
 # Q23. A small real that is a TEXT's default, or a text that is a BLOB's, is not found by that value.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 must "$T" init office
 conc=$(pick 0.00001 0.5) mark=$(pick "'none'" "x'00'")
 run on office sql "CREATE TABLE t (id INTEGER PRIMARY KEY, conc TEXT DEFAULT $conc, mark BLOB DEFAULT $mark); INSERT INTO t (id) VALUES (1)"

@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
 # Q19. A Go program keeps the Editor of DB.Edit, and inserts with it after Edit has returned. Right: an error, or the row is saved.
 # CONTROL=1: it inserts inside Edit.
-. "$(dirname "$0")/lib.sh"
-build late <<'G'
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+go_program late <<'G'
 package main
 
 import (

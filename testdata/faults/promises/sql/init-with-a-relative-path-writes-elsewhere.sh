@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
 # Q20. A Go program calls Init(ctx, "db") in north/, changes to south/, which has a database "db" too, and goes on writing and cleaning.
 # Right: north has its rows, and south is as it was. CONTROL=1: it stays in north/.
-. "$(dirname "$0")/lib.sh"
-build wander <<'G'
+. "$(dirname "$0")/../../lib.sh"
+own_settings
+go_program wander <<'G'
 package main
 
 import (

@@ -1,5 +1,6 @@
 # Q24. SQL now spells a small real in a TEXT otherwise than ALTER TABLE does, so one value makes two groups.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 must "$T" init office
 conc=$(pick 0.00001 0.5)
 edit office "CREATE TABLE t (id INTEGER PRIMARY KEY, conc REAL); INSERT INTO t VALUES (1, $conc)"

@@ -1,8 +1,9 @@
 # Q22. A program runs BEGIN, two writes and COMMIT on one sql.Conn, which no pool can hand to another. BEGIN is now refused.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 must "$T" init office
 edit office "CREATE TABLE t (k INTEGER PRIMARY KEY)"
-build program <<'GO'
+go_program program <<'GO'
 package main
 
 import (

@@ -1,10 +1,11 @@
 # Z35. 150,000 counts are deleted. Before that is committed, a query and a deletion of their sites each look for every site's counts.
 # Right: each ends within 40 s of CPU. Wrong: each lookup steps over all later deletions, which takes ten minutes. The control has 1,000.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 count=$(pick 150000 1000)
 start "CREATE TABLE sites (id INTEGER PRIMARY KEY);
   CREATE TABLE counts (site INTEGER REFERENCES sites ON DELETE CASCADE, day INTEGER, PRIMARY KEY (site, day));
-  $(series "$count") INSERT INTO sites SELECT i FROM s; INSERT INTO counts SELECT id, 1 FROM sites; INSERT INTO counts VALUES (7, 0), (7, 2)" ana
+  $(series 1 "$count") INSERT INTO sites SELECT i FROM s; INSERT INTO counts SELECT id, 1 FROM sites; INSERT INTO counts VALUES (7, 0), (7, 2)" ana
 run metered 40 office sql --format csv "DELETE FROM counts WHERE day = 1;
   SELECT 'found ' || sum((SELECT count(*) FROM counts WHERE site = sites.id)) FROM sites"
 want "the query's exit code" "$code" 0

@@ -1,8 +1,9 @@
 # Z50. 150,000 readings are deleted. Before that is committed, a query looks for the readings in a short range at each visit.
 # Right: it ends within 20 s of CPU. Wrong: each range steps over all later deletions. The control commits the deletion first.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 start "CREATE TABLE visits (at INTEGER PRIMARY KEY); CREATE TABLE readings (at INTEGER PRIMARY KEY, n INTEGER);
-  $(series 150000) INSERT INTO visits SELECT i FROM s; INSERT INTO readings SELECT at, at <> 7 FROM visits"
+  $(series 1 150000) INSERT INTO visits SELECT i FROM s; INSERT INTO readings SELECT at, at <> 7 FROM visits"
 triggered || edit office "DELETE FROM readings WHERE n = 1"
 run metered 20 office sql --format csv "DELETE FROM readings WHERE n = 1;
   SELECT 'found ' || sum((SELECT count(*) FROM readings WHERE at BETWEEN visits.at AND visits.at + 1)) FROM visits"

@@ -1,6 +1,7 @@
 # Z34. The office shifts the numbers of 60,000 sites, and four samples follow each. 48,000 sites take 6 s of CPU.
 # Right: it ends within 40 s of CPU. Wrong: it has not ended after twelve minutes. The control has 30,000 sites.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 count=$(pick 60000 30000)
 start "$(sites "$count")"
 run metered 40 office sql "UPDATE sites SET id = -id; UPDATE sites SET id = 1 - id"

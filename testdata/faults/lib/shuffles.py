@@ -1,8 +1,8 @@
 """Pairs each way in which Ben can shuffle sites under 0.4.0 with each edit that Ana can make to the weir, in tables of their own.
 
-    cases.py schema | ana | ben STEP           prints SQL
-    cases.py sound FILE                        checks that no value is on the wrong site, in an exported survey
-    cases.py whole FILE BENS SEEN [TABLE...]   also checks that both have all their work there, but in those tables.
+    shuffles.py schema | ana | ben STEP           prints SQL
+    shuffles.py sound FILE                        checks that no value is on the wrong site, in an exported survey
+    shuffles.py whole FILE BENS SEEN [TABLE...]   also checks that both have all their work there, but in those tables.
                                                BENS has his, and SEEN is what she had before her edits
 """
 import os

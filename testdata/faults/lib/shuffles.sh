@@ -1,12 +1,11 @@
-# Sourced by the cases about work that 0.4.0 ($OLD4) left behind, whose rows have no marks. Ben shuffles sites in each way of cases.py,
-# and Ana edits the weir. However the two meet, each pair must end with both their work, or in a conflict row.
+# Work that 0.4.0 left behind, whose rows have no marks. Ben shuffles sites in each way of shuffles.py, and Ana edits the weir.
+# However the two meet, each pair must end with both their work, or in a conflict row.
 # No value may ever be on another site: before the review, or after either answer to it.
-HERE=$(dirname "$(realpath "${BASH_SOURCE[0]}")")
-. "$HERE/../operator/lib.sh"
-P=${OLD4:?give a build of 7b87ae2c}
 
-cases() { python3 "$HERE/cases.py" "$@"; }
+# before_marks: the laptops run 0.4.0, until upgrade.
+before_marks() { P=${OLD4:?give a build of 7b87ae2c}; }
 upgrade() { P=; }
+cases() { python3 "$FAULTS/lib/shuffles.py" "$@"; }
 apply() { cases "${@:2}" >script.sql; must on "$1" sql <script.sql; }
 # sends NAME [REMOTE]: a sync, of which some may wait.
 sends() { on "$1" sync "${@:2}" >said 2>&1 || [ $? = 3 ] || { cat said; echo "wrong: the sync of $1 failed"; exit 1; }; }
@@ -14,8 +13,8 @@ tables_of() { rm -f "$1.sqlite"; must on "$1" export --all "$W/$1.sqlite"; }
 # keep NAME COPY: exports a laptop's tables as COPY.sqlite, and leaves the laptop as it is.
 keep() { rm -rf "$2"; cp -r "$1" "$2"; tables_of "$2"; }
 
-# begin: the survey, with laptops for Ana, Ben and Caz.
-begin() {
+# start_shuffles: the survey, with laptops for Ana, Ben and Caz.
+start_shuffles() {
   mkdir host; must as office init office; must on office remote add origin "$W/host"
   apply office schema; must on office sync -m start
   cloned ana ben caz
@@ -42,11 +41,10 @@ judge() {
   sends office; tables_of office
   cases sound office.sqlite || wrong=1
   quiet office review --accept $(waiting)
-  finish
+  judge_review
 }
-
 # finish is judge for a review that is open.
-finish() {
+judge_review() {
   local side clashing
   clashing=$(ask office "SELECT DISTINCT table_name FROM trail_conflicts")
   echo "$(wc -w <<<"$clashing") tables have conflict rows"
