@@ -18,6 +18,23 @@ import (
 
 // Insert adds a row with these values, by the position of their columns.
 func Insert(ctx context.Context, w *repo.Work, table string, cells map[int]value.Value) ([]byte, error) {
+	before := *w
+	id, err := insert(ctx, w, table, cells)
+	if err != nil {
+		return nil, err
+	}
+	// Only now is its key known, by which it may be a committed row that comes back.
+	cells, replaced, err := withCommittedSeals(ctx, w, table, id, cells)
+	if replaced || err != nil {
+		*w = before
+	}
+	if !replaced {
+		return id, err
+	}
+	return insert(ctx, w, table, cells)
+}
+
+func insert(ctx context.Context, w *repo.Work, table string, cells map[int]value.Value) ([]byte, error) {
 	return apply(ctx, w, table, cells, func(t *write.Table) (write.Row, error) {
 		values := make([]value.Value, len(t.Columns))
 		for i := range values {
@@ -38,6 +55,9 @@ func Insert(ctx context.Context, w *repo.Work, table string, cells map[int]value
 func Update(ctx context.Context, w *repo.Work, table string, id []byte, cells map[int]value.Value) ([]byte, error) {
 	old, err := stored(w, table, id)
 	if err != nil {
+		return nil, err
+	}
+	if cells, _, err = withCommittedSeals(ctx, w, table, id, cells); err != nil {
 		return nil, err
 	}
 	positions := slices.Sorted(maps.Keys(cells))

@@ -66,6 +66,28 @@ func (b *Baseline) Compare(key []byte, values []value.Value) (changed []int, fou
 	return changed, true, nil
 }
 
+// Committed returns what the head has of the working row with an encoded key, in the working columns. It is nil for a new row.
+func (b *Baseline) Committed(ctx context.Context, key []byte) ([]value.Value, error) {
+	if b.committed.Layout == nil {
+		return nil, nil
+	}
+	key, err := committedKey(ctx, b.committed, b.working, key)
+	if key == nil || err != nil {
+		return nil, err
+	}
+	old, err := rowAt(b.committed, key)
+	if old == nil || err != nil {
+		return nil, err
+	}
+	values := make([]value.Value, len(b.sources))
+	for i, source := range b.sources {
+		if source >= 0 {
+			values[i] = old.Column(source).Clone()
+		}
+	}
+	return values, nil
+}
+
 // A CellEvent is a value that a commit gave to a cell. Kind says what happened to its row.
 type CellEvent struct {
 	Commit   *history.Commit
