@@ -102,6 +102,8 @@ type exporter struct {
 	// folder is set once the files of FILE cells have been written.
 	folder *fileFolder
 	notes  []setting.Message
+	// queryReveals says that the query calls reveal.
+	queryReveals bool
 	// damaged has, as its keys, the private columns with a cell that nobody can read.
 	damaged sync.Map
 }

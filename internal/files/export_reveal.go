@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"tabletrail/internal/base/async"
+	"tabletrail/internal/data/sqltext"
+	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/grid"
 	"tabletrail/internal/files/setting"
@@ -13,9 +15,25 @@ import (
 
 func isPrivate(t value.Type) bool { return t.Kind == value.KindPrivate }
 
+// callsReveal reports whether a query may give private values. No view can call reveal, so its own text tells.
+func callsReveal(sql string) bool {
+	named := false
+	for t := range sqltext.Scan(sql) {
+		if named && t.Is("(") {
+			return true
+		}
+		named = table.Fold(t.Unquoted()) == "reveal"
+	}
+	return false
+}
+
 // revealTables gives the tables their private values if the user has asked for that, and says which the file has.
 func (e *exporter) revealTables() {
-	if !slices.ContainsFunc(e.tables, func(t grid.Table) bool { return slices.ContainsFunc(t.Types, isPrivate) }) {
+	if e.queryReveals && !e.Reveal {
+		e.note("the file has the private values that reveal() gave, which anybody who gets it can read")
+		return
+	}
+	if !e.queryReveals && !slices.ContainsFunc(e.tables, func(t grid.Table) bool { return slices.ContainsFunc(t.Types, isPrivate) }) {
 		return
 	}
 	if !e.Reveal {

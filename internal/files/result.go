@@ -93,6 +93,7 @@ func (e *exporter) withResult(ctx context.Context, name, sql string, use func(gr
 	if s.names == nil {
 		return errors.New("the SQL returns no rows to export: give a SELECT")
 	}
+	e.queryReveals = e.queryReveals || callsReveal(sql)
 	t := grid.Table{Name: name, Names: distinct(s.names), Count: s.count}
 	for _, c := range s.columns {
 		t.Types = append(t.Types, c.typeOf())
