@@ -238,7 +238,7 @@ func (s *State) Standings(ctx context.Context, revision string, commits []Hash) 
 		if err != nil {
 			return nil, err
 		}
-		standing, err := c.Of(ctx, c.Item)
+		standing, err := c.OfShown(ctx, c.Item)
 		if err != nil {
 			return nil, err
 		}
@@ -249,7 +249,7 @@ func (s *State) Standings(ctx context.Context, revision string, commits []Hash) 
 
 // entry returns what the options ask to be told of a commit.
 func (o HistoryOptions) entry(ctx context.Context, picker *inspect.Picker, c *history.Commit, standings *inspect.Standings) (HistoryEntry, error) {
-	standing, err := standings.Of(ctx, c)
+	standing, err := standings.OfShown(ctx, c)
 	entry := HistoryEntry{Standing: Standing(standing)}
 	if !o.Stat || err != nil {
 		return entry, err

@@ -94,20 +94,29 @@ func (w *Work) heldAmong(ctx context.Context, first *history.Commit, commits []*
 	return held, nil
 }
 
-// wasRejected reports whether a curator has rejected a commit, or some of its rows.
-func (w *Work) wasRejected(ctx context.Context, c *history.Commit) (bool, error) {
+// rejectedSince returns the rejections that a commit lacks, and all that they rejected.
+func (w *Work) rejectedSince(c *history.Commit) ([]*history.Commit, error) {
 	g := w.Repo.Graph
 	rejections, err := g.Ancestry(c).MissingOf(history.Tagged(history.TagTurnsDown), w.Head)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	rejected := slices.Clone(rejections) // one may itself hold the rows that it turns down
 	for _, rejection := range rejections {
 		work, err := g.Rejected(rejection)
 		if err != nil {
-			return false, err
+			return nil, err
 		}
 		rejected = append(rejected, work...)
+	}
+	return rejected, nil
+}
+
+// wasRejected reports whether a curator has rejected a commit, or some of its rows.
+func (w *Work) wasRejected(ctx context.Context, c *history.Commit) (bool, error) {
+	rejected, err := w.rejectedSince(c)
+	if err != nil {
+		return false, err
 	}
 	for _, other := range rejected {
 		if other.Hash == c.Hash {

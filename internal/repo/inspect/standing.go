@@ -29,6 +29,8 @@ type Standings struct {
 	// whole has the commits that wait or were turned down whole, and claims what bears on some rows of each of the others.
 	whole  map[chunk.Hash]Standing
 	claims map[chunk.Hash][]*claim
+	// rejectedHolds has the second commit of each split that was rejected, or that a rule's answer took rows out of.
+	rejectedHolds map[chunk.Hash]bool
 	// closed has the first commit of each split whose second has been read.
 	closed map[chunk.Hash]bool
 	// takers counts, for a commit, the merges in the history of head that took it in and settled clashes.
@@ -43,6 +45,7 @@ func standingsOf(w *repo.Work, head *history.Commit, commits []*history.Commit) 
 	g := w.Repo.Graph
 	s := &Standings{graph: g, head: head, whole: map[chunk.Hash]Standing{}, claims: map[chunk.Hash][]*claim{}, closed: map[chunk.Hash]bool{}, takers: map[chunk.Hash]int{}}
 	s.reviews = map[chunk.Hash]*history.Commit{}
+	s.rejectedHolds = map[chunk.Hash]bool{}
 	if len(commits) == 0 {
 		return s, nil
 	}
@@ -97,6 +100,9 @@ func (s *Standings) markAll(commits []*history.Commit, standing Standing) error 
 		if !c.WaitsForReview() {
 			continue
 		}
+		if standing == TurnedDown {
+			s.rejectedHolds[c.Hash] = true
+		}
 		first, err := s.graph.Load(c.Parents[0])
 		if err == nil {
 			err = s.claimHeld(first, standing)
@@ -143,6 +149,7 @@ func (s *Standings) enter(c *history.Commit) error {
 	case s.whole[c.Hash] != "": // then what it decided doesn't stand either
 		return nil
 	case c.Holding() != nil && c.TurnsDown():
+		s.rejectedHolds[c.Parents[0]] = true
 		return s.claimHeld(c, TurnedDown)
 	case c.Holding() != nil && !s.closed[c.Hash]:
 		return s.claimHeld(c, Waits)
@@ -183,7 +190,11 @@ func (s *Standings) claimLost(merge *history.Commit) error {
 		if err != nil {
 			return err
 		}
-		s.add(work, merge, &claim{standing: TurnedDown, by: merge, load: func(ctx context.Context) (places, error) { return lost.of(ctx, parent) }})
+		loss := &claim{standing: TurnedDown, by: merge, load: func(ctx context.Context) (places, error) { return lost.of(ctx, parent) }}
+		s.add(work, merge, loss)
+		if theirs.WaitsForReview() {
+			s.claims[parent] = append(s.claims[parent], loss)
+		}
 	}
 	return nil
 }
@@ -191,6 +202,23 @@ func (s *Standings) claimLost(merge *history.Commit) error {
 // Of returns the standing of any of a commit's rows that are not in the shared tables as it wrote them.
 func (s *Standings) Of(ctx context.Context, c *history.Commit) (Standing, error) {
 	return s.find(c, func(held *claim) (bool, error) { return held.bearsOn(ctx, s.graph, c) })
+}
+
+// OfShown is Of for a list that a person reads. The second commit of a split shows the held rows again, so that says too
+// if they were turned down, though it is nobody's work.
+func (s *Standings) OfShown(ctx context.Context, c *history.Commit) (Standing, error) {
+	if !c.WaitsForReview() {
+		return s.Of(ctx, c)
+	}
+	if s.rejectedHolds[c.Hash] {
+		return TurnedDown, nil
+	}
+	for _, lost := range s.claims[c.Hash] {
+		if err := lost.read(ctx, s.graph); len(lost.loaded) > 0 || err != nil {
+			return lost.standing, err
+		}
+	}
+	return "", nil
 }
 
 // OfRow is Of for what a commit did to one row of a table, whose key is as that commit encodes it. If columns are given,
