@@ -70,6 +70,9 @@ func Recover(ctx context.Context, client *remote.Client) (Recovered, error) {
 	if err := takeLaterManifest(ctx, client); err != nil {
 		return Recovered{}, err
 	}
+	if err := mayRecoverEmptied(ctx, client); err != nil {
+		return Recovered{}, err
+	}
 	if err := client.TestHost(ctx); err != nil {
 		return Recovered{}, err
 	}
@@ -91,6 +94,20 @@ func Recover(ctx context.Context, client *remote.Client) (Recovered, error) {
 			return r.result, err
 		}
 	}
+}
+
+// mayRecoverEmptied refuses before anything is written in a folder that was found empty. With anything in it, that would no
+// longer look like a drive that isn't connected.
+func mayRecoverEmptied(ctx context.Context, client *remote.Client) error {
+	notes, err := client.Repo.Metadata()
+	if err != nil || !notes.Remotes[client.Name].Emptied {
+		return err
+	}
+	v, _, err := readAsFound(ctx, client.Stranger(client.Repo))
+	if err != nil || v.Version != "" {
+		return err
+	}
+	return client.CheckRecovery(ctx, v)
 }
 
 var errTryAgain = errors.New("the host changed, or didn't answer, during the recovery")
