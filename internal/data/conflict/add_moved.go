@@ -73,6 +73,16 @@ func (o *Open) movedSum(ctx context.Context, c *record.Conflict) (rowops.Row, re
 	return row, record.CanAdd, nil
 }
 
+// showMovedSum is movedSum with the row as a JSON object.
+func (o *Open) showMovedSum(ctx context.Context, c *record.Conflict) (value.Value, record.Adding, error) {
+	row, adding, err := o.movedSum(ctx, c)
+	if adding != record.CanAdd || err != nil {
+		return value.Value{}, adding, err
+	}
+	shown, err := display(c, row)
+	return shown, adding, err
+}
+
 // sumBesideMove is movedSum for one cell that the side with the old key has changed.
 func (o *Open) sumBesideMove(ctx context.Context, c *record.Conflict, cell counts.Cell) (value.Value, record.Adding, error) {
 	for side, row := range cell.Rows {

@@ -33,11 +33,13 @@ type Row struct {
 	Revised bool
 	// Overtaken says that the tables no longer have the ours that clashed. Values has what stands in its place.
 	Overtaken bool
-	// Adding says whether TakeAdd answers it, and Sum is what the cell would then hold.
+	// Adding says whether TakeAdd answers it, and Sum is what the cell would then hold. For a corrected key, it is the row.
 	Adding record.Adding
 	Sum    value.Value
 	// InDoubt says that it is over a child which may or may not have gone with a parent that was kept.
 	InDoubt bool
+	// Before is what a count was when theirs began, if Adding is record.Included. Values then has theirs as the base.
+	Before value.Value
 	// Rule is the name of the rule, in a conflict of that kind.
 	Rule string
 }
@@ -176,6 +178,12 @@ func (o *Open) list(ctx context.Context, c *record.Conflict) (Row, error) {
 	row, err := o.show(shown)
 	row.Sum, row.Adding = sumOf(stands) // ours has the additions already
 	row.Overtaken = overtaken
+	if row.Adding == record.Included {
+		row.Before = cellsOf(c)[Base]
+	}
+	if !overtaken && moverOf(stands) != Base && stands.Table.HasCounter() && err == nil {
+		row.Sum, row.Adding, err = o.showMovedSum(ctx, stands)
+	}
 	for side, own := range c.Sides {
 		if count, known := c.RowsAtStake(Side(side)); known && err == nil {
 			text := fmt.Sprintf("%s -- with its own rows (%d) in place of all others", own.Data, count)

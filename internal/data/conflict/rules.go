@@ -103,9 +103,21 @@ func (t *turn) findEmptied(ctx context.Context, branch split.Branch, holds, out 
 		}
 		if with.Hash() == without.Hash() {
 			t.emptied = append(t.emptied, t.ruled[i])
+		} else {
+			t.thinned = append(t.thinned, t.ruled[i])
 		}
 	}
 	return nil
+}
+
+// asAccepted returns a conflict of kind rule as its resolution is to tell of it.
+func (t *turn) asAccepted(c *record.Conflict) *record.Conflict {
+	if !slices.Contains(t.thinned, c) {
+		return c
+	}
+	told := *c
+	told.Sides[Theirs].Data = slices.Concat(c.Sides[Theirs].Data, []byte(" (but not the rows that went with the work that was turned down)"))
+	return &told
 }
 
 // answerToRule returns the last answer to a conflict of kind rule that still means what it did.

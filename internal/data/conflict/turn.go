@@ -19,7 +19,8 @@ type turn struct {
 	number  int
 	answers []storedAnswer
 	// ruled are its conflicts of kind rule. emptied are those that were accepted, and all of whose work was turned down with another.
-	ruled, emptied []*record.Conflict
+	// Of those that are thinned, some may have been.
+	ruled, emptied, thinned []*record.Conflict
 	// respelled are the rows whose new keys those turn down, and sparesNone says that this has failed: see rules_respelled.go.
 	respelled  []bases.Doubt
 	sparesNone bool
@@ -148,7 +149,7 @@ func (t *turn) replay(ctx context.Context) error {
 				r.effect = effect{c.Table.ID: nil}
 			}
 			t.carried = append(t.carried, r)
-			err = t.open.carryOut(ctx, c, a.Answer)
+			err = t.open.carryOut(ctx, t.asAccepted(c), a.Answer)
 		}
 		if err != nil {
 			return err
