@@ -82,6 +82,8 @@ type failure struct {
 	Kind  string `json:"kind,omitempty"`
 	// Question is set if an import needs an answer.
 	Question *tabletrail.Question `json:"question,omitempty"`
+	// Refusal is set if a clash can't take its answer.
+	Refusal *tabletrail.Refusal `json:"refusal,omitempty"`
 	// Columns name the fields that it is about.
 	Columns []string `json:"columns,omitempty"`
 }
@@ -89,6 +91,10 @@ type failure struct {
 func failureOf(err error) *failure {
 	f := &failure{Error: explain(err), Kind: errorKind(err)}
 	f.Question, _ = errors.AsType[*tabletrail.Question](err)
+	if refusal, ok := errors.AsType[*tabletrail.Refusal](err); ok {
+		f.Refusal = plainRefusal(refusal)
+		f.Error = f.Refusal.Message
+	}
 	if field, ok := errors.AsType[*fieldError](err); ok {
 		f.Columns = field.columns
 	}

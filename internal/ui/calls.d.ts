@@ -49,7 +49,7 @@ interface Losing extends DiffSummary { dropped_columns: DroppedColumn[]; fates?:
 
 interface Effects extends Losing {
   tables: Summary[]; views: { view: string; change: ChangeKind }[];
-  clashes_before: number; clashes_after: number; preview: TableChanges[] | null; seen: string;
+  clashes_before: number; clashes_after: number; frozen: number; preview: TableChanges[] | null; seen: string;
 }
 
 interface Entry { commit: string; parents: string[] | null; author: string; unproved?: boolean; date: string; message: string }
@@ -75,7 +75,7 @@ interface PageStatus {
   start?: { surveys: Survey[]; copying: string; problem: string };
 }
 interface Place { name: string; url: string; endpoint: string; home: boolean; carrier: boolean; reached: boolean; has_key: boolean; encrypted: boolean }
-interface LinkedFile { path: string; is_part: boolean; is_edited: boolean; troubles: string[] }
+interface LinkedFile { path: string; is_part: boolean; is_edited: boolean; may_have_edits: boolean; troubles: string[] }
 interface HostAddress { remote: string; endpoint: string; keyID: string; secret: string }
 interface RowCounts { added: number; changed: number; deleted: number }
 interface Survey { name: string; folder: string }
@@ -95,7 +95,7 @@ interface HeldRows { rows: HeldRow[]; columns: Record<string, Column[]>; more: b
 interface MergeResult { outcome: string; conflicts: number }
 
 interface Review extends Losing {
-  branch: string; head: string; author: string; time: string; commits: number; why: string[]; held_by_rule: boolean; rescued: boolean; fork: boolean; after?: string[]; added: number; changed: number; deleted: number;
+  branch: string; head: string; author: string; time: string; commits: number; why: string[]; held_by_rule: boolean; rescued: boolean; revoked: boolean; fork: boolean; after?: string[]; added: number; changed: number; deleted: number;
   holds: { authors: string[] }[]; reviewed: boolean; authors: string[] | null;
 }
 interface Rejection { branch: string; head: string; why: string; what?: string[]; commit: Entry }
@@ -112,16 +112,20 @@ interface Clash {
   id: string; seen: string; row: string; source: string; table: string; column: string; kind: string; about: string; revised: boolean; overtaken: boolean; row_clashes: number;
   key: { column: string; value: string }[]; title: string; lines: { column: string; type: string; sides: Cell[]; absent?: boolean[] }[];
   absent: boolean[]; our_author: string; their_author: string; settable: boolean; parent: Link | null; sum: Cell; why_no_sum: string;
-  tangle: TangledTable[][] | null; no_one_base: boolean; from_file: boolean; frozen: boolean; unopposed: boolean;
+  tangle: TangledTable[][] | null; no_one_base: boolean; from_file: boolean; in_doubt: boolean; included: boolean; turned_down: boolean; row_id: string | null; frozen: boolean; unopposed: boolean;
 }
 interface TangledTable { table: string; rows: Clash["key"][]; more: number }
 interface ClashesPage {
   clashes: Clash[]; total: number; matching: number; in_bulk: number; addable: boolean; facets: Record<string, Record<string, number>>;
   kinds: Record<string, string>; take_back: number; version: string;
 }
-interface Choice { take: Side | "both" | "add" | "value"; value?: Cell }
-interface Settlement extends Effects {
-  settled: number; not_added: { reason: string; conflicts: number }[] | null; overruled: { table: string; key: unknown; how: string }[] | null; overruled_count: number;
+interface Choice { take: Side | "both" | "add" | "value"; value?: Cell; named?: string }
+interface RevertStep { commit: string; parent?: number; tables: string[] }
+/** Why a clash can't take an answer, and the ways on. */
+interface RefusedAnswer { table: string; key: unknown; column?: string; source: string; message: string; why?: string; take?: Side; alone?: string; reverts?: RevertStep[]; on?: string }
+interface Refusals { refused: RefusedAnswer[]; refused_count: number }
+interface Settlement extends Effects, Refusals {
+  in_doubt: string[] | null; settled: number; not_added: { reason: string; conflicts: number }[] | null; overruled: { table: string; key: unknown; how: string }[] | null; overruled_count: number;
 }
 interface Decision extends Clash { by: Entry; take: string; result: Cell; mine: "" | Side; kept: boolean[]; fate: "" | "deleted" | "revived" }
 
@@ -131,7 +135,7 @@ interface Imported {
 }
 interface ImportChoice { text: string; answer: { base?: string; same_as?: string; removed?: string; respelled?: string; private?: string; verbatim?: boolean }; overwrites?: number; losses?: string[] }
 interface Question { kind: string; why: string; rows?: string[]; choices: ImportChoice[] }
-interface SQLResult { columns: Column[] | null; rows: Cell[][]; more: boolean; results: number; effects: Effects | null; note?: string }
+interface SQLResult extends Refusals { columns: Column[] | null; rows: Cell[][]; more: boolean; results: number; effects: Effects | null; note?: string }
 
 /** Each call's input and result. */
 interface Calls {
@@ -188,13 +192,13 @@ interface Calls {
   commits: [{ from: string; skip: number }, { commits: Entry[]; more: boolean }];
   export: [{ table?: string; query?: string; all?: boolean; files: boolean; plain: boolean; reveal: boolean; name: string }, { rows: number; tables?: number; files?: number; name: string; notes?: string[]; address: string }];
   links: [{}, LinkedFile[]];
-  link: [{ path: string; only?: string; point?: string; without?: string[]; reloaded?: boolean }, string[]];
-  unlink: [{ path: string }, {}];
+  link: [{ path: string; only?: string; point?: string; without?: string[]; reloaded?: boolean; discard?: boolean }, string[]];
+  unlink: [{ path: string; anyway: boolean }, {}];
   "commit-links": [{}, {}];
   merged: [{ commit: string }, Entry[]];
   diff: [DiffRef, DiffSummary];
   "diff-rows": [DiffRef & { table: string; deleted: boolean; skip: number }, TableChanges];
-  revert: [{ commit: string }, MergeResult & { would_be_held: string[] | null }];
+  revert: [RevertStep, MergeResult & { would_be_held: string[] | null }];
   waiting: [{ fetch: boolean }, Review[]];
   review: [{ heads: Record<string, string>; accept: boolean }, MergeResult & { opened: boolean }];
   reject: [{ branch: string; head: string; why: string }, Rejection[]];
@@ -210,7 +214,6 @@ interface Calls {
   "set-rules": [{ values: Record<string, string>; seen: Record<string, string> }, object];
   clashes: [{ filter: ClashFilter; skip: number }, ClashesPage];
   "added-twice": [{ filter: ClashFilter }, number];
-  "frozen-clashes": [{ filter: ClashFilter }, number];
   settle: [Choice & { filter: ClashFilter; seen?: string }, Settlement];
   "keep-both": [{ filter: ClashFilter; key: Cell[]; seen?: string }, Effects];
   abort: [{ seen: string }, {}];

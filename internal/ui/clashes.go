@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -63,6 +65,14 @@ type clash struct {
 	NoOneBase bool `json:"no_one_base"`
 	FromFile  bool `json:"from_file"`
 	Frozen    bool `json:"frozen"`
+	// InDoubt means that the row may or may not have gone with a parent that was kept.
+	InDoubt bool `json:"in_doubt"`
+	// Included means that ours was typed over a count that had their change, so that the base is no answer.
+	Included bool `json:"included"`
+	// TurnedDown means that a commit is being undone, of which a curator turned down some rows. Its version is not offered.
+	TurnedDown bool `json:"turned_down"`
+	// RowID is that of the row in the tables, if it is there.
+	RowID tabletrail.RowID `json:"row_id"`
 	// Unopposed means that only theirs changed the cell, which asks because an earlier decision was about its row.
 	Unopposed bool `json:"unopposed"`
 	// Revised means that ours is not what was there when the merge began, but what earlier decisions have made of that.
@@ -72,7 +82,8 @@ type clash struct {
 	// Settable means that it is about one cell, for which a person may give another value. Parent is that cell's foreign key.
 	Settable bool  `json:"settable"`
 	Parent   *link `json:"parent"`
-	// Sum is set for a count whose two changes may be added up, and WhyNoSum for any other count.
+	// Sum is set for a count whose two changes may be added up, and WhyNoSum for any other count. For a whole row, Sum
+	// spells the cells that would change.
 	Sum      cell   `json:"sum"`
 	WhyNoSum string `json:"why_no_sum"`
 }
@@ -153,8 +164,27 @@ func clashes(ctx context.Context, state *tabletrail.State, in struct {
 		page.Clashes[n].RowClashes = cellsOfRow[c.Row]
 		page.Clashes[n].Frozen = frozen[places[n]]
 	}
-	return page, err
+	return page, errors.Join(err, markTurnedDown(ctx, state, page.Clashes))
 }
+
+// markTurnedDown sets that field. A revert is the only source of its merge.
+func markTurnedDown(ctx context.Context, state *tabletrail.State, all []clash) error {
+	if len(all) == 0 {
+		return nil
+	}
+	undone := undoing.FindStringSubmatch(all[0].Source)
+	if undone == nil {
+		return nil
+	}
+	standings, err := state.Standings(ctx, "", []tabletrail.Hash{tabletrail.Hash(undone[1])})
+	for n := range all {
+		all[n].TurnedDown = slices.Contains(standings, tabletrail.StandingTurnedDown)
+	}
+	return err
+}
+
+// undoing matches the source of a revert's conflict rows.
+var undoing = regexp.MustCompile(`^revert ([\da-z]+)$`)
 
 // rowOf names the row that a conflict row is about, in its merge.
 func rowOf(c *tabletrail.Conflict) string {
@@ -170,18 +200,19 @@ func clashOf(data *tabletrail.Snapshot, row *tabletrail.Conflict) clash {
 	}
 	c.NoOneBase = row.NoOneBase
 	c.FromFile = row.FromFile
+	c.InDoubt = row.InDoubt
 	isAsBefore := !row.NoOneBase && digestValues(row.Sides[:tabletrail.Ours]) == digestValues(row.Sides[tabletrail.Ours:tabletrail.Theirs])
 	if c.Unopposed = row.Kind == "cell" && row.Revised && !row.Overtaken && isAsBefore; c.Unopposed {
 		c.About = "This changes what was just decided"
 	}
-	if row.CanAdd {
-		c.Sum = cellOf(row.Sum)
-	}
-	c.WhyNoSum = row.WhyNotAdd
 	c.addSides(row)
+	c.addCounts(row)
 	if t, err := data.Table(row.Table); err == nil && row.RowKey != "" { // the table may have been dropped since
 		c.describeRow(t.Schema, row.RowKey)
 		c.nameRow(data, t, row)
+		if stored, _ := t.RowByKey(row.RowKey); stored != nil { // it may have another kind of key by now
+			c.RowID = stored.ID
+		}
 	}
 	parents, _ := linksOf(data, row.Table)
 	if i := slices.IndexFunc(parents, func(p link) bool { return slices.Contains(p.Columns, c.Column) }); i >= 0 {
@@ -215,6 +246,29 @@ func (c *clash) addSides(row *tabletrail.Conflict) {
 			c.line(m.name).Sides[side] = m.cell
 		}
 	}
+}
+
+// addCounts adds what is known of a count, once the lines are there.
+func (c *clash) addCounts(row *tabletrail.Conflict) {
+	c.WhyNoSum = plainAdvice(row.WhyNotAdd)
+	if c.Included = row.Included; c.Included {
+		c.line(c.Column).Sides[tabletrail.Base] = cellOf(row.Before)
+	}
+	if !row.CanAdd {
+		return
+	}
+	if row.Column != "" {
+		c.Sum = cellOf(row.Sum)
+		return
+	}
+	var changed []string
+	for _, m := range members(row.Sum.Text()) {
+		if m.cell != nil && !sameCell(m.cell, c.line(m.name).Sides[tabletrail.Base]) {
+			changed = append(changed, m.name+" "+*m.cell)
+		}
+	}
+	c.About = "One side corrected the key, and the other changed a count"
+	c.Sum = new(strings.Join(changed, ", "))
 }
 
 // line returns the line for a column, and adds it if it is new.

@@ -3,6 +3,7 @@ package ui
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"tabletrail"
 )
@@ -42,18 +43,31 @@ func frozenAmong(ctx context.Context, state *tabletrail.State, places []rowPlace
 	return frozen, err
 }
 
-// countFrozen counts the frozen rows that some clashes are about.
-func countFrozen(ctx context.Context, state *tabletrail.State, in struct{ Filter clashFilter }) (int, error) {
-	picks := in.Filter.in(state.Working())
-	var places []rowPlace
-	for c, err := range state.Conflicts(ctx) {
-		if err != nil {
-			return 0, err
+// countFrozen counts the rows that a change from a state overwrites or deletes, and that were frozen.
+func countFrozen(ctx context.Context, before *tabletrail.State, diff *tabletrail.Diff) (frozen int, err error) {
+	locks, err := before.Locks(ctx)
+	if err != nil {
+		return 0, err
+	}
+	for _, changed := range diff.Tables {
+		t, missing := before.Working().Table(changed.Schema.Name)
+		if missing != nil || !locks[t.Name].MayFreeze || !slices.EqualFunc(t.Columns, changed.Schema.Columns, sameName) {
+			continue
 		}
-		if picks(c) {
-			places = append(places, placeOf(c))
+		for row, err := range changed.Rows(ctx) {
+			var covered []bool
+			if err == nil && row.Old != nil {
+				covered, err = before.Frozen(ctx, t, &tabletrail.Row{Values: row.Old})
+			}
+			if err != nil {
+				return 0, err
+			}
+			if slices.Contains(covered, true) {
+				frozen++
+			}
 		}
 	}
-	frozen, err := frozenAmong(ctx, state, places)
-	return len(frozen), err
+	return frozen, nil
 }
+
+func sameName(a, b tabletrail.Column) bool { return a.Name == b.Name }

@@ -1,6 +1,7 @@
 package ui
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -22,6 +23,8 @@ type effects struct {
 	ClashesAfter   int                   `json:"clashes_after"`
 	// Fates says which rows come and go. Tables counts by key, so a renumbered row is added and deleted there.
 	Fates []fates `json:"fates"`
+	// Frozen counts the frozen rows that it changes. Only a trial in an open merge has it.
+	Frozen int `json:"frozen"`
 	// Preview has the first rows of each table. Only a trial has it.
 	Preview []tableChanges `json:"preview"`
 	// Seen names the version that the change starts from, the counts, and each row and cell that it deletes or
@@ -64,7 +67,10 @@ func (e *effects) approve(ctx context.Context, before, after *tabletrail.State, 
 		if e.Preview, err = preview(ctx, before.Working(), after.Working()); err != nil {
 			return err
 		}
-		return errTried
+		if before.Merging() {
+			e.Frozen, err = countFrozen(ctx, before, diff)
+		}
+		return cmp.Or(err, errTried)
 	default:
 		return fmt.Errorf("the result would no longer be the one that you were shown, so %w", tabletrail.ErrStale)
 	}

@@ -200,8 +200,9 @@ type reverted struct {
 	WouldBeHeld []string `json:"would_be_held"`
 }
 
-func revert(ctx context.Context, db *tabletrail.DB, in struct{ Commit string }) (result reverted, err error) {
-	if result.MergeResult, err = db.Revert(ctx, in.Commit, 0); err != nil || result.Outcome != tabletrail.Merged {
+// revert undoes a commit: all of it, unless some tables are named.
+func revert(ctx context.Context, db *tabletrail.DB, in tabletrail.RevertStep) (result reverted, err error) {
+	if result.MergeResult, err = db.Revert(ctx, in.Commit, in.Parent, in.Tables...); err != nil || result.Outcome != tabletrail.Merged {
 		return result, err
 	}
 	if state, err := db.State(); err == nil { // it is only a warning

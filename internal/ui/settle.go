@@ -13,6 +13,8 @@ type settleRequest struct {
 	// Take is as for 'tabletrail resolve', or "value" for Value.
 	Take  string
 	Value cell
+	// Named narrows it to one table, and so includes the children in doubt there.
+	Named string
 	// Seen is that of the trial's effects. Without it, this is the trial.
 	Seen string
 }
@@ -20,13 +22,16 @@ type settleRequest struct {
 // asked spells out the decision.
 func (r settleRequest) asked() string {
 	if r.Value == nil {
-		return fmt.Sprint(r.Filter, r.Take)
+		return fmt.Sprint(r.Filter, r.Named, r.Take)
 	}
-	return fmt.Sprint(r.Filter, r.Take, "=", *r.Value)
+	return fmt.Sprint(r.Filter, r.Named, r.Take, "=", *r.Value)
 }
 
 type settlement struct {
 	effects
+	refusals
+	// InDoubt names the tables with children in doubt, which it has passed over.
+	InDoubt  []string              `json:"in_doubt"`
 	Settled  int                   `json:"settled"`
 	NotAdded []tabletrail.NotAdded `json:"not_added"`
 	// Overruled has the first few of the rows that OverruledCount counts.
@@ -37,7 +42,7 @@ type settlement struct {
 // mostOverruled is how many overruled rows a settlement names.
 const mostOverruled = 10
 
-// settle decides the clashes that a filter picks, all or nothing.
+// settle decides the clashes that a filter picks, but for those that can't take the answer.
 func settle(ctx context.Context, db *tabletrail.DB, in settleRequest) (result settlement, err error) {
 	state, err := db.State()
 	if err != nil {
@@ -54,6 +59,7 @@ func settle(ctx context.Context, db *tabletrail.DB, in settleRequest) (result se
 	if len(in.Filter.Parts) == 1 {
 		o.ID = in.Filter.Parts[0].ID
 	}
+	o.Filter.Table = in.Named
 	if in.Take == "value" {
 		o.Take = ""
 		o.Value = func(c tabletrail.Column) (tabletrail.Value, error) { return settledValue(c, in.Value) }
@@ -69,13 +75,17 @@ func settle(ctx context.Context, db *tabletrail.DB, in settleRequest) (result se
 	resolved, err := db.Resolve(ctx, o)
 	result.Settled = resolved.Settled
 	result.NotAdded = resolved.NotAdded
+	result.refusals = refusalsOf(resolved.Refused)
+	result.InDoubt = resolved.Unnamed
 	result.OverruledCount = len(resolved.Overruled)
 	result.Overruled = resolved.Overruled[:min(len(resolved.Overruled), mostOverruled)]
 	switch {
-	case err != nil || resolved.Settled > 0:
+	case err != nil || resolved.Settled > 0 || len(resolved.Unnamed) > 0 && o.DryRun:
 		return result, err
 	case len(resolved.NotAdded) > 0:
 		return result, errors.New("these can't be added up: " + resolved.NotAdded[0].Reason)
+	case len(resolved.Unnamed) > 0:
+		return result, errors.New("all of those rows may have been deleted on purpose: choose their table, or settle them on their cards")
 	case in.Take == "both":
 		return result, tabletrail.ErrOneRow
 	default:

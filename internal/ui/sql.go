@@ -29,6 +29,7 @@ type sqlResult struct {
 	Results int `json:"results"`
 	// Effects is nil if the script only reads.
 	Effects *effects `json:"effects"`
+	refusals
 	// Note is what the person must know of a column that the script makes private.
 	Note string `json:"note,omitempty"`
 }
@@ -52,6 +53,7 @@ func runSQL(ctx context.Context, db *tabletrail.DB, in struct{ SQL, Seen string 
 	defer session.Close()
 	session.Seed(seed)
 	done, err := session.Run(ctx, in.SQL, result.read)
+	result.refusals = refusalsOf(done.Refused)
 	result.Note = done.PrivateNote()
 	return result, unlessTried(err)
 }

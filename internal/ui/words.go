@@ -2,6 +2,7 @@ package ui
 
 import (
 	"regexp"
+	"strings"
 )
 
 // What a reason for holding work says for the sake of the command line, and of those who filter trail_held.
@@ -11,6 +12,18 @@ var (
 	restoreHint  = regexp.MustCompile(`restore the tables that belong together in one command`)
 	mostRowsRule = regexp.MustCompile(`, and most-rows is (\d+)`)
 )
+
+// What a refused answer says for the sake of the command line. On a card, ours is in the middle and theirs comes last.
+var answerWords = strings.NewReplacer(
+	"take ours or theirs", "keep the middle version or the last",
+	"take ours", "keep the middle version", "Take ours", "Keep the middle version",
+	"take theirs", "keep the last version", "Take theirs", "Keep the last version", "answer theirs", "keep the file's version",
+	"theirs has", "the last version has", "ours has", "the middle version has", "theirs is", "the last version is",
+	"take a side", "keep one of the versions", "run merge --abort", "abort this merge", "conflict row", "card",
+)
+
+// plainAdvice words for the page what a merge says of its answers.
+func plainAdvice(text string) string { return plainReason(answerWords.Replace(text)) }
 
 // plainReason words for the page why work waits, or why a deed was refused.
 func plainReason(reason string) string {

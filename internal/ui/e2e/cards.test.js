@@ -78,5 +78,6 @@ test("the history says that a commit was turned down", async (t) => {
   const { page, see } = await open(dir, `#/history?commit=${hash}`);
   await see("A curator turned down rows of this commit");
   await see("turned down", page.locator(`li[data-commit="${hash}"]`));
-  assert.equal(await page.locator(".commits .standing").count(), 1);
+  await see("turned down", page.locator(".commits li").filter({ hasText: "Held for review" }));
+  assert.equal(await page.locator(".commits .standing").count(), 2);
 });

@@ -45,6 +45,7 @@ test("a part is linked, its edits are committed and synced, and a bad one is tol
 
   await press("Linked files");
   await press("End…");
-  await confirm("End it");
+  await see("this waits until it is corrected in the file", page.locator("dialog"));
+  await confirm("End it, and leave the edits out");
   assert.match(run(ana, "link"), /no file is linked/);
 });

@@ -5,11 +5,13 @@ export class Failure extends Error {
    * @param {string} message
    * @param {string} [kind] the server's, or "gone" if it didn't answer
    * @param {Question} [question] what an import needs to know
+   * @param {RefusedAnswer} [refusal] why a clash can't take its answer
    */
-  constructor(message, kind = "", question = undefined) {
+  constructor(message, kind = "", question = undefined, refusal = undefined) {
     super(message);
     this.kind = kind;
     this.question = question;
+    this.refusal = refusal;
   }
 }
 
@@ -39,8 +41,8 @@ export async function post(path, body, signal) {
     });
     if (response.ok) return response;
     if (response.status !== 400) throw new Failure(await response.text(), "gone");
-    const { error, kind, question } = await response.json();
-    throw new Failure(error, kind, question);
+    const { error, kind, question, refusal } = await response.json();
+    throw new Failure(error, kind, question, refusal);
   } finally {
     pending -= awaited;
   }

@@ -5,6 +5,7 @@ import { ask } from "./dialog.js";
 import { showDiff } from "./diff.js";
 import { address, button, fill, h, placeholder } from "./dom.js";
 import { showSummary } from "./effects.js";
+import { showLinks, unsavedLinks } from "./files/links.js";
 import { subject } from "./format.js";
 import { askCommit } from "./frame/sync.js";
 import { undoButtons } from "./history/undo.js";
@@ -57,14 +58,16 @@ export function changesView(_, signal) {
     const signal = next();
     const seen = now;
     const { status } = seen;
+    const links = unsavedLinks();
     const merging = status.merging.length > 0;
     fill(element,
       h("div", "toolbar", h("h1", {}, "Changes"), h("span", "spacer"), !status.clean && (merging
         ? h("a", { className: "button", href: address("review") }, "Go to the open merge")
         : [button("Discard all", () => askDiscard("", seen), "danger quiet"), button("Commit…", () => askCommit(false))])),
       heldCallout(),
+      links.length > 0 && h("div", "callout row", h("span", {}, `${links.join(", ")} may have edits that are not committed.`), h("span", "spacer"), button("See the linked files", showLinks, "small")),
       status.clean
-        ? placeholder("Nothing to commit", h("p", {}, "What you edit or import shows here until you commit it."))
+        ? links.length === 0 && placeholder("Nothing to commit", h("p", {}, "What you edit or import shows here until you commit it."))
         : showDiff({}, status, signal, (t) => [lockChip(t.table), !merging && button("Discard", () => askDiscard(t.table, seen), "small quiet")]));
     return offerTakeBack(signal);
   }

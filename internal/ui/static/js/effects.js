@@ -58,7 +58,7 @@ export function showSummary({ tables, views, dropped_columns: dropped = [] }) {
 }
 
 /** @param {Effects} effects */
-export const showEffects = (effects) => [showSummary(effects), showPreview(effects.preview)];
+export const showEffects = (effects) => [effects.frozen > 0 && h("p", "callout", `This changes ${count(effects.frozen, "frozen row")}.`), showSummary(effects), showPreview(effects.preview)];
 
 /**
  * Labels the button that makes a change, with what it deletes if it does.

@@ -56,7 +56,7 @@ let stage = "";
 
 function follow() {
   const next = now.name ? "database" : now.folder ? "setup" : "trouble";
-  const latestVersion = JSON.stringify([now.version, now.host_version]);
+  const latestVersion = JSON.stringify([now.version, now.host_version, now.status?.unsaved_links]);
   const changed = latestVersion !== version;
   version = latestVersion;
   if (next === stage) {

@@ -1,6 +1,7 @@
 // The SQL box. A script that writes is tried first, and saved only when the person has seen what it changes.
 import { call, kindOf, latest, wasAborted } from "./api.js";
 import { copyBlock } from "./clipboard.js";
+import { showRefused, wayOnIn } from "./desk/wayon.js";
 import { toast } from "./dialog.js";
 import { plainGrid } from "./diff.js";
 import { button, fill, h } from "./dom.js";
@@ -62,7 +63,10 @@ function clashesLeft({ clashes_before: before, clashes_after: after }) {
 }
 
 /** @param {unknown} error */
-const problem = (error) => h("p", { className: "problem", role: "alert" }, sentence(error));
+function problem(error) {
+  const refusal = wayOnIn(error);
+  return refusal ? showRefused({ refused: [refusal], refused_count: 1 }) : h("p", { className: "problem", role: "alert" }, sentence(error));
+}
 
 /**
  * @param {string} script
@@ -93,7 +97,7 @@ export function sqlBox(script, signal) {
       await allSent();
       const result = await call("sql", { sql }, running);
       offering = result.effects !== null;
-      fill(output, warning, result.note && h("p", "callout", result.note), result.effects && offer(sql, result.effects), showRows(result, sql, running));
+      fill(output, warning, result.note && h("p", "callout", result.note), showRefused(result), result.effects && offer(sql, result.effects), showRows(result, sql, running));
     } catch (error) {
       if (wasAborted(error)) return;
       offering = false;
@@ -122,7 +126,7 @@ export function sqlBox(script, signal) {
       stopUndoAt("the SQL script");
       const { effects } = result;
       const lost = effects && losses(effects);
-      fill(output, effects && [h("p", {}, `Changed ${changed(effects)}${lost && `, deleting ${lost}`}.`), showSummary(effects)], showRows(result, sql, signal));
+      fill(output, effects && [h("p", {}, `Changed ${changed(effects)}${lost && `, deleting ${lost}`}.`), showSummary(effects)], showRefused(result), showRows(result, sql, signal));
     } catch (error) {
       if (kindOf(error) === "stale" && input.value === sql) await run(problem(error));
       else fill(output, problem(error));

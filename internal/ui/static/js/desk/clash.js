@@ -97,11 +97,14 @@ export function clashCard(clash, under, foot) {
     clash.overtaken && h("p", "again", "Other work, a decision or an edit has changed this since. The middle version is what the table holds now."),
     clash.from_file && h("p", "again", `“Incoming” is what ${visible(clash.source)} has.`),
     clash.frozen && h("p", "again", "This row is frozen. Any version but the middle one changes it."),
+    clash.turned_down && h("p", "again", "A curator turned down rows of that commit, so what it gave may never have been in the survey."),
+    clash.in_doubt && h("p", "again", "The row that this belongs to was kept. Nothing says whether this one was deleted only along with that, or on purpose."),
+    clash.included && h("p", "again", "You gave the middle value in place of a count that had this change in it."),
     clash.unopposed && h("p", "again", "An earlier decision left the middle version here, and this work changes it."),
-    clash.revised && !clash.overtaken && !clash.unopposed && h("p", "again", clash.kind === "cell" || clash.kind === "delete"
+    clash.revised && !clash.overtaken && !clash.unopposed && !clash.included && !clash.in_doubt && h("p", "again", clash.kind === "cell" || clash.kind === "delete"
       ? "More than two people changed this. An earlier decision gave the middle version, which this one differs from too."
       : "This follows from an earlier decision."),
     clash.source && h("div", "versions", sides.map((side, n) => h("section", { className: `version ${side}`, "aria-label": names[side] },
-      h("h3", {}, names[side], authors[n] && h("span", { title: authors[n] }, person(authors[n]))), version(clash, n), under(side)))),
+      h("h3", {}, names[side], authors[n] && h("span", { className: "author", title: authors[n] }, person(authors[n]))), version(clash, n), under(side)))),
     h("footer", {}, foot));
 }

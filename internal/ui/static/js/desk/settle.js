@@ -3,12 +3,13 @@ import { call, latest, wasAborted } from "../api.js";
 import { ask } from "../dialog.js";
 import { button, fill, h, labelled, select } from "../dom.js";
 import { askEffects, losses, sayLosses, showEffects } from "../effects.js";
-import { clashes, count, isText, sentence, visible } from "../format.js";
+import { clashes, count, isText, people, sentence, visible } from "../format.js";
 import { changing, now } from "../state.js";
 import { field, hintFor } from "../table/field.js";
 import { formPicker } from "../table/picker.js";
 import { stopUndoAt } from "../table/undo.js";
 import { clashCard, sideNames, sides } from "./clash.js";
+import { offerWaysOn, showRefused, wayOnIn } from "./wayon.js";
 
 /** @type {Promise<unknown>} Decisions take turns, so that none is saved between another's trial and its saving. */
 let deciding = Promise.resolve();
@@ -38,23 +39,32 @@ function unshownDesign(clash, { tables }) {
  * Settles clashes at once if that deletes nothing and changes no design unseen, and otherwise asks first.
  * @param {Clash[]} clashes
  * @param {Choice} choice
+ * @returns {Promise<boolean>} whether they were settled
  */
 export async function decide(clashes, choice) {
   /** @param {string} [seen] */
   const make = (seen) => settle(clashes, choice, seen);
+  // Each of the two rows would have the count that the one began with.
+  const splitsCount = choice.take === "both" && (clashes[0].sum !== null || clashes[0].why_no_sum !== "");
   /** @param {Effects} trial */
-  const mustAsk = (trial) => Boolean(losses(trial)) || unshownDesign(clashes[0], trial).length > 0;
+  const mustAsk = (trial) => Boolean(losses(trial)) || splitsCount || unshownDesign(clashes[0], trial).length > 0;
   const turn = deciding.then(async () => {
     const trial = await make();
     if (!mustAsk(trial)) await make(trial.seen);
     return trial;
   });
   deciding = turn.catch(() => {});
-  const effects = await changing(turn);
+  const effects = await changing(turn).catch((error) => {
+    const refusal = wayOnIn(error);
+    if (!refusal) throw error;
+    offerWaysOn(refusal, (take) => decide(clashes, { take }));
+  });
+  if (!effects) return false;
   if (!mustAsk(effects)) return true;
   /** @param {Effects} trial */
   const label = (trial) => (losses(trial) ? `Delete ${losses(trial)}` : "Settle it");
-  return askEffects({ title: "Settle it this way?", about: "This is all that would change:", effects, label, make });
+  const about = `${splitsCount ? "This makes two rows of one, and each has the earlier count in it. " : ""}This is all that would change:`;
+  return askEffects({ title: "Settle it this way?", about, effects, label, make });
 }
 
 /**
@@ -122,11 +132,11 @@ export function askValue(clash) {
   return ask({ title: "Settle with another value", body, confirm: "Use this value", action });
 }
 
-/** @type {WeakMap<Element, (signal: AbortSignal) => Promise<void>>} What each button finds out once its card is in sight. */
+/** @type {WeakMap<Element, (signal: AbortSignal) => Promise<void>>} What each button or name finds out once its card is in sight. */
 const trials = new WeakMap();
 
 /**
- * @param {HTMLButtonElement} element
+ * @param {Element} element
  * @param {(signal: AbortSignal) => Promise<void>} trial
  */
 export const onSight = (element, trial) => trials.set(element, trial);
@@ -167,8 +177,25 @@ function keepBoth(clash) {
  * @param {Clash} clash
  */
 function addUp(clash) {
-  if (clash.sum !== null) return button(`Add both: ${clash.sum}`, () => decide([clash], { take: "add" }), "small both");
-  return clash.why_no_sum && h("small", {}, `They can't be added up, since ${clash.why_no_sum}.`);
+  const label = clash.column ? "Add both" : "It is one row, with both changes";
+  if (clash.sum !== null) return button(`${label}: ${visible(clash.sum)}`, () => decide([clash], { take: "add" }), "small both");
+  return clash.why_no_sum && !clash.included && h("small", {}, `They can't be added up, since ${clash.why_no_sum}.`);
+}
+
+/**
+ * Has a card name all who have changed a committed count since its earlier version. A conflict row names only one.
+ * @param {Clash} clash
+ * @param {HTMLElement} card
+ */
+function nameAllWhoCounted({ table, column, row_id: key, lines, overtaken, revised }, card) {
+  const element = card.querySelector(".ours .author");
+  if (!element || !key || !column || lines[0].type !== "COUNTER" || overtaken || revised) return;
+  onSight(element, async (signal) => {
+    const past = (await call("past", { table, key, column }, signal).catch(() => [])).filter((event) => !event.standing);
+    const since = past.slice(0, Math.max(0, past.findIndex((event) => event.value === lines[0].sides[0])));
+    const names = new Set(since.filter((event) => event.parents?.length === 1).map((event) => event.author));
+    if (names.size > 1) fill(element, people([...names].sort())).setAttribute("title", [...names].join("; "));
+  });
 }
 
 /**
@@ -182,7 +209,7 @@ export function whenSeen(card, signal) {
   const watcher = new IntersectionObserver(async (entries) => {
     if (!entries.some((entry) => entry.isIntersecting)) return;
     watcher.disconnect();
-    for (const element of card.querySelectorAll("button")) await trials.get(element)?.(signal);
+    for (const element of card.querySelectorAll("button, .author")) await trials.get(element)?.(signal);
   });
   watcher.observe(card);
   signal.addEventListener("abort", () => watcher.disconnect());
@@ -195,10 +222,12 @@ export function whenSeen(card, signal) {
  */
 export function openClash(clash, signal) {
   // A row that both sides added has no earlier value to keep.
-  const lacksBase = clash.no_one_base || (clash.kind === "cell" && clash.absent[0]);
+  const lacksBase = clash.no_one_base || clash.included || clash.turned_down || (clash.kind === "cell" && clash.absent[0]);
   const keep = (/** @type {Side} */ side) => !(side === "base" && lacksBase) && keepButton([clash], side);
   const others = [clash.settable && button("Use another value…", () => askValue(clash), "small quiet"), addUp(clash), ["delete", "tangle"].includes(clash.kind) && keepBoth(clash)];
-  return whenSeen(clashCard(clash, keep, h("div", "row", others)), signal);
+  const card = clashCard(clash, keep, h("div", "row", others));
+  nameAllWhoCounted(clash, card);
+  return whenSeen(card, signal);
 }
 
 /**
@@ -217,10 +246,18 @@ export async function askBulk(filter, page) {
   const value = h("input");
   const valueField = labelled("Value", value, "Leave it blank for no value.");
   const outcome = h("div", { className: "stack", "aria-live": "polite" });
+  const named = h("select");
+  const namedField = labelled("Which clashes", named);
   const confirm = h("button");
   const next = latest();
   /** @type {(Choice & {seen: string}) | undefined} */
   let previewed;
+
+  /** @param {string[]} tables those with children in doubt */
+  function offerToName(tables) {
+    namedField.hidden = tables.length === 0;
+    fill(named, new Option("All but the rows in doubt", ""), tables.map((table) => new Option(`Those of ${visible(table)}, with the rows in doubt`, table)));
+  }
 
   async function preview() {
     const signal = next();
@@ -229,12 +266,12 @@ export async function askBulk(filter, page) {
     fill(outcome);
     sayLosses(confirm, undefined, "Settle them");
     if (!take.value) return;
-    const choice = { take: /** @type {Choice["take"]} */ (take.value), value: value.value || null };
+    const choice = { take: /** @type {Choice["take"]} */ (take.value), value: value.value || null, named: named.value };
     try {
       const trial = await call("settle", { filter, ...choice }, signal);
       const twice = ["ours", "theirs"].includes(choice.take) ? await call("added-twice", { filter }, signal) : 0;
-      const frozen = choice.take === "ours" ? 0 : await call("frozen-clashes", { filter }, signal);
       previewed = { ...choice, seen: trial.seen };
+      if (!choice.named) offerToName(trial.in_doubt ?? []);
       sayLosses(confirm, trial, "Settle them");
       const then = trial.tables.length + trial.views.length > 0 ? "The tables would change like this:" : "The tables stay as they are, and what the other side wrote there is dropped.";
       const dropsRows = twice > 0 &&
@@ -242,11 +279,13 @@ export async function askBulk(filter, page) {
       const settled = Math.min(trial.settled, trial.clashes_before); // it may have raised some on its way, and settled those too
       const left = Math.min(trial.clashes_after, trial.clashes_before - settled);
       const raised = trial.clashes_after > left && `It also raises ${clashes(trial.clashes_after - left)}. `;
-      fill(outcome, h("p", {}, h("b", {}, `This settles ${clashes(settled)}, and leaves ${left}. `, raised), then), dropsRows,
-        frozen > 0 && h("p", "callout", `This changes ${count(frozen, "frozen row")}.`), trial.overruled_count > 0 && h("ul", "fates", showOverruled(trial)),
+      fill(outcome, h("p", {}, h("b", {}, `This settles ${clashes(settled)}, and leaves ${left}. `, raised), then), dropsRows, showRefused(trial),
+        trial.in_doubt?.map((table) => h("p", "callout", `It leaves the rows of ${visible(table)} that may have been deleted on purpose. Settle those on their cards, or choose that table above.`)),
+        trial.overruled_count > 0 && h("ul", "fates", showOverruled(trial)),
         trial.not_added?.map(({ conflicts, reason }) => h("p", "muted", `It leaves ${clashes(conflicts)}, since ${reason}.`)), showEffects(trial));
     } catch (error) {
-      if (!wasAborted(error)) fill(outcome, h("p", "problem", sentence(error)));
+      const refusal = wayOnIn(error);
+      if (!wasAborted(error)) fill(outcome, refusal ? showRefused({ refused: [refusal], refused_count: 1 }) : h("p", "problem", sentence(error)));
     }
   }
 
@@ -258,8 +297,9 @@ export async function askBulk(filter, page) {
       throw error;
     });
   }
-  take.onchange = value.oninput = preview;
+  take.onchange = named.onchange = value.oninput = preview;
+  offerToName([]);
   preview();
-  await ask({ title: "Settle many clashes at once", body: [labelled("For each of them", take), valueField, outcome], confirm, look: "wide", action });
+  await ask({ title: "Settle many clashes at once", body: [labelled("For each of them", take), valueField, namedField, outcome], confirm, look: "wide", action });
   next();
 }

@@ -1,13 +1,11 @@
 // The curator's desk: the work that waits or, once a merge is open, its clashes.
 import { call, latest } from "../api.js";
-import { ask } from "../dialog.js";
-import { showDiff } from "../diff.js";
 import { address, button, fill, h, placeholder, select } from "../dom.js";
 import { clashes, number, visible } from "../format.js";
 import { askCommit, sync } from "../frame/sync.js";
 import { sqlBox } from "../sql.js";
-import { changing, now, refreshStatus } from "../state.js";
-import { stopUndoAt } from "../table/undo.js";
+import { changing, now } from "../state.js";
+import { askAbort } from "./abort.js";
 import { sourceName } from "./clash.js";
 import { ruledCard } from "./ruled.js";
 import { askBulk, openClash } from "./settle.js";
@@ -19,20 +17,6 @@ const facetNames = { table: "All tables", column: "All columns", kind: "All kind
 
 const example = `-- Settle clashes by a rule. You are shown what it changes before anything is saved.
 UPDATE trail_conflicts SET value = max(ours, theirs) WHERE column_name = 'individuals' AND ours NOT NULL AND theirs NOT NULL;`;
-
-/**
- * @param {string} seen the version of the merge that is shown
- * @param {AbortSignal} signal
- */
-async function askAbort(seen, signal) {
-  await refreshStatus(); // the list is made from the status, which may be older than the merge that is shown
-  const about = "The tables go back to how they were before it. Your decisions are dropped, and so is all that you have typed since it began. The work that was being merged in is not lost.";
-  const lost = Boolean(now.status.tables?.length || now.status.views?.length) && [h("p", {}, "These changes leave the tables:"), showDiff({}, now.status, signal)];
-  return ask({
-    title: "Abort this merge?", confirm: h("button", "danger", "Abort"), look: "wide", action: () => changing(call("abort", { seen })).then(() => stopUndoAt("the aborting of the merge")),
-    body: [h("p", {}, about), lost],
-  });
-}
 
 /**
  * @param {Clash[]} clashes

@@ -104,6 +104,7 @@ function waitingCard(review, signal) {
     reviewed && isSent && h("p", "callout", "You have reviewed this, and your review is on the host. It has not landed yet: this goes once it has."),
     reviewed && !isSent && h("p", "callout", "You have reviewed this on this laptop. To decide otherwise, take that back under ", h("a", { href: address("changes") }, "Changes"), "."),
     review.fork && h("p", "callout", "The home has lost this work, as after a restore from a backup, and has taken other work since. Review it before the work that waits for it."),
+    review.revoked && h("p", "callout", "A laptop that wrote this has been revoked. If it was stolen, this may be the thief's work, so see the changes before you take any."),
     why.map((reason, n) => h("p", {}, n < review.holds.length && [h("span", "chip changed", "Held by a rule"), " "], sentence(`it ${reason}.`))),
     showSummary(review), changes);
 }
@@ -145,7 +146,7 @@ function advice() {
 export async function showWaiting(into, signal, check) {
   const { shared, home } = now.status;
   const reviews = shared ? await call("waiting", { fetch: false }, signal) : [];
-  const clashing = reviews.filter((review) => !review.held_by_rule && !review.rescued && !review.fork && !review.after && !review.reviewed);
+  const clashing = reviews.filter((review) => !review.held_by_rule && !review.rescued && !review.revoked && !review.fork && !review.after && !review.reviewed);
   fill(into,
     h("div", "toolbar", h("h1", {}, "Review"), h("span", "spacer"),
       home && button([icon("sync"), "Check the host"], check),

@@ -1,5 +1,5 @@
 // Linked files, which QGIS, R or a dashboard read and edit in place.
-import { call, stopWaiting } from "../api.js";
+import { call, kindOf, stopWaiting } from "../api.js";
 import { ask, tell, toast } from "../dialog.js";
 import { address, button, h, labelled } from "../dom.js";
 import { visible } from "../format.js";
@@ -49,10 +49,33 @@ function askRefresh({ path }) {
   return ask({ title: "Refresh the file", body, confirm: "Refresh", action, stop: stopWaiting });
 }
 
+/**
+ * @param {LinkedFile} file
+ * @returns {Promise<boolean>}
+ */
+function askUnlink({ path, may_have_edits: anyway, troubles }) {
+  const loss = anyway && h("div", "callout stack", troubles.map((line) => h("p", {}, visible(line))),
+    h("p", {}, "If you end the link, no sync takes those edits in, and the bar no longer tells of them. To keep them, sync first."));
+
+  async function action() {
+    try {
+      await changing(call("unlink", { path, anyway }));
+    } catch (error) {
+      const file = kindOf(error) === "stale" && (await call("links", {})).find((other) => other.path === path);
+      if (!file) throw error;
+      return askUnlink(file);
+    }
+    return true;
+  }
+  const body = [h("p", {}, `${visible(path)} stays as it is.`), loss];
+  return ask({ title: "End the link?", body, confirm: anyway ? h("button", "danger", "End it, and leave the edits out") : "End it", action });
+}
+
 /** @param {LinkedFile} file */
-function askUnlink({ path }) {
-  const body = h("p", {}, `${visible(path)} stays as it is. You can still import any edits in it.`);
-  return ask({ title: "End the link?", body, confirm: "End it", action: () => changing(call("unlink", { path })) });
+function askDiscardEdits({ path, troubles }) {
+  const body = [h("p", {}, "They were never committed, so they can't be brought back."), troubles.map((line) => h("p", "muted", visible(line)))];
+  const action = async () => tellDone("Done.", await changing(call("link", { path, discard: true })));
+  return ask({ title: "Discard all the edits in the file?", body, confirm: "Discard", look: "danger", action, stop: stopWaiting });
 }
 
 async function commitEdits() {
@@ -61,6 +84,9 @@ async function commitEdits() {
   if (now.status.conflicts > 0) location.hash = address("review");
   else toast("good", "The edits in the linked files are committed.");
 }
+
+/** Names the linked files that may have edits which no commit has. */
+export const unsavedLinks = () => (now.status.unsaved_links ?? []).map((path) => visible(path.replace(/.*[\\/]/, "")));
 
 export async function showLinks() {
   const files = await call("links", {});
@@ -73,6 +99,7 @@ export async function showLinks() {
     h("span", {}, h("b", {}, visible(file.path)), file.is_part && h("small", "schema-line", "A part of the survey"),
       (file.troubles.length > 0 ? file.troubles : ["Up to date"]).map((line) => h("small", "schema-line", visible(line)))),
     button("Refresh…", thenDo(() => askRefresh(file)), "small quiet"),
+    file.may_have_edits && button("Discard its edits…", thenDo(() => askDiscardEdits(file)), "small quiet"),
     button("End…", thenDo(() => askUnlink(file)), "small quiet")));
   const close = tell("Linked files", [
     h("p", "muted", "QGIS, R or a dashboard can open a linked file. Each sync takes in the edits that you have saved there, and brings it up to date."),

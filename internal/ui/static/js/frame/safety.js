@@ -2,6 +2,7 @@
 import { call } from "../api.js";
 import { dismissNews } from "../dialog.js";
 import { address, button, fill, h } from "../dom.js";
+import { unsavedLinks } from "../files/links.js";
 import { clashes, count, sentence, visible } from "../format.js";
 import { icon, named } from "../icons.js";
 import { carrierName, isCarrier, now, onStatus, trouble } from "../state.js";
@@ -84,7 +85,7 @@ function answerUncommitted() {
   const { status } = now;
   const rows = (status.tables ?? []).reduce((sum, t) => sum + t.added + t.changed + t.deleted, 0);
   const changes = h("a", { href: address("changes") }, rows > 0 ? `Changes to ${count(rows, "row")}` : "Changes to the tables");
-  const files = (status.unsaved_links ?? []).map((path) => visible(path.replace(/.*[\\/]/, "")));
+  const files = unsavedLinks();
   return ["warn", "changes", "Not committed", [
     !status.clean && [changes, " are on this laptop only. "],
     files.length > 0 && `${files.join(", ")} may have edits that are on this laptop only. Sync takes them in, or says why it can't.`,

@@ -33,13 +33,19 @@ async function askRevert({ commit, message }) {
   const fate = standing === "waits" ? "What of it waits for review is withdrawn, with no curator."
     : standing === "turned-down" ? "A curator turned down some of these rows. Only those that reached the survey are changed."
     : locked.length > 0 && `The undoing will wait for a curator, since it changes what is locked: ${visible(locked.join(", "))}.`;
-  const summary = [showSummary(reversed(changes)), fate && h("p", "callout", fate)];
+  const names = new Set(changes.tables?.map((t) => t.table));
+  const boxes = [...names].map((name) => h("input", { type: "checkbox", checked: true, value: name }));
+  const part = boxes.length > 1 && h("details", {}, h("summary", {}, "Undo it in some tables only"), h("div", "fields", boxes.map((box) => h("label", "inline", box, visible(box.value)))));
+  const summary = [showSummary(reversed(changes)), part, fate && h("p", "callout", fate)];
   await ask({
     title: "Undo this commit?", confirm: "Undo it",
     body: [h("p", {}, `A new commit will reverse what “${subject(message)}” changed, and delete what it added. Later work is kept, and so is the history: colleagues can still read what it said.`), summary],
     action: async () => {
-      const done = await changing(call("revert", { commit }));
+      const tables = boxes.filter((box) => box.checked).map((box) => box.value);
+      if (part && tables.length === 0) throw new Error("Tick at least one table.");
+      const done = await changing(call("revert", { commit, tables: tables.length < boxes.length ? tables : [] }));
       stopUndoAt("the undoing of a commit");
+      if (done.outcome === "up-to-date") toast("note", "Nothing of that commit is in the tables, so there was nothing to undo.");
       if (done.conflicts > 0) location.hash = address("review");
       await warnIfHeld(done.would_be_held, false);
     },

@@ -185,10 +185,14 @@ export function gridCommands(table, draft, listing, g) {
 
   /** Selects the next cell whose value was refused, or else goes to the list of such values. */
   function nextProblem() {
+    g.addUnfinished();
+    const { tabbedFrom, unfinished } = g.selected();
+    const detour = g.selected().detour ?? { row: hasCell() ? g.page().rows[at().row] : undefined, column: at().column, tabbedFrom, unfinished };
     const places = g.page().rows.flatMap((row, r) => refused.filter((edit) => edit.row === row)
       .map((edit) => ({ row: r, column: Math.max(0, g.page().columns.findIndex((_, c) => blames(edit, c))) })));
     const next = places.find((place) => place.row > at().row || place.row === at().row && place.column > at().column) ?? places[0];
-    if (next) goTo(selectionOf(next));
+    // From the refused cell itself, the typing goes on as from any other.
+    if (next) goTo({ ...selectionOf(next), detour: detour.row === g.page().rows[next.row] && !detour.unfinished ? undefined : detour });
     else /** @type {HTMLElement | null} */ (document.querySelector(".refused form :is(textarea, select)"))?.focus();
   }
 

@@ -83,11 +83,12 @@ export function draftRow(table, previous, tie) {
 
   /**
    * Returns the cells that are not typed: as on a paper sheet, a heading that is passed over is that of the row before.
+   * Beneath another row, a new sheet begins.
    * @param {number} first the column where the typing begins
    */
   function given(first) {
     const row = previous();
-    if (!row) return fixed();
+    if (!row || tie && !tie.holds({ table, columns: page.columns, row, kind: "set", cells: [], problem: "" })) return fixed();
     const edits = editsOf(row);
     const dittos = page.columns.slice(0, first).flatMap((column, position) => {
       const { value, title, parent, clipped } = latestCell(row, position, edits);

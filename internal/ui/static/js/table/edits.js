@@ -56,6 +56,20 @@ const tell = (edits) => events.dispatchEvent(new CustomEvent("change", { detail:
  */
 export const onFinish = (listener, signal) => events.addEventListener("finish", listener, { signal });
 
+/**
+ * Says that the person has corrected or forgotten some refused edits in the list of those, and will go on typing.
+ * @param {Edit[]} edits
+ */
+export const tellDealtWith = (edits) => void events.dispatchEvent(new CustomEvent("dealt-with", { detail: edits }));
+
+/**
+ * @param {(edits: Edit[]) => void} listener is called by tellDealtWith, and must take the focus
+ * @param {AbortSignal} signal
+ */
+export function onDealtWith(listener, signal) {
+  events.addEventListener("dealt-with", (event) => listener(/** @type {CustomEvent<Edit[]>} */ (event).detail), { signal });
+}
+
 /** Saves the cell and the new row that are being typed, and reports whether there are edits that the status doesn't show yet. */
 export function finishTyping() {
   events.dispatchEvent(new Event("finish"));

@@ -31,6 +31,7 @@ import { rememberedEdits, save } from "./undo.js";
  * @property {(selected: Selected) => void} select
  * @property {(selected: Selected, shown?: Place) => void} goTo also scrolls to it
  * @property {() => void} addDraft
+ * @property {() => void} addUnfinished
  * @property {() => void} startRow
  * @property {() => void} showSelection
  * @property {(text: string) => void} say
@@ -71,7 +72,7 @@ export function grid(table, listing, signal, on, tie) {
   const isElsewhere = (/** @type {Edit} */ edit) => Boolean(tie && edit.row && !page.rows.includes(edit.row) && !tie.holds(edit));
 
   /** @type {Parts} */
-  const parts = { page: () => page, selected: () => selected, range: () => rangeOf(selected), select, goTo, addDraft, startRow, showSelection, say: on.say, tied, isElsewhere };
+  const parts = { page: () => page, selected: () => selected, range: () => rangeOf(selected), select, goTo, addDraft, addUnfinished, startRow, showSelection, say: on.say, tied, isElsewhere };
   const moves = gridMoves(listing, parts);
   const commands = gridCommands(table, draft, listing, parts);
   const editor = cellEditor(table, { target, press, closed, paste, takeFiles, cell: currentCell });
@@ -264,6 +265,7 @@ export function grid(table, listing, signal, on, tie) {
   async function putFiles(files, seen) {
     if (!isOnFile()) throw new Refusal("A file goes into a column of the type FILE.");
     if (rangeOf(selected).left < rangeOf(selected).right) select(selectionOf(selected.at)); // the other columns take no files
+    await refuseOverwritingBelow(files.length);
     isAttaching = true;
     tellTyping();
     try {
@@ -273,6 +275,19 @@ export function grid(table, listing, signal, on, tie) {
     } finally {
       isAttaching = false;
     }
+  }
+
+  /**
+   * Refuses files that would run on past the selected cells, into one that has a file.
+   * @param {number} files
+   */
+  async function refuseOverwritingBelow(files) {
+    if (!page.rows[selected.at.row]) return;
+    await listing.reach(rangeOf(selected).top, files - 1);
+    const { top, bottom, left } = rangeOf(selected);
+    const taken = page.rows.slice(bottom + 1, top + files).find((row) => latestCell(row, left).value !== null);
+    if (!taken) return;
+    throw new Refusal(`No file was put in: a cell holds one, so the others go in the rows below, and ${taken.name || "a new row"} has a file already. Give one file at a time, or first select all the cells to replace.`);
   }
 
   /** @param {DragEvent} event */
@@ -504,11 +519,24 @@ export function grid(table, listing, signal, on, tie) {
     });
   }
 
+  /**
+   * Takes the focus back from the list of refused values, and goes on where the typing was.
+   * @param {Edit[]} edits those that were corrected or forgotten there
+   */
+  function resume(edits) {
+    editor.input.focus({ preventScroll: true });
+    act(() => {
+      const isSpent = (/** @type {Edit} */ edit) => edit.kind === "add" && edit.table === table && (selected.at.row < 0 || edit.row === page.rows[selected.at.row]);
+      if (selected.detour) moves.endDetour(selected.detour);
+      else if (page && edits.some(isSpent)) startRow();
+    });
+  }
+
   /** Scrolls to the row that leads. */
   const showLead = () => leading && cells.cellAt(page.rows.indexOf(leading), 0)?.parentElement?.firstElementChild?.scrollIntoView({ block: "nearest" });
 
   return {
-    element: cells.scroller, draw, finish, insert, act, goToBlank, showLead,
+    element: cells.scroller, draw, finish, insert, act, goToBlank, resume, showLead,
     leading: () => leading,
     /**
      * Has the next row lead, or the one before. Past either end none does, so that what is typed beneath goes to no wrong row.

@@ -74,11 +74,12 @@ export function gridMoves(listing, g) {
       return g.goTo(wraps && typed ? { ...g.selected(), stuck: true } : { ...g.selected(), at: place });
     }
     await listing.reach(g.selected().at.row, down);
-    const { at, beyond, unfinished, leftBlankAt, tabbedFrom: began } = g.selected();
+    const { at, beyond, unfinished, leftBlankAt, detour, tabbedFrom: began } = g.selected();
     const tabbedFrom = move === "Tab" && began < 0 ? at.column : move.endsWith("Tab") ? began : -1;
     const row = at.row + beyond.row + down;
     const column = move === "Enter" && began >= 0 ? began : pastTied(at.column + beyond.column, move);
     const leavesRow = down > 0 || move === "Tab" && column > lastColumn();
+    if (detour && leavesRow && goesOn) return endDetour(detour);
     if (at.row === blankRow || unfinished && leavesRow) return stepInBlank(move, column, tabbedFrom);
     if (move === "Enter" && leftBlankAt >= 0 && row > lastRow()) return stepInBlank(move, leftBlankAt, -1);
     const place = { row: clamp(row, 0, lastRow()), column: clamp(column, 0, lastColumn()) };
@@ -87,7 +88,18 @@ export function gridMoves(listing, g) {
     /** @type {(excess: number, before: number) => number} An arrow stops at the edge, and only typing runs far past it. */
     const past = (excess, before) => clamp(excess, 0, typed ? Infinity : Math.max(before, Number(goesOn)));
     const further = { row: past(row - lastRow(), beyond.row), column: move === "End" ? 0 : past(column - lastColumn(), beyond.column) };
-    g.goTo({ ...selectionOf(place), beyond: further, tabbedFrom, unfinished: unfinished && down === 0, leftBlankAt: typed && down !== 0 ? -1 : leftBlankAt });
+    g.goTo({ ...selectionOf(place), beyond: further, tabbedFrom, unfinished: unfinished && down === 0, leftBlankAt: typed && down !== 0 ? -1 : leftBlankAt,
+      detour: down === 0 ? detour : undefined });
+  }
+
+  /**
+   * Goes back to where the typing was. If that is no listed row, it goes on in the blank one, where it overwrites nothing.
+   * @param {import("./selection.js").Detour} detour
+   */
+  function endDetour({ row, column, tabbedFrom, unfinished }) {
+    const at = row ? g.page().rows.indexOf(row) : -1;
+    if (at >= 0) g.goTo({ ...selectionOf({ row: at, column }), tabbedFrom, unfinished });
+    else g.startRow();
   }
 
   /**
@@ -170,7 +182,7 @@ export function gridMoves(listing, g) {
   }
 
   return {
-    step, jump, stretch,
+    step, jump, stretch, endDetour,
     selectAll: () => selectColumns(0, lastColumn()),
     selectColumn: () => selectColumns(g.range().left, g.range().right),
     selectRow() {

@@ -1,9 +1,9 @@
 // The list of typed values that were not saved. It never takes the focus, so the keys that follow a mistake still go to
-// the cells that they were meant for.
+// the cells that they were meant for. For the same reason it gives the focus back once an entry is dealt with.
 import { fileOf } from "../attached/cell.js";
 import { address, button, fill, h } from "../dom.js";
 import { count, isSealed, visible } from "../format.js";
-import { forget, mostProblems, onEdit, refused, sourceOf } from "./edits.js";
+import { forget, mostProblems, onEdit, refused, sourceOf, tellDealtWith } from "./edits.js";
 import { field } from "./field.js";
 import { keepDrafts } from "./kept.js";
 import { blames } from "./sheet.js";
@@ -82,13 +82,19 @@ function correction(edit) {
   };
 }
 
+/** @param {Edit[]} entries */
+function forgetByHand(...entries) {
+  discard(...entries);
+  tellDealtWith(entries.flatMap((entry) => entry.block ?? entry));
+}
+
 /** @param {Edit} entry one edit, or a block of them */
 function line(entry) {
   const edits = entry.block ?? [entry];
   const corrections = new Map(edits.filter((edit) => edit.problem).slice(0, mostProblems).map((edit) => [edit, correction(edit)]));
   const canBeSaved = [...corrections.values()].every((c) => c.canBeSaved);
   const label = edits.some((edit) => edit.disputed) ? "Replace it for everyone" : entry.block ? `Save all ${count(edits.length, "row")}` : "Save";
-  const buttons = [canBeSaved && h("button", "primary small", label), button("Forget it", () => discard(entry), "small")];
+  const buttons = [canBeSaved && h("button", "primary small", label), button("Forget it", () => forgetByHand(entry), "small")];
   const element = !entry.block ? h("form", {}, corrections.get(entry)?.parts, buttons) : h("form", "block",
     h("div", "line", h("div", {}, h("b", {}, visible(entry.table)), h("p", { role: "alert" }, visible(entry.problem))), buttons),
     [...corrections.values()].map((c) => h("div", "line", c.parts)));
@@ -99,6 +105,7 @@ function line(entry) {
     step[0].toggled = [entry];
     forget(entry);
     save(...step);
+    tellDealtWith(edits);
   };
   return element;
 }
@@ -130,7 +137,7 @@ export function refusedEdits() {
     element.hidden = refused.length === 0;
     head.hidden = refused.length < 4;
     fill(head, h("b", {}, `${count(refused.length, "entry", "entries")} not saved`), h("small", {}, "F8 goes to the next in the grid."),
-      h("span", "spacer"), button("Forget them all", () => discard(...refused), "small"));
+      h("span", "spacer"), button("Forget them all", () => forgetByHand(...refused), "small"));
   }
   onEdit(draw);
   onEdit(() => queueMicrotask(followRowsAbove));

@@ -2,6 +2,8 @@
 
 /** @typedef {{row: number, column: number}} Place the row is -1 for none */
 
+/** @typedef {{row: Row | undefined, column: number, tabbedFrom: number, unfinished: boolean}} Detour the blank row is undefined */
+
 /** The number of the blank row, in which new rows are typed. */
 export const blankRow = Infinity;
 
@@ -49,6 +51,8 @@ export function selectionOf(place, opposite = place) {
     unfinished: false,
     /** The column of the blank row that was left to correct a row above it, to which Enter past the last row leads back. It is -1 if there is none. */
     leftBlankAt: -1,
+    /** @type {Detour | undefined} Where the typing was before F8 led here. Going on from this row leads back there. */
+    detour: undefined,
   };
 }
 

@@ -5,6 +5,7 @@ import { askExport } from "../files/export.js";
 import { visible } from "../format.js";
 import { icon } from "../icons.js";
 import { rowsBeneath } from "./beneath.js";
+import { onDealtWith } from "./edits.js";
 import { askFilter } from "./filters.js";
 import { commandKey, showKeys, undoWay } from "./keys.js";
 import { tablePane } from "./pane.js";
@@ -65,6 +66,8 @@ export function tableView(params, signal) {
     beneath.lastUsed().rows.focus();
     beneath.lastUsed().rows.take(event);
   }, { signal });
+
+  onDealtWith((edits) => beneath.lastUsed().rows.resume(edits), signal);
 
   function filter() {
     const add = (/** @type {Filter} */ made) => pane.change({ filters: [...search.filters, made] });
