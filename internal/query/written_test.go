@@ -27,16 +27,23 @@ func TestATextThatWouldBeStoredAsAnotherValueIsRefused(t *testing.T) {
 	}
 }
 
-func TestARealThatIsWrittenToATextIsFoundByThatReal(t *testing.T) {
+func TestARealThatIsWrittenToATextIsFoundOrRefused(t *testing.T) {
 	s := newSession(t, newRepo(t))
 	expect(t, s, "CREATE TABLE t (mesh TEXT PRIMARY KEY)", "")
 	r := rand.New(rand.NewPCG(6, 0))
 	for range 300 {
 		f := float64(r.Int64N(1<<(1+r.IntN(53)))) * math.Pow10(r.IntN(50)-30)
+		spelled, _ := lines(t, s, "SELECT CAST(? AS TEXT)", f)
 		expect(t, s, "DELETE FROM t; INSERT INTO t VALUES (?)", "", f)
-		expect(t, s, "SELECT count(*) FROM t WHERE mesh = ?", "1", f)
-		expect(t, s, "SELECT count(*) FROM t WHERE mesh IN (?, ?)", "1", 7, f)
-		expect(t, s, "UPDATE t SET mesh = CAST(? AS TEXT)", "", f)
-		expect(t, s, "SELECT count(*) FROM t WHERE mesh = ?", "1", f)
+		stored, _ := lines(t, s, "SELECT mesh FROM t")
+		for _, term := range []string{"mesh = ?1", "mesh IN (7, ?1)", "mesh BETWEEN ?1 AND ?1", "mesh IN (SELECT ?1)"} {
+			sql := "SELECT count(*) FROM t WHERE " + term
+			if spelled[0] == stored[0] {
+				expect(t, s, sql, "1", f)
+			} else if got, err := lines(t, s, sql, f); err == nil || !strings.Contains(err.Error(), "write it in quotes") {
+				t.Fatalf("%s finds %s rows for %v (%v)", term, got, f, err)
+			}
+		}
+		expect(t, s, "SELECT count(*) FROM t WHERE CAST(mesh AS REAL) = ?", "1", f)
 	}
 }
