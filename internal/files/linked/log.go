@@ -130,7 +130,11 @@ func (r *refresher) emptyLog() error {
 	if !r.objects.hasLog() {
 		empty = "DROP TABLE IF EXISTS " + logTable + ";" + createLog
 	}
-	err := r.conn.Exec(empty + ";" + createReplaced + "; UPDATE " + headerTable + " SET recording = 0")
+	const spareRows = " WHERE header IS NULL" // which format 2 kept
+	err := r.conn.Exec(empty + ";" + createReplaced + "; DELETE FROM " + headerTable + spareRows + "; UPDATE " + headerTable + " SET recording = 0")
+	if err == nil {
+		err = r.listReplaced()
+	}
 	for i := 0; i < len(r.sheets) && err == nil; i++ {
 		err = fitLog(r.conn, r.sheets[i].Layout, r.sheets[i].layer)
 	}

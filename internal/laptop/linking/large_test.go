@@ -22,9 +22,12 @@ func (o *office) exportPlots() string {
 	return path
 }
 
+// bulkEdits says that a person may have changed most of some columns.
+var bulkEdits = tabletrail.ImportOptions{Respelled: "edited:id,edited:n"}
+
 func (o *office) wantPlotsOf(path string) {
 	o.Helper()
-	o.importAll(o.ana, path)
+	must.Get(o.ana.DB.ImportAll(o.Context(), path, bulkEdits))
 	o.want(o.ana, "id, n, note", "plots", ask(path, "SELECT concat_ws(' ', id, n, note) FROM plots ORDER BY 1"))
 }
 
@@ -77,7 +80,7 @@ func TestALongLogIsReadAsAShortOneIs(t *testing.T) {
 		o.wantPlotsOf(path)
 		o.want(o.ana, "kind", "trail_conflicts", "")
 		o.want(o.ana, "note, n", "notes", ask(path, "SELECT concat_ws(' ', note, n) FROM notes ORDER BY 1"))
-		o.importAll(o.ben, path)
+		must.Get(o.ben.DB.ImportAll(o.Context(), path, bulkEdits))
 		o.want(o.ben, "id, n, note", "plots", answer(o.ana.DB, "id, n, note", "plots"))
 	})
 }

@@ -132,10 +132,14 @@ func TestASafeCopyHasWhatIsInTheLog(t *testing.T) {
 	})
 }
 
-func TestAPartClashesWithWhatItLacks(t *testing.T) {
+func TestAPartChangesNothingThatItLacks(t *testing.T) {
 	o := newOffice(t, "gila.gpkg", tabletrail.LinkOptions{Only: []string{"sites WHERE basin = 'Gila'"}, Without: []string{"visits"}})
 	o.edit("INSERT INTO sites (id, name, basin) VALUES (3, 'pool', 'Gila'), (4, 'dam', 'Gila'); UPDATE sites SET id = 7 WHERE id = 1")
-	o.wantClash("cell sites [3] basin, cell sites [3] name", "ours")
+	_, _ = o.ana.DB.Commit(o.Context(), "Work") // it finds nothing that can be taken in
+	o.wantTold("another row under the new key id = 3")
+	o.want(o.ana, "id, name", "sites", "1 weir, 2 marsh, 3 ford")
+	o.edit("DELETE FROM sites WHERE id = 3")
+	o.ana.Commit("")
 	o.edit("DELETE FROM sites WHERE id = 2")
 	o.share()
 	o.wantInFile("SELECT name FROM sites ORDER BY 1", "dam, marsh, weir")

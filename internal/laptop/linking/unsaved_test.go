@@ -66,9 +66,10 @@ func TestACopyWithoutItsLogStillAsksAboutAnEqualCount(t *testing.T) {
 	away := o.copyOf(o.path)
 	edit(away, "DROP TABLE trail_replaced;"+rewrite("visits", "SELECT * FROM visits")+"; DROP TABLE trail_edits")
 	o.importAll(o.ben, away)
-	o.settle(o.ben, `cell visits [1,"2026-03-01"] seen`, "ours")
+	o.settle(o.ben, `cell visits [1,"2026-03-01"] seen, cell visits [2,"2026-03-02"] seen, cell visits [3,"2026-03-03"] seen`, "ours")
 	o.importAll(o.ben, away)
 	o.want(o.ben, "kind", "trail_conflicts", "")
+	o.want(o.ben, "site, seen", "visits", "1 6, 2 8, 3 10")
 }
 
 func TestATimeThatIsARowsOneChangeIsAskedAbout(t *testing.T) {
