@@ -79,6 +79,19 @@ func (s *sheet) refuseDotted(profiles []profile, key []string) error {
 	return nil
 }
 
+// refuseFormatted refuses to guess the type of a column whose numbers are shown with text, as 7 is as A-007.
+func (s *sheet) refuseFormatted(profiles []profile, types []value.Type) error {
+	for at, t := range types {
+		w, kind := profiles[at].evidence[formatted], profiles[at].guess(&s.conventions)
+		if t.Kind == 0 && w.found() && isNumeric(kind) {
+			return setting.Errorf("%s %d, column %s is shown with text of its format, %s: if it is a code, format the column as text and type it again; "+
+				"if it is a number, add %v", s.Unit, w.line, w.column, grid.Show([]byte(w.text)),
+				setting.Type.To(shellWord([]byte(w.column))+"="+value.Type{Kind: kind}.String()))
+		}
+	}
+	return nil
+}
+
 // padded returns the codes, such as 1.10, that end in a zero which a number would lose.
 func (d *dotted) padded() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(d.texts)), func(text string) bool { return d.isMeasured || !strings.HasSuffix(text, "0") })
@@ -113,9 +126,9 @@ func isDotted(number []byte) bool {
 
 // mayHaveDottedCodes reports whether a REAL column may hold such codes, to judge by both the table and the file.
 func (im *importer) mayHaveDottedCodes(ctx context.Context, column int) (bool, error) {
-	var old precision
+	oldDecimals := 0
 	isMeasured, err := holds(im.table, []int{column}, func(v value.Value) bool {
-		old.widen(v)
+		oldDecimals = max(oldDecimals, decimalsOf(v))
 		return !isDotted(v.AppendText(nil))
 	})
 	if isMeasured || err != nil || im.table.Rows.Root().IsZero() {
@@ -134,7 +147,7 @@ func (im *importer) mayHaveDottedCodes(ctx context.Context, column int) (bool, e
 	})
 	decimals := file.fixedDecimals()
 	isWholeList := im.feed != nil && len(file.texts) > 1
-	isMeasured = file.isMeasured || decimals > 0 && (isWholeList || old.decimals == decimals || file.skipsCodes())
+	isMeasured = file.isMeasured || decimals > 0 && (isWholeList || oldDecimals == decimals || file.skipsCodes())
 	return !isMeasured, err
 }
 

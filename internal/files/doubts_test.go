@@ -16,14 +16,14 @@ func TestARealThatIsRoundedInJSON(t *testing.T) {
 		d.write("t.jsonl", fmt.Sprintf(rounded, labels[0], is, labels[1]))
 		return d
 	}
-	update := ImportOptions{Mode: Update}
-	if done := open(3.141592, 3.141592).load("t", "t.jsonl", update); done.Changed != 1 {
-		t.Errorf("beside a real with all its digits: %+v", done)
+	for _, second := range [][2]float64{{3.141592, 3.141592}, {3.141592, 3.1416}, {2.5, 2.5}} {
+		was, is := second[0], second[1]
+		for choice, want := range map[string]string{"A program did": fmt.Sprint("51.123456 ", was), "as it stands": fmt.Sprint("51.1235 ", is)} {
+			d := open(was, is)
+			d.load("t", "t.jsonl", d.choose(d.ask("t", "t.jsonl", update, AskRespelled, "51.1235"), update, choice))
+			d.expect("SELECT x FROM t", want)
+		}
 	}
-	if done := open(3.141592, 3.1416).load("t", "t.jsonl", update); done.Changed != 0 {
-		t.Errorf("with all the reals rounded: %+v", done)
-	}
-	open(2.5, 2.5).ask("t", "t.jsonl", update, AskRespelled, "51.1235")
 }
 
 func TestANewCellThatMayBeRespelledIsRefused(t *testing.T) {

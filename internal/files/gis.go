@@ -6,8 +6,10 @@ import (
 	"strings"
 
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/grid"
 	"tabletrail/internal/files/setting"
+	"tabletrail/internal/files/sqlitefile"
 )
 
 // A layer that a GIS made has two columns that are unlike others. Its feature id is only a row number, which the GIS gives
@@ -66,6 +68,14 @@ func (im *importer) fitFeatureID(at int, names dictionary) error {
 		}
 	}
 	return nil
+}
+
+// systems returns those of the table's geometries, unless the user takes the file's as they are.
+func (im *importer) systems() (sqlitefile.Systems, error) {
+	if im.Verbatim || !slices.ContainsFunc(im.sheet.given(), func(i int) bool { return im.table.Columns[i].Type.Kind == value.KindBlob }) {
+		return sqlitefile.Systems{}, nil
+	}
+	return sqlitefile.SystemsOf(im.table)
 }
 
 // usePoints takes the geometry for the place that two of the file's columns give, if it has such columns.

@@ -75,7 +75,7 @@ func TestRowsThatARespellingMakesAlikeAreRefused(t *testing.T) {
 	d.refuse("t", d.write("t.csv", lines("plot,n|4-Jan,1|1-Apr,2")), replace, "may stand for (plot='1-4'")
 }
 
-func TestAColumnThatWasCutShortIsRefused(t *testing.T) {
+func TestAColumnThatWasCutShortIsAskedAbout(t *testing.T) {
 	const rows = "; INSERT INTO t VALUES (1, 31.938182, -109.08288, '2026-05-04 09:30'), (2, 32.938596, -108.08311, '2026-05-05 10:30')"
 	for _, key := range []string{"", " PRIMARY KEY"} {
 		for file, column := range map[string]string{
@@ -84,7 +84,7 @@ func TestAColumnThatWasCutShortIsRefused(t *testing.T) {
 			"1,31.938182,-109.08288,2026-05-04|2,32.938596,-108.08311,2026-05-05":           "at",
 		} {
 			d := exported(t, "CREATE TABLE t (id INTEGER"+key+", lat REAL, lon REAL, at TIMESTAMP)"+rows)
-			d.refuse("t", d.rewrite("t.csv", lines("id,lat,lon,at|"+file)), replace, "--ignore "+column, "--verbatim")
+			d.ask("t", d.rewrite("t.csv", lines("id,lat,lon,at|"+file)), replace, AskRespelled, "--ignore "+column)
 		}
 	}
 	d := exported(t, "CREATE TABLE t (id INTEGER PRIMARY KEY, x REAL, n INTEGER); INSERT INTO t VALUES (1, 1.26, 100000), (2, 2.34, 123456), (3, 3.45, 7)")
@@ -127,7 +127,7 @@ func TestAFileThatTakesBackAnEditAsks(t *testing.T) {
 				for i, row := range rows {
 					rows[i] += map[string]string{"id": ",trail_row", "1": "," + labels[0], "2": "," + labels[1], "3": "," + labels[2]}[strings.Split(row, ",")[0]]
 				}
-				return d.write(name, strings.Join(rows, "\n"))
+				return d.write(name, strings.Join(rows, "\n")+"\n")
 			}
 			d.load("t", save("t.csv", saves[0]), o)
 			d.commit()

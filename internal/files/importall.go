@@ -19,7 +19,7 @@ import (
 	"tabletrail/internal/repo"
 )
 
-// ImportAll merges the edits in a linked file, or in an export of all. Of the options, it heeds Files, DryRun, Preview, Name and Spell.
+// ImportAll merges the edits in a linked file, or in an export of all. Of the options, it heeds Files, Respelled, DryRun, Preview, Name and Spell.
 //
 // For a file without a log it also heeds Base, SameAs, ExactKeys, Ignore, Null and Verbatim. What SameAs and Ignore name may start
 // with a table and a dot, and is otherwise for every table. Base is only for the tables whose labels name a version that is not here.

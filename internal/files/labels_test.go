@@ -77,7 +77,8 @@ func TestAnExportComesBackExactlyOnAnyLaptop(t *testing.T) {
 		random.Shuffle(len(rows), func(i, j int) { rows[i], rows[j] = rows[j], rows[i] })
 		d.colleague("UPDATE t SET mark = id WHERE id IN (" + strings.Join(marked, ",") + "); INSERT INTO t VALUES (60, 6, NULL)")
 		d.forgetFiles()
-		done := d.load("t", d.write("mailed.csv", "id,n,mark,trail_row\n"+strings.Join(rows, "\n")), replace)
+		edited := ImportOptions{Mode: Replace, Respelled: "edited:id,edited:n"} // in some stories, most of a column is
+		done := d.load("t", d.write("mailed.csv", "id,n,mark,trail_row\n"+strings.Join(rows, "\n")+"\n"), edited)
 		if got := strings.Fields(d.sql(sheetRows)); done.Conflicts > 0 || !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))) {
 			t.Errorf("seed %d left %d conflicts, and %s in place of %s", seed, done.Conflicts, got, want)
 		}

@@ -51,7 +51,9 @@ func TestCorrectedTimesSortWithTheServersInSummer(t *testing.T) {
 
 func TestOneColumnsEditsAreTakenWithoutTheRoundings(t *testing.T) {
 	d := exported(t, "CREATE TABLE t (id INTEGER PRIMARY KEY, lat REAL, kg REAL); INSERT INTO t VALUES (1, 33.123456789012, 1.25), (2, 34.123456789012, 1500)")
-	d.answer("t", d.rewrite("t.csv", lines("id,lat,kg|1,33.12345679,1.25|2,34.12345679,1.5")), update, AskRespelled, "those edits")
+	d.rewrite("t.csv", lines("id,lat,kg|1,33.12345679,1.25|2,34.12345679,1.5"))
+	edited := d.choose(d.ask("t", "t.csv", update, AskRespelled, "column kg"), update, "those edits")
+	d.answer("t", "t.csv", edited, AskRespelled, "A program did")
 	d.expect("SELECT lat, kg FROM t", "33.123456789012,1.25 34.123456789012,1.5")
 }
 

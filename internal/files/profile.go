@@ -2,7 +2,9 @@ package files
 
 import (
 	"bytes"
+	"strings"
 	"time"
+	"unicode"
 
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/grid"
@@ -21,6 +23,7 @@ const (
 	earlyDay // a spreadsheet's own date, whose day could be another month
 	lateDay  // one whose day could not
 	notNumber
+	formatted // a number that is shown with text of its format, which is the witness's text
 	evidenceKinds
 )
 
@@ -95,6 +98,9 @@ func (p *profile) add(line int64, cell *grid.Cell, shape spelling.Shape, kind va
 		p.kinds |= 1 << kind
 		p.witness(notNumber, line, cell)
 	}
+	if cell.Format != "" && !p.evidence[formatted].found() && !strings.ContainsFunc(cell.Format, isCurrency) {
+		p.evidence[formatted] = witness{line: line, text: cell.Format}
+	}
 	if date := cell.Bytes(); isDated(kind) && len(date) >= len(time.DateOnly) {
 		month, day := string(date[5:7]), string(date[8:10])
 		if day > "12" {
@@ -107,6 +113,8 @@ func (p *profile) add(line int64, cell *grid.Cell, shape spelling.Shape, kind va
 		p.addSpelling(line, cell, shape)
 	}
 }
+
+func isCurrency(r rune) bool { return unicode.Is(unicode.Sc, r) }
 
 // addSpelling notes what a number says of the decimal mark, or a date of the order.
 func (p *profile) addSpelling(line int64, cell *grid.Cell, shape spelling.Shape) {

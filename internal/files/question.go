@@ -32,7 +32,7 @@ const (
 	AskRepeat QuestionKind = "repeat"
 	// AskRemoved asks what becomes of the rows that were taken out of the file.
 	AskRemoved QuestionKind = "removed"
-	// AskRespelled asks whether cells such as 7 for 007 were edited, or only saved by a spreadsheet.
+	// AskRespelled asks whether a person or a program made a change: 7 for 007, a rewritten column, or a line that is cut short.
 	AskRespelled QuestionKind = "respelled"
 	// AskKeys asks whether keys mean what they say, where some look alike or seem to have passed between rows.
 	AskKeys QuestionKind = "keys"

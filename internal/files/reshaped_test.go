@@ -45,14 +45,13 @@ func surveyExport(d *db, random *rand.Rand) (lines [][]string) {
 const surveyTable = "CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER, mass REAL, day DATE, seen TIMESTAMP, start TEXT, site TEXT)"
 
 // isAsked imports some lines, and reports whether that ends in a question.
-func (d *db) isAsked(lines [][]string) bool {
+func (d *db) isAsked(lines [][]string, o ImportOptions) bool {
 	var text strings.Builder
 	for _, cells := range lines {
 		text.WriteString(strings.Join(cells, ","))
 	}
-	_, err := ImportFile(d.Context(), d.repo, "t", d.path(d.write("back.csv", text.String())), update)
-	_, isAsked := errors.AsType[*Question](err)
-	if isAsked || err != nil && strings.Contains(err.Error(), "has lost its last digits") {
+	_, err := ImportFile(d.Context(), d.repo, "t", d.path(d.write("back.csv", text.String())), o)
+	if _, isAsked := errors.AsType[*Question](err); isAsked {
 		return true
 	}
 	d.ok(err)
@@ -78,7 +77,7 @@ func TestAProgramThatMisreadsAColumnChangesNothingUnasked(t *testing.T) {
 				cells[i] = pattern.ReplaceAllString(cells[i], misreading[1])
 			}
 		}
-		if !d.isAsked(lines) {
+		if !d.isAsked(lines, update) {
 			d.expect("SELECT * FROM t", before)
 		}
 	}
@@ -92,7 +91,7 @@ func TestOrdinaryEditsAreSeldomAskedAbout(t *testing.T) {
 	for seed := range uint64(runs) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		lines := surveyExport(d, random)
-		refilled := random.IntN(2 * len(surveyCells)) // in half of the runs, a whole column is measured again
+		refilled := random.IntN(2 * len(surveyCells)) // in half of the runs, a whole column is measured again, and the user says so
 		for _, cells := range lines[1:] {
 			for i, cell := range surveyCells {
 				if i == refilled || random.IntN(20) == 0 {
@@ -100,7 +99,11 @@ func TestOrdinaryEditsAreSeldomAskedAbout(t *testing.T) {
 				}
 			}
 		}
-		if d.isAsked(lines) {
+		o := update
+		if refilled < len(surveyCells) {
+			o.Respelled = "edited:" + lines[0][1+refilled]
+		}
+		if d.isAsked(lines, o) {
 			asked = append(asked, seed)
 			continue
 		}

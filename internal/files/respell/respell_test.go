@@ -132,3 +132,30 @@ func TestTextsInAWorkbook(t *testing.T) {
 		}
 	}
 }
+
+func TestATextThatIsCutShort(t *testing.T) {
+	const note = "The left bank has slipped again. Do not wade here."
+	for pair, want := range map[[2]string]bool{
+		{note, note[:32]}: true, {note, note[:len(note)-1]}: true, {note, note[:40] + "..."}: true, {note + "é!", note + "\ufffd"}: true,
+		{note + "ééé", note + "\ufffd"}: true, {"Salmo trutta", "Salmo tr"}: true, {"wet\nand cold", "wet"}: true,
+		{"Salmo trutta fario", "Salmo trutta"}: false, {"trouts", "trout"}: false, {"P-12", "P-1"}: false, {"dry, cold", "dry"}: false,
+		{note, ""}: false, {note, note[1:]}: false, {note + " ", note}: false, {note[:40], note}: false,
+	} {
+		if got := IsCutShort(value.Text(pair[0]), value.Text(pair[1])); got != want {
+			t.Errorf("%q: got %v", pair, got)
+		}
+	}
+}
+
+func TestASpreadsheetsErrors(t *testing.T) {
+	for want, texts := range map[bool][]string{
+		true:  {"#N/A", "#REF!", "#DIV/0!", "#NAME?", "#SPILL!", "#NV", "#BEZUG!", "#¡VALOR!", "#Н/Д", "#ЗНАЧ!", "Err:502", "########"},
+		false: {"#1", "#12!", "#FF0000", "#tag", "N/A", "##", "Error", "#A", "#N/A or not"},
+	} {
+		for _, text := range texts {
+			if IsSheetError([]byte(text)) != want {
+				t.Errorf("%s: want %v", text, want)
+			}
+		}
+	}
+}

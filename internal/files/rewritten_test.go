@@ -1,0 +1,146 @@
+package files
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"tabletrail/internal/files/grid"
+)
+
+const tenRows = "CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER, note TEXT); INSERT INTO t SELECT value, iif(value <= %d, value, NULL), 'a' FROM generate_series(1, 10)"
+
+// shifted returns the lines of that table, with 100 added to the first few numbers.
+func shifted(filled, edits int) string {
+	text := "id,n,note\n"
+	for id := 1; id <= 10; id++ {
+		n := ""
+		if id <= edits {
+			n = fmt.Sprint(100 + id)
+		} else if id <= filled {
+			n = fmt.Sprint(id)
+		}
+		text += fmt.Sprintf("%d,%s,a\n", id, n)
+	}
+	return text
+}
+
+func TestAColumnIsAskedAboutIfMostOfItAndMoreThanThreeCellsDiffer(t *testing.T) {
+	for _, c := range []struct {
+		filled, edits int
+		isAsked       bool
+	}{{10, 5, false}, {10, 6, true}, {3, 3, false}, {4, 4, true}, {7, 4, true}, {8, 4, false}, {0, 10, false}, {3, 10, false}} {
+		d := exported(t, fmt.Sprintf(tenRows, c.filled))
+		d.rewrite("t.csv", shifted(c.filled, c.edits))
+		if c.isAsked {
+			d.answer("t", "t.csv", update, AskRespelled, "those edits")
+		} else {
+			d.load("t", "t.csv", update)
+		}
+		d.expect("SELECT count(*) FROM t WHERE n = 100 + id", fmt.Sprint(c.edits))
+	}
+}
+
+func TestARewrittenColumnCanBeLeftAsItWas(t *testing.T) {
+	for _, o := range []ImportOptions{update, replace} {
+		d := exported(t, fmt.Sprintf(tenRows, 9))
+		d.rewrite("t.csv", strings.Replace(shifted(9, 10), "101,a", "101,b", 1)+"11,7,c\n")
+		d.load("t", "t.csv", d.choose(d.ask("t", "t.csv", o, AskRespelled, "whole column n", "has 101 for 1"), o, "A program did"))
+		d.expect("SELECT n, note FROM t", "1,'b' 2,'a' 3,'a' 4,'a' 5,'a' 6,'a' 7,'a' 8,'a' 9,'a' NULL,'a' 7,'c'")
+	}
+}
+
+func TestAFilteredExportIsJudgedByItsOwnRowsAndAListByTheTables(t *testing.T) {
+	d := exported(t, fmt.Sprintf(tenRows, 10))
+	const four = "id,n|1,101|2,102|3,103|4,104"
+	d.ask("t", d.rewrite("t.csv", lines(four)), update, AskRespelled, "whole column n")
+	d.ask("t", d.write("plain.csv", shifted(10, 10)), update, AskRespelled, "whole column n")
+	d.load("t", d.write("list.csv", lines(four)), update)
+	d.expect("SELECT sum(n) FROM t", "455")
+}
+
+func TestAListMayChangeAllOfATableThatWasNeverExported(t *testing.T) {
+	d := newDB(t, fmt.Sprintf(tenRows, 10))
+	d.commit()
+	d.share()
+	d.load("t", d.write("list.csv", shifted(10, 10)), ImportOptions{Mode: Update, Base: BaseNow})
+	d.expect("SELECT sum(n) FROM t", "1055")
+}
+
+// spoil saves an export's rows in a format, after some SQL has changed them.
+func (d *db) spoil(format Format, sql string) string {
+	other := newDB(d.TB, "CREATE TABLE x (id INTEGER, note TEXT, trail_row TEXT)")
+	other.load("x", d.path("t.csv"), ImportOptions{Hints: grid.Hints{Verbatim: true}})
+	other.sql(sql)
+	name := d.path("back." + string(format))
+	_, err := ExportFile(d.Context(), other.repo, "x", name, ExportOptions{Plain: true})
+	d.ok(err)
+	return name
+}
+
+func TestACutTextOrAnErrorIsAskedAboutInEveryFormat(t *testing.T) {
+	note := strings.Repeat("The bank has slipped. ", 5)
+	for _, format := range append(formats, GeoPackage) {
+		for spoiled, words := range map[string]string{"substr(note, 1, 50)": "cut short", "'#N/A'": "spreadsheet's error"} {
+			d := exported(t, "CREATE TABLE t (id INTEGER PRIMARY KEY, note TEXT); INSERT INTO t VALUES (1, '"+note+"'), (2, 'dry pool'), (3, '#REF!')")
+			back := d.spoil(format, "UPDATE x SET note = "+spoiled+" WHERE id = 1; UPDATE x SET note = 'dry' WHERE id = 2")
+			d.refuse("t", back, update, words)
+			d.load("t", back, updateKeeping)
+			d.expect("SELECT note FROM t", "'"+note+"' 'dry' '#REF!'")
+		}
+	}
+}
+
+func TestAnErrorInANewRowIsRefused(t *testing.T) {
+	d := exported(t, plain)
+	d.refuse("t", d.write("t.csv", d.read("t.csv")+"4,1,#WERT!,\n"), updateKeeping, "line 5", "#WERT!")
+	d.refuse("names", d.write("names.csv", lines("id,name|1,eel|2,#N/A")), ImportOptions{}, "line 3", `--null "#N/A"`, "--verbatim")
+	d.load("names", "names.csv", ImportOptions{Null: []string{"#N/A"}})
+	d.load("texts", "names.csv", ImportOptions{Hints: grid.Hints{Verbatim: true}})
+	d.expect("SELECT name FROM names UNION ALL SELECT name FROM texts", "'eel' NULL 'eel' '#N/A'")
+}
+
+func TestAWholeExportIsAskedAboutToo(t *testing.T) {
+	for sql, column := range map[string]string{
+		"UPDATE t SET n = n + 100":                    "n",
+		"UPDATE t SET note = '#VALUE!' WHERE id = 1":  "note",
+		"UPDATE t SET note = 'Oncorhyn' WHERE id = 2": "note",
+	} {
+		w := exportedWhole(t, fmt.Sprintf(tenRows, 10)+"; UPDATE t SET note = 'Oncorhynchus'", "all.sqlite")
+		w.inFile(sql)
+		o := w.choose(w.ask("t", w.name, update, AskRespelled, "column "+column), update, "those edits")
+		w.load("t", w.name, o)
+		w.expect("SELECT group_concat(n || note) FROM t", "'"+w.inFile("SELECT group_concat(n || note) FROM t")+"'")
+	}
+}
+
+func TestALastLineThatSeemsCutIsAskedAbout(t *testing.T) {
+	d := exported(t, plain)
+	whole := strings.TrimRight(d.read("t.csv"), "\r\n")
+	d.load("t", d.write("t.csv", strings.Replace(whole, "5,a", "6,a", 1)), update)
+	d.commit()
+	d.export("t", "t.csv")
+	d.answer("t", d.write("t.csv", d.read("t.csv")+"4,1,we"), update, AskRespelled, "is whole")
+	d.load("t", d.write("list.csv", "id,n,note\n5,1,dry"), ImportOptions{})
+	d.expect(sheetRows, "1,6,'a' 2,5,'b' 3,5,'c' 4,1,'we' 5,1,'dry'")
+}
+
+func TestNoCutOfAnExportChangesAValue(t *testing.T) {
+	d := exported(t, "CREATE TABLE t (id INTEGER PRIMARY KEY, note TEXT, n INTEGER); INSERT INTO t SELECT value, 'a, b', 1000 + value FROM generate_series(1, 40)")
+	whole, before := d.read("t.csv"), d.hash("t")
+	for size := len(whole) - 120; size < len(whole); size++ {
+		_, _ = ImportFile(t.Context(), d.repo, "t", d.path(d.write("cut.csv", whole[:size])), update) // it may be refused
+		if d.hash("t") != before {
+			t.Fatalf("a copy that ends in %q has changed the table", whole[size-40:size])
+		}
+	}
+}
+
+func TestADownloadIsAskedAboutOnceItLacksItsLineEnd(t *testing.T) {
+	d := newDB(t, "SELECT 1")
+	d.download("KEY,goats a,12", fromServer)
+	d.answer("", d.write("cut.csv", "KEY,goats\na,12\nb,3"), fromServer, AskRespelled, "is whole")
+	d.commit()
+	d.load("", d.write("next.csv", "KEY,goats\na,12\nb,3\nc,45"), fromServer)
+	d.expect("SELECT goats FROM people", "12 3 45")
+}
