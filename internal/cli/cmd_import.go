@@ -64,7 +64,7 @@ that it began as, the error lists the flags that settle it.`,
 	flags.StringVar(&f.Base, "base", "", "merge against this `revision`, which the file began as; \"now\" overwrites")
 	flags.StringVar(&f.SameAs, "same-as", "", "the earlier `import` that the file is a later save of, \"none\", or a source's answer")
 	flags.StringVar(&f.Removed, "removed", "", "the `fate`, under --update, of rows that were taken out of the file: keep or delete")
-	flags.StringVar(&f.Respelled, "respelled", "", "the `fate` of a text that a spreadsheet may have respelled, as 7 for 007: keep the old one, or take the new")
+	flags.StringVar(&f.Respelled, "respelled", "", "the `fate` of a text that a spreadsheet may have respelled, as 7 for 007: keep the old one, or take the new; or another answer that a question offers")
 	flags.StringVar(&f.Private, "private", "", "the `fate` of a private cell that you can't read, and that the file has a value for: keep or replace")
 	flags.BoolVar(&f.ExactKeys, "exact-keys", false, "take keys at their word: those that look alike are different, and no row has taken another's")
 	flags.BoolVar(&f.DryRun, "dry-run", false, "show what would change, and change nothing")

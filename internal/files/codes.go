@@ -84,7 +84,7 @@ func (s *sheet) refuseFormatted(profiles []profile, types []value.Type) error {
 	for at, t := range types {
 		w, kind := profiles[at].evidence[formatted], profiles[at].guess(&s.conventions)
 		if t.Kind == 0 && w.found() && isNumeric(kind) {
-			return setting.Errorf("%s %d, column %s is shown with text of its format, %s: if it is a code, format the column as text and type it again; "+
+			return setting.Errorf("%s %d, column %s is shown with text of its format, %s: if it is a code, save the sheet as CSV, which has what it shows; "+
 				"if it is a number, add %v", s.Unit, w.line, w.column, grid.Show([]byte(w.text)),
 				setting.Type.To(shellWord([]byte(w.column))+"="+value.Type{Kind: kind}.String()))
 		}

@@ -11,3 +11,6 @@ lite away.sqlite "INSERT INTO sites VALUES ($(pick 2 3), 'Gila', 'ford')"
 run on office import --all "$W/away.sqlite"
 ! clashed || run on office resolve --theirs
 want "the old visit's site" "$(ask office "SELECT name FROM visits JOIN sites ON sites.id = site")" marsh
+lite away.sqlite "UPDATE sites SET id = 3 WHERE name = 'ford'"
+must on office import --all "$W/away.sqlite"
+want "the sites, once it has a free key" "$(ask office "SELECT id, name FROM sites ORDER BY id")" "1,weir 2,marsh 3,ford"
