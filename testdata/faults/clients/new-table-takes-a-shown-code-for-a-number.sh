@@ -1,6 +1,6 @@
 # M229. A workbook shows 7 as A-007, and makes a new table. Right: the import asks for the column's type, and takes that answer.
 # CONTROL=1: the number is money.
-. "$(dirname "$0")/../sheets/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 must "$T" init office
 must python3 -c 'import sys, openpyxl
 book = openpyxl.Workbook()

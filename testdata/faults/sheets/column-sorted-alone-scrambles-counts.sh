@@ -2,7 +2,7 @@
 # Somebody sorts an export with only the column of counts selected. That column has its old values, now in rising order, and no other has moved.
 # Each count stays with its row, or the import asks.
 # CONTROL=1 sorts whole rows.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 must "$T" init office
 must python3 -c '
 print("id,site,species,fish", file=(out := open("counts.csv", "w")))
@@ -21,5 +21,5 @@ if sys.argv[1] != "1":
     ordered = [row[:3] + [other[3]] + row[4:] for row, other in zip(rows, ordered)]
 with open("out.csv", "w", newline="") as out:
     csv.writer(out).writerows([head] + ordered)' "${CONTROL:-0}"
-imports 'sort|order' office counts out.csv --update
+if triggered; then answers_respelled ignore:fish office counts out.csv --update; else works on office import counts out.csv --update; fi
 want "the counts" "$(ask office "SELECT id, fish FROM counts ORDER BY id")" "$right"

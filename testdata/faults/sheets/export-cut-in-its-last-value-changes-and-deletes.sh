@@ -2,7 +2,7 @@
 # A copy of an export ends in the middle of a count, so its last line has no trail_row and no line end. A cut in an earlier column is refused.
 # This one is refused too, or nothing changes.
 # CONTROL=1 copies the whole file.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 must "$T" init office
 must on office sql "CREATE TABLE counts (id INTEGER PRIMARY KEY, site TEXT, fish INTEGER)"
 must on office sql "INSERT INTO counts VALUES (1, 'weir', 125), (2, 'ford', 137), (3, 'mill', 141), (4, 'pool', 152)"

@@ -2,7 +2,7 @@
 # A table's plots are in degrees. A second crew's layer is in UTM metres. A table with columns of coordinates refuses such a file.
 # This import is refused too, or the linked map still has every plot in degrees.
 # CONTROL=1 leaves the second layer in degrees.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 must "$T" init office
 layer() { # the file, and the plots' codes
   local file=$1 x=0 code; shift

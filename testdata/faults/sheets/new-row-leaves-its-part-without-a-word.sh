@@ -2,7 +2,7 @@
 # Somebody adds a site to the north's part, and leaves its region empty. It is then in no region's part.
 # The site stays in her file, or the commit says that a row has left it.
 # CONTROL=1 fills the region in.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 must "$T" init office
 must on office sql "CREATE TABLE sites (id INTEGER PRIMARY KEY, region TEXT, name TEXT)"
 must on office sql "INSERT INTO sites VALUES (1, 'north', 'weir'), (2, 'south', 'ford')"

@@ -2,7 +2,7 @@
 # An export's cells are pasted into a workbook that counts days from 1904, so each date is 1,462 days later. One count was edited.
 # The dates stay, or the import asks.
 # CONTROL=1 keeps the workbook's own first day.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 must "$T" init office
 must on office sql "CREATE TABLE visits (id INTEGER PRIMARY KEY, day DATE, fish INTEGER)"
 must on office sql "INSERT INTO visits VALUES (1, '2026-05-21', 12), (2, '2026-05-22', 37), (3, '2026-06-23', 41), (4, '2026-06-24', 14), (5, '2026-07-25', 11)"
@@ -20,6 +20,6 @@ if sys.argv[1] != "1":
     for cell in sheet["B"][1:]:
         cell.value += datetime.timedelta(days=1462)
 book.save("out.xlsx")' "${CONTROL:-0}"
-imports '1904|1,?462|whole column|respelled' office visits out.xlsx --update
+if triggered; then answers_respelled ignore:day office visits out.xlsx --update; else works on office import visits out.xlsx --update; fi
 want "the edit" "$(ask office "SELECT fish FROM visits WHERE id = 2")" 38
 want "the days" "$(ask office "SELECT day FROM visits ORDER BY id")" "$right"

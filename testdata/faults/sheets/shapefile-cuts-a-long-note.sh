@@ -2,7 +2,7 @@
 # A contractor works on an export as a shapefile, which holds 254 bytes of a text, and edits another row.
 # The long note keeps its end, or the import asks.
 # CONTROL=1 has a note that fits.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 must "$T" init office
 times=12
 control && times=3
@@ -14,6 +14,6 @@ must on office export sites out.gpkg
 must ogr2ogr sites.shp out.gpkg sites
 must ogrinfo sites.shp -dialect sqlite -sql "UPDATE sites SET depth = 9 WHERE id = 2"
 must ogr2ogr back.gpkg sites.shp
-imports 'note.*(cut|short|254|saved)|254' office sites back.gpkg --update
+if triggered; then answers_respelled keep office sites back.gpkg --update; else works on office import sites back.gpkg --update; fi
 want "the edit" "$(ask office "SELECT depth FROM sites WHERE id = 2")" 9
 want "the note's length" "$(ask office "SELECT length(note) FROM sites WHERE id = 1")" "${#note}"

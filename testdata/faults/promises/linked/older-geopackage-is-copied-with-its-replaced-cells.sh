@@ -1,6 +1,7 @@
 # A GeoPackage that 0.6.0 linked and refreshed is refreshed after the upgrade, and ogr2ogr copies it. Two cells are edited in the copy.
 # Right: only the one that the old refresh replaced is asked about, and the file is still valid. CONTROL=1: the new program does it all.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 [ -x "${OLD6:-}" ] || broke "name 0.6.0 in OLD6"
 NEW=$T T=$(pick "$OLD6" "$T")
 start "CREATE TABLE sites (id INTEGER PRIMARY KEY, depth INTEGER, seen COUNTER); INSERT INTO sites VALUES (1, 1, 1), (2, 2, 2), (3, 3, 3)"

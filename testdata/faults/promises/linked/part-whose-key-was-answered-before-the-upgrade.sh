@@ -1,6 +1,7 @@
 # A contractor's new site has the number of one outside the part. Under 0.6.0 the office keeps its own. The copy comes back with a visit.
 # Right: that is refused, and the outside site gets nothing. CONTROL=1: the number is free, and the visit comes in.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 [ -x "${OLD6:-}" ] || broke "name 0.6.0 in OLD6"
 NEW=$T T=$OLD6 site=$(pick 2 3)
 start "CREATE TABLE sites (id INTEGER PRIMARY KEY, watershed TEXT, name TEXT);

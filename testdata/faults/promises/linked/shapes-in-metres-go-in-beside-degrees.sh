@@ -1,6 +1,7 @@
 # A table's plots are in degrees. A whole export comes back in UTM metres, and a layer says that its metres are degrees.
 # Right: both are refused, and the plots stay. CONTROL=1: all are in degrees, and the edit and the new plot come in.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 layer() { # FILE CODE X
   printf 'WKT,code,cover\n"POLYGON ((%s 1,4 1,4 2,%s 1))",%s,5\n' "$3" "$3" "$2" >drawn.csv
   must ogr2ogr "$1" drawn.csv -nln plots -nlt POLYGON -a_srs EPSG:4326 -oo KEEP_GEOM_COLUMNS=NO -oo AUTODETECT_TYPE=YES
