@@ -41,7 +41,7 @@ func bareMirror(catalog *table.Catalog, views []table.View, declare BuiltIns) (*
 	for _, l := range catalog.Tables {
 		bare := table.Schema{Name: l.Name}
 		for _, c := range l.Columns {
-			bare.Columns = append(bare.Columns, table.Column{Name: c.Name, Type: c.Type})
+			bare.Columns = append(bare.Columns, table.Column{Name: c.Name, Type: c.Type.Plain()}) // SQLite can't read a PRIVATE type
 		}
 		if err := lite.Run(conn, TableObjects(bare)[0].SQL); err != nil {
 			lite.Close(conn)
