@@ -192,7 +192,7 @@ type PushResult struct {
 }
 
 // Push saves a branch or a tag on a remote, without merging; an empty name stands for the current branch. The error
-// may wrap ErrNotFastForward, ErrNotCurator, ErrUnknownOutcome, ErrUnreachable or ErrFilesUnsent.
+// may wrap ErrNotFastForward, ErrNotCurator, ErrPlainValues, ErrUnknownOutcome, ErrUnreachable or ErrFilesUnsent.
 func (db *DB) Push(ctx context.Context, remoteName, name string) (PushResult, error) {
 	done, err := syncing.Push(ctx, db.laptop, remoteName, name)
 	return PushResult(done), err

@@ -44,9 +44,11 @@ var remedyAdvice = map[tabletrail.Remedy]string{
 	tabletrail.RemedyLeaveCopy: ". If it is the home itself, run 'tabletrail remote home SUBJECT --also'. " +
 		"Otherwise sync with the home, or fill an empty stick. If the home has been restored or moved, ask a curator to run " +
 		"'tabletrail remote recover' or 'tabletrail remote home'",
-	tabletrail.RemedyRetry:  ": run the command again",
-	tabletrail.RemedyClean:  ": tabletrail gc gives space back",
-	tabletrail.RemedyImport: ": tabletrail import loads other data",
+	tabletrail.RemedySealBySync: ". Run sync on a branch that has this work, which seals them",
+	tabletrail.RemedySendPlain:  ". If they may stay readable in the history, run sync with --send-plain",
+	tabletrail.RemedyRetry:      ": run the command again",
+	tabletrail.RemedyClean:      ": tabletrail gc gives space back",
+	tabletrail.RemedyImport:     ": tabletrail import loads other data",
 }
 
 // explain returns an error's text, with its remedy in terms of commands and flags.

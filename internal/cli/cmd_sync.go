@@ -55,10 +55,10 @@ type syncJSON struct {
 func (a *app) syncCommand() *cobra.Command {
 	var message string
 	var timeout time.Duration
-	var watch bool
+	var watch, sendPlain bool
 	var watching tabletrail.WatchOptions
 	cmd := &cobra.Command{
-		Use:   "sync [REMOTE] [-m MESSAGE] [--timeout D] [--watch [--every D] [--land]]",
+		Use:   "sync [REMOTE] [-m MESSAGE] [--timeout D] [--send-plain] [--watch [--every D] [--land]]",
 		Short: "Save this laptop's commits on the host, merged with everyone's, and get up to date",
 		Long: `Save this laptop's commits on the host, merged with everyone's, and get up to date.
 It prints a line that starts with "saved" the moment that the work is safe, and may be closed from then on:
@@ -84,7 +84,7 @@ has lost the work since "saved", and it could not be sent again (keep the laptop
 		Example: "  tabletrail sync\n  tabletrail sync -m \"Three days at the weir\" --timeout 5m\n  tabletrail sync stick",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			o := tabletrail.SyncOptions{Remote: argOr(args, 0, ""), Message: message}
+			o := tabletrail.SyncOptions{Remote: argOr(args, 0, ""), Message: message, SendPlain: sendPlain}
 			if timeout < 0 {
 				return usageError{fmt.Errorf("a timeout of %v is below zero", timeout)}
 			}
@@ -109,10 +109,12 @@ has lost the work since "saved", and it could not be sent again (keep the laptop
 	}
 	cmd.Flags().StringVarP(&message, "message", "m", "", "first commit any changes, with this message")
 	cmd.Flags().DurationVar(&timeout, "timeout", 0, "give up after this long, such as 90s or 5m")
+	cmd.Flags().BoolVar(&sendPlain, "send-plain", false, "send the plain values that can't be sealed, of a column that has become private")
 	cmd.Flags().BoolVar(&watch, "watch", false, "stay, and sync whenever there is a commit")
 	cmd.Flags().DurationVar(&watching.Every, "every", 0, "with --watch, also sync this often, such as 10m")
 	cmd.Flags().BoolVar(&watching.Land, "land", false, "with --watch, stay up to date and merge others' work")
 	cmd.MarkFlagsMutuallyExclusive("watch", "message")
+	cmd.MarkFlagsMutuallyExclusive("watch", "send-plain")
 	return cmd
 }
 

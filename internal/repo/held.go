@@ -46,6 +46,10 @@ func (w *Work) MergeShared(ctx context.Context, sources []Source, branches histo
 	if outcome, err := w.joinOvertaken(ctx, sources, branches, who); err != nil || outcome.Conflicts > 0 {
 		return outcome, err
 	}
+	sources, err := w.withReplacedLeftOut(ctx, sources, who)
+	if err != nil {
+		return MergeOutcome{}, err
+	}
 	return w.MergeAll(ctx, sources, who, message)
 }
 

@@ -14,6 +14,12 @@ import (
 	"tabletrail/internal/storage/chunk"
 )
 
+// A baredError refuses new plain values in a column, which is named as TABLE.COLUMN.
+type baredError struct {
+	error
+	column string
+}
+
 // requireStillPrivate refuses a catalog in which a private column of the head has another type. Whoever went on working would
 // then write in the clear without knowing.
 func (w *Work) requireStillPrivate(next *table.Catalog) error {
@@ -27,8 +33,17 @@ func (w *Work) requireStillPrivate(next *table.Catalog) error {
 	return nil
 }
 
+// requirePrivateKept makes the check of a change to the definitions again, since a revert or a restore is one too.
+func (w *Work) requirePrivateKept() error {
+	committed, err := w.Repo.Graph.Catalog(w.Head)
+	if err != nil {
+		return err
+	}
+	return w.Repo.Env.CheckPrivateKept(committed, w.Data.Catalog)
+}
+
 func errPublicAgain(column string) error {
-	return fmt.Errorf("that would make the private column %s public again: for that, a curator reverts the commit that made it private, or first drops it and syncs", column)
+	return fmt.Errorf("that would make the private column %s public again: for that, a curator who reads it reverts the commit that made it private, or first drops it and syncs", column)
 }
 
 // RequireNothingBared returns the error, if any, with which a commit of the working set would be refused for a private column's sake.

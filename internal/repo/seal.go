@@ -30,21 +30,28 @@ func (r *Repo) hasSealText(path string, s seal) bool {
 	return err == nil && string(text) == s.Text
 }
 
-// checkSeal is isSealed, but empties a list that is not. If this is a copy, and the original is within reach, that loses
+// checkSeal is isSealed, but marks all of a list that is not as copied. If this is a copy, and the original is within reach, that loses
 // its seal too, since its commits may leave from here.
-func (r *Repo) checkSeal(n *Metadata) bool {
+func (r *Repo) checkSeal(n *Metadata) (isSealed bool, _ error) {
 	if r.isSealed(n) {
-		return true
+		return true, nil
 	}
 	original := n.Unsent.Seal
 	if !n.Unsent.Newest.IsZero() && filepath.Base(original.Path) == sealFile && r.hasSealText(original.Path, original) {
 		_ = r.FS.RemoveAll(original.Path) // it may be on a disk that can only be read
 	}
+	var copied []unsentCommit
+	for c, err := range n.eachUnsent() {
+		if err != nil {
+			return false, err
+		}
+		copied = append(copied, unsentCommit{Commit: c.Commit, Copied: true})
+	}
 	n.Unsent.Newest = chunk.Hash{}
-	return false
+	return false, n.addUnsent(copied...)
 }
 
-// reseal writes a seal that the folder has never had. It is not synced: to lose it only empties the list.
+// reseal writes a seal that the folder has never had. It is not synced: to lose it only makes the folder a copy.
 func (r *Repo) reseal(n *Metadata, commit chunk.Hash) error {
 	path := r.Path(sealFile)
 	text := chunk.Sum(append(commit[:], n.Unsent.Seal.Text...)).String()

@@ -162,7 +162,7 @@ func (p *undoPlanner) plan(c *history.Commit) (step undoStep, err error) {
 func (p *undoPlanner) findUnsent(step undoStep) (unsentCommit, error) {
 	for {
 		found, listed := p.unsent[step.commit.Hash]
-		if listed && !p.sealed {
+		if listed && (!p.sealed || found.Copied) {
 			return found, step.refuseShared("may have left this laptop, since the folder has been copied or restored")
 		}
 		if listed {

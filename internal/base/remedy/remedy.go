@@ -36,6 +36,8 @@ const (
 	FollowHome      Code = "follow-home"
 	LeaveCopy       Code = "leave-copy"
 	NameAddress     Code = "name-address"
+	SealBySync      Code = "seal-by-sync"
+	SendPlain       Code = "send-plain"
 	Retry           Code = "retry"
 	Clean           Code = "clean"
 	Import          Code = "import"

@@ -12,7 +12,7 @@ import (
 )
 
 func newKey() (Generation, hpke.PrivateKey) {
-	g, key, err := newGeneration("office", Generation{}, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+	g, key, err := newGeneration("office", Generation{}, 0, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
 	must.Do(err)
 	return g, key
 }

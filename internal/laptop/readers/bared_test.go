@@ -31,6 +31,7 @@ func TestAPlantedSecretReachesNoHost(t *testing.T) {
 		},
 		"the column is made again": func(o *office) {
 			o.Carla.Lands(seal)
+			o.add(apitest.AnaName)
 			o.ana.Lands("")
 			o.ana.Commit("ALTER TABLE nests DROP COLUMN note")
 		},

@@ -99,6 +99,7 @@ func (c *change) commit(ctx context.Context, message string) error {
 }
 
 // Remove takes a person out of a group, or the spare whose key is given, and starts a generation that they can't read.
+// If this laptop doesn't read, that is left to one that does.
 func Remove(ctx context.Context, l *laptop.Laptop, group, person string) error {
 	return asCurator(ctx, l, "remove a reader", func(c *change) error {
 		g := c.groups.Named(strings.ToLower(group))

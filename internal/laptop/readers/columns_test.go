@@ -195,13 +195,22 @@ func TestAnOldColumnBecomesPrivate(t *testing.T) {
 				t.Errorf("the note is %q", done.PrivateNote())
 			}
 			o.Carla.Lands("")
-			o.ana.Send("UPDATE nests SET note = 'elm'; INSERT INTO nests (id, note) VALUES (2, 'ash')")
-			must.Get(o.Carla.DB.Review(t.Context(), tabletrail.ReviewOptions{}))
-			must.Get(o.Carla.DB.Resolve(t.Context(), tabletrail.ResolveOptions{Take: "theirs"}))
-			o.Carla.Lands("")
+			o.ana.Commit("UPDATE nests SET note = 'elm'; INSERT INTO nests (id, note) VALUES (2, 'SECRET-ash')")
+			_, err := o.ana.DB.Sync(t.Context(), tabletrail.SyncOptions{})
+			apitest.WantError(t, err, "conflict rows remain (1)")
+			if name == "altered" {
+				must.Get(o.ana.DB.Resolve(t.Context(), tabletrail.ResolveOptions{Take: "ours"}))
+			} else { // no answer changes a row that a query has made
+				must.Get(o.ana.DB.Resolve(t.Context(), tabletrail.ResolveOptions{Take: "theirs"}))
+				o.ana.Exec("UPDATE nests SET note = 'elm' WHERE id = 1")
+			}
 			o.ana.Lands("")
+			o.Carla.Lands("")
+			if storeHas(o.Stranger("Analyst").DB, "SECRET-") {
+				t.Error("a clone has the late value")
+			}
 			const notes = "SELECT group_concat(ifnull(reveal(note), '-'), ' ') FROM nests"
-			o.Carla.WantAnswer(notes, "elm ash")
+			o.Carla.WantAnswer(notes, "elm SECRET-ash")
 			o.ana.WantAnswer(notes, "- -")
 		})
 	}
@@ -214,7 +223,24 @@ func TestNoSlipEmptiesOrPublishesAColumn(t *testing.T) {
 	fails(o.ana, "UPDATE nests SET phone = trim(reveal(phone))", "can't read one of the cells")
 	apitest.WantError(t, o.Carla.DB.Restore(t.Context(), "HEAD~1"), "public again")
 	apitest.WantError(t, o.ana.DB.Restore(t.Context(), "HEAD~1", "nests"), "public again")
-	o.ana.Exec("ALTER TABLE nests DROP COLUMN note; ALTER TABLE nests ADD COLUMN note TEXT")
-	_, err := o.ana.DB.Commit(t.Context(), "Open it")
+	fails(o.ana, "ALTER TABLE nests DROP COLUMN note", "only a reader")
+	o.Carla.Exec("ALTER TABLE nests DROP COLUMN note; ALTER TABLE nests ADD COLUMN note TEXT")
+	_, err := o.Carla.DB.Commit(t.Context(), "Open it")
 	apitest.WantError(t, err, "public again")
+}
+
+func TestACuratorWhoDoesNotReadCannotFreeAPrivateColumnsName(t *testing.T) {
+	o := newOffice(t)
+	dev := o.Member(devName)
+	o.Carla.Lands("")
+	for _, script := range []string{"ALTER TABLE nests ADD COLUMN owner PRIVATE(office)", "ALTER TABLE nests ALTER COLUMN note TYPE PRIVATE(office)"} {
+		o.Carla.Lands(script)
+		dev.Lands("")
+		_, err := dev.DB.Revert(t.Context(), "HEAD", 0)
+		apitest.WantError(t, err, "only a reader")
+	}
+	for _, script := range []string{"DROP TABLE nests", "ALTER TABLE nests RENAME TO old", "ALTER TABLE nests RENAME COLUMN phone TO old"} {
+		fails(dev, script, "only a reader")
+	}
+	dev.Lands("ALTER TABLE nests ADD COLUMN height REAL")
 }

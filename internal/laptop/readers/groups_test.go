@@ -130,8 +130,13 @@ func TestACuratorWhoDoesNotReadCanOnlyTakeAway(t *testing.T) {
 		t.Fatal(err)
 	}
 	must.Get(dev.DB.Revoke(t.Context(), benName, ""))
-	dev.Lands(`INSERT INTO trail_rules VALUES ('readers/office/reader/3e956511b87e2451', '"dev@example.org"');
-		INSERT INTO nests (id, phone) VALUES (2, 'new')`)
+	dev.Lands(`INSERT INTO trail_rules VALUES ('readers/office/reader/3e956511b87e2451', '"dev@example.org"')`)
+	const write = "INSERT INTO nests (id, phone) VALUES (2, 'new')"
+	fails(dev, write, "a curator who reads it")
+	wantNote(dev, "takes no new values")
+	o.Carla.Lands("")
+	dev.Lands("")
+	dev.Lands(write)
 	for _, l := range []apitest.Laptop{o.Carla, dev, ben} {
 		l.Send("")
 	}
@@ -170,7 +175,8 @@ func TestNoCommitLosesAKey(t *testing.T) {
 	_, err := o.Carla.DB.Commit(t.Context(), "Tidy")
 	apitest.WantError(t, err, "would take a key")
 	must.Do(o.Carla.DB.Restore(t.Context(), "HEAD"))
-	must.Do(o.Carla.DB.RemoveReader(t.Context(), "office", "carla@example.org"))
+	o.reader(benName)
+	must.Do(o.Carla.DB.RemoveReader(t.Context(), "office", benName))
 	_, err = o.Carla.DB.Undo(t.Context(), tabletrail.UndoOptions{Commits: 1})
 	apitest.WantError(t, err, "has a key")
 	must.Do(o.Carla.DB.SetRule(t.Context(), "names", "trusted"))
@@ -186,6 +192,7 @@ func TestTheOnlyReaderIsRevokedWithHerSpare(t *testing.T) {
 	fails(dev, "UPDATE nests SET phone = 'new'", "has left the group")
 	must.Get(dev.DB.RecoverKeys(t.Context(), must.Get(tabletrail.ReadInvitation(o.spare))))
 	must.Get(dev.DB.AddReader(t.Context(), "office", "ana@example.org", o.spare+"2"))
+	dev.Lands("") // the spare has made the key, which counts once it has landed
 	dev.Lands("INSERT INTO nests (id, phone) VALUES (2, 'new')")
 	o.ana.Lands("")
 	o.ana.WantAnswer(phones, "SECRET-one new")
@@ -262,7 +269,7 @@ func TestRowsFromAStickGetNoKey(t *testing.T) {
 func TestAKeyThatIsTurnedDownStillOpensItsCells(t *testing.T) {
 	o := newOffice(t)
 	o.reader(benName)
-	dev := o.Member(devName)
+	dev := o.reader(devName)
 	must.Do(dev.DB.RemoveReader(t.Context(), "office", benName))
 	must.Do(o.Carla.DB.SetRule(t.Context(), "curators", "carla@example.org"))
 	o.Carla.Lands("")

@@ -66,8 +66,9 @@ func TestASealedCellIsCopiedAsItsPlainTwin(t *testing.T) {
 	o := newOffice(t)
 	for from, values := range twinValues {
 		for to := range twinValues {
-			schema := fmt.Sprintf(`DROP TABLE IF EXISTS t; CREATE TABLE t (a %s, b %s, c PRIVATE(office, %[1]s), d PRIVATE(office, %[2]s));
+			schema := fmt.Sprintf(`CREATE TABLE t (a %s, b %s, c PRIVATE(office, %[1]s), d PRIVATE(office, %[2]s));
 				INSERT INTO t (a, c) VALUES (%s, %[3]s)`, from, to, values[0])
+			must.Do(errors.Join(o.Carla.DB.Restore(t.Context(), "HEAD"), o.ana.DB.Restore(t.Context(), "HEAD")))
 			o.Carla.Exec(schema)
 			if open, shut := outcome(o.Carla, "UPDATE t SET b = a RETURNING quote(b)"), outcome(o.Carla, "UPDATE t SET d = c RETURNING quote(reveal(d))"); open != shut {
 				t.Errorf("from %s to %s: plain %q, private %q", from, to, open, shut)

@@ -174,6 +174,7 @@ func TestAPhotoOfFormat1IsNotSentAgain(t *testing.T) {
 	a := &album{t: t, host: host}
 	a.ana = a.clone()
 	a.commit(a.ana, "UPDATE sites SET name = 'The fen' WHERE code = 'fen'")
+	must.Do(a.ana.SetHome(t.Context(), "origin", tabletrail.HomeOptions{}))
 	a.sync(a.ana) // which upgrades the host
 	a.commit(a.ana, "UPDATE sites SET name = 'The weir' WHERE code = 'weir'")
 	if sent := a.sync(a.ana); sent > 2000 {

@@ -77,7 +77,9 @@ func sendMembersFirst(ctx context.Context, l *laptop.Laptop, w *repo.Work, remot
 
 // explain words the failure of the rest of the sync, which can't say that nothing was saved if the members were.
 func (sent membersSent) explain(err error) error {
-	if !sent.mayHaveLanded || errors.Is(err, remote.ErrUnknown) {
+	goesOn := err == nil || errors.Is(err, errLate) || errors.Is(err, remote.ErrNewPrivate)
+	asks := errors.Is(err, repo.ErrPlainValues) || errors.Is(err, repo.ErrConflicts)
+	if !sent.mayHaveLanded || goesOn || asks || errors.Is(err, remote.ErrUnknown) {
 		return err
 	}
 	return fmt.Errorf("%w: the changes to the members were sent, and the rest was not: %s", remote.ErrUnknown, err.Error())

@@ -36,7 +36,7 @@ func Push(ctx context.Context, l *laptop.Laptop, remoteName, name string) (PushR
 	err = l.OnRemote(ctx, result.Remote, func(client *remote.Client) error {
 		tip, isTag, err := tipToPush(ctx, w, result.Remote, result.Branch)
 		if err == nil {
-			err = requireNoPlainValues(ctx, l, w, tip, result.Remote)
+			err = requireNoLatePush(ctx, l, client, tip)
 		}
 		if err != nil {
 			return err
