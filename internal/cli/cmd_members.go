@@ -206,7 +206,7 @@ func namesAreProved(db *tabletrail.DB) bool {
 	return proved
 }
 
-// tellNamesProved says who is let in now that names are proved, and whose key a curator must still confirm.
+// tellNamesProved says whom a curator must admit, now that names are proved.
 func (a *app) tellNamesProved(ctx context.Context, db *tabletrail.DB) {
 	a.tell("Names are now proved: work waits unless it comes from an admitted laptop of its author's.")
 	state, err := db.State()
@@ -214,19 +214,14 @@ func (a *app) tellNamesProved(ctx context.Context, db *tabletrail.DB) {
 		return
 	}
 	all, _ := state.Members(ctx) // the command members tells of a failure
-	var admitted, outside []string
+	var outside []string
 	for _, m := range all {
 		switch {
 		case m.Role == "curator":
 			a.tellCuratorsLaptops(m)
 		case m.State == tabletrail.MemberUnlisted:
 			outside = append(outside, oneLine(m.Email))
-		case m.State == tabletrail.MemberActive:
-			admitted = append(admitted, fmt.Sprintf("%s (%s)", oneLine(m.Email), m.Laptops[0].Key))
 		}
-	}
-	if len(admitted) > 0 {
-		a.tell("Admitted by the names on their past work, which anybody could have typed: %s. Check them in 'tabletrail members'.", some(admitted))
 	}
 	if len(outside) > 0 {
 		a.tell("Not admitted yet, so their work will wait: %s. See 'tabletrail members admit'.", some(outside))

@@ -28,11 +28,11 @@ func unpackSurvey(t *testing.T, name string) oldSurvey {
 }
 
 func (s oldSurvey) laptop(name string) apitest.Person {
-	return apitest.Person{T: s.T, DB: openAs(s.T, s.dir, name, name)}
+	return namingHome(apitest.Person{T: s.T, DB: openAs(s.T, s.dir, name, name)})
 }
 
 func (s oldSurvey) curator() apitest.Person {
-	return apitest.CloneAs(s.T, "ines", filepath.Join(s.dir, "host"), "")
+	return namingHome(apitest.CloneAs(s.T, "ines", filepath.Join(s.dir, "host"), ""))
 }
 
 // reviewAll opens each branch that waits by its name, and demands these conflict rows.

@@ -76,6 +76,7 @@ func TestWorkOfFormat2IsFinishedRightly(t *testing.T) {
 		}
 	}
 	must.Get(ana.Exec(t.Context(), "UPDATE trail_conflicts SET take = 'theirs'"))
+	namingHome(apitest.Person{T: t, DB: ana})
 	sync(ana) // her open review, her commit, and Caz's work in the queue
 	apitest.WantAnswers(t, ana, map[string]string{sitesQuery: "Brook 4, Ana's fen 0, Ford 0, Caz's mill 2, Hal's pond 7, Weir 63"})
 	sync(caz)
@@ -91,8 +92,15 @@ func TestWorkOfFormat2IsFinishedRightly(t *testing.T) {
 	})
 }
 
+// namingHome has somebody say that her origin is the home, which no host of format 2 records.
+func namingHome(p apitest.Person) apitest.Person {
+	must.Do(p.DB.SetHome(p.Context(), "origin", tabletrail.HomeOptions{}))
+	return p
+}
+
 // upgrade has a curator make a host's first swap, with a tag, which changes no table.
 func upgrade(p apitest.Person) {
+	namingHome(p)
 	must.Get(p.DB.AddTag(p.Context(), "upgraded", "HEAD"))
 	must.Get(p.DB.Push(p.Context(), "", "upgraded"))
 }
@@ -101,7 +109,7 @@ func TestOnlyACuratorUpgradesASurvey(t *testing.T) {
 	host := filepath.Join(apitest.UnpackReleased(t, "2.zip"), "host")
 	manifest := func() string { return string(must.Get(os.ReadFile(filepath.Join(host, "manifest")))) }
 	before := manifest()
-	jo := apitest.CloneAs(t, "jo", host, "")
+	jo := namingHome(apitest.CloneAs(t, "jo", host, ""))
 	must.Get(jo.DB.Sync(t.Context(), tabletrail.SyncOptions{})) // with nothing to send, though work is in the queue
 	jo.Commit("UPDATE sites SET checks = checks + 1 WHERE code = 'ford'")
 	_, syncing := jo.DB.Sync(t.Context(), tabletrail.SyncOptions{})
@@ -114,7 +122,7 @@ func TestOnlyACuratorUpgradesASurvey(t *testing.T) {
 	if manifest() != before {
 		t.Fatal("the manifest has changed")
 	}
-	apitest.CloneAs(t, "ana", host, "").SyncWith("origin")
+	namingHome(apitest.CloneAs(t, "ana", host, "")).SyncWith("origin")
 	if report := jo.SyncWith("origin"); report.Outcome != tabletrail.Landed {
 		t.Errorf("%+v", report)
 	}
@@ -124,7 +132,7 @@ func TestACuratorWithNothingToSendUpgradesASurvey(t *testing.T) {
 	survey := unpackSurvey(t, "two-rules")
 	jo := apitest.CloneAs(t, "jo", filepath.Join(survey.dir, "host"), "")
 	jo.Commit("INSERT INTO t VALUES ('w', 'jo', '', 1)")
-	if _, err := jo.DB.Sync(t.Context(), tabletrail.SyncOptions{}); !errors.Is(err, tabletrail.ErrNotCurator) {
+	if _, err := jo.DB.Sync(t.Context(), tabletrail.SyncOptions{}); !errors.Is(err, tabletrail.ErrWhichHome) {
 		t.Fatal(err)
 	}
 	if report := survey.curator().SyncWith("origin"); report.Outcome != tabletrail.NothingToSave {
@@ -139,6 +147,7 @@ func TestASurveyFromBeforeGoesOnUntilItsCuratorHasNamesProved(t *testing.T) {
 	host := filepath.Join(apitest.UnpackReleased(t, "2.zip"), "host")
 	g := &apitest.Guild{T: t, Host: host}
 	g.Carla = g.Stranger("ana <ana@example.org>")
+	namingHome(g.Carla.Person)
 	g.Carla.Lands("")
 	g.Invite("Zoe <zoe@example.org>")
 	const count = "UPDATE sites SET checks = checks + 1 WHERE code = 'ford'"
@@ -147,6 +156,8 @@ func TestASurveyFromBeforeGoesOnUntilItsCuratorHasNamesProved(t *testing.T) {
 	g.Carla.Lands("")
 	must.Do(g.Carla.DB.SetRule(t.Context(), "names", "proved"))
 	g.Carla.Lands("")
+	must.Get(g.Carla.DB.Admit(t.Context(), "jo@example.org", ""))
+	g.Carla.Share()
 	jo.Lands(count)
 	g.Stranger("jo <jo@example.org>").Waits(count, "not admitted")
 	jo.WantNoWarningsAtAll()
@@ -211,7 +222,7 @@ func TestUpgradeAsksIfAStickHasBeenTakenForTheHome(t *testing.T) {
 
 func TestRowsThatWaitForABranchWhichFormat2DeletedShowOnMain(t *testing.T) {
 	dir := apitest.UnpackReleased(t, "2.zip")
-	ana := apitest.CloneAs(t, "ana", filepath.Join(dir, "host"), "")
+	ana := namingHome(apitest.CloneAs(t, "ana", filepath.Join(dir, "host"), ""))
 	lab := must.Get(ana.DB.Fetch(t.Context(), ""))["lab"]
 	r := must.Get(repo.Open(ana.DB.Dir(), repo.Options{}))
 	defer r.Close()

@@ -1,6 +1,7 @@
 package laptop_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -46,6 +47,10 @@ func TestLaptopOfFormat1OpensWholeAndFinishesItsMerge(t *testing.T) {
 	apitest.WantAnswers(t, db, map[string]string{"SELECT group_concat(base || ', ' || ours || ', ' || theirs) FROM trail_conflicts": "Fen, Ben's fen, Caz's fen"})
 
 	must.Get(db.Exec(t.Context(), "UPDATE trail_conflicts SET take = 'theirs'"))
+	if _, err := db.Sync(t.Context(), tabletrail.SyncOptions{Message: "Caz is right"}); !errors.Is(err, tabletrail.ErrWhichHome) {
+		t.Fatal(err)
+	}
+	must.Do(db.SetHome(t.Context(), "origin", tabletrail.HomeOptions{}))
 	if report := must.Get(db.Sync(t.Context(), tabletrail.SyncOptions{Message: "Caz is right"})); report.Outcome != tabletrail.Landed || report.Behind != nil {
 		t.Fatalf("%+v", report)
 	}

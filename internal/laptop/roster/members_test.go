@@ -472,8 +472,8 @@ func TestNamesAreTrustedUntilACuratorSaysSo(t *testing.T) {
 	g.Carla.Lands("")
 	must.Do(g.Carla.DB.SetRule(t.Context(), "names", "proved"))
 	g.Carla.Lands("")
-	ana.Lands(apitest.Note("her one laptop was admitted"))
-	ben.Lands(apitest.Note("and so was his"))
+	ana.Waits(apitest.Note("anybody could have used her name"), "not admitted")
+	ben.Lands(apitest.Note("his invitation vouches for him"))
 	dev.Waits(apitest.Note("that of a curator must be confirmed"), "not admitted")
 	late.Waits(apitest.Note("late"), "not admitted")
 
@@ -481,12 +481,14 @@ func TestNamesAreTrustedUntilACuratorSaysSo(t *testing.T) {
 	_, err := g.Carla.DB.Admit(t.Context(), "dev@example.org", "")
 	apitest.WantError(t, err, "is a curator")
 	must.Get(g.Carla.DB.Admit(t.Context(), "dev@example.org", must.Get(dev.DB.LaptopKey())[:16]))
-	if admitted := must.Get(g.Carla.DB.AdmitAll(t.Context())); !slices.Equal(admitted, []string{"late@example.org"}) {
+	if admitted := must.Get(g.Carla.DB.AdmitAll(t.Context())); !slices.Equal(admitted, []string{"ana@example.org", "late@example.org"}) {
 		t.Errorf("admitted %v", admitted)
 	}
 	g.Carla.Share()
+	ana.Lands("")
 	dev.Lands("")
 	late.Lands("")
+	late.WantAnswer("SELECT count(*) FROM notes", "8")
 	late.WantNoWarningsAtAll()
 }
 

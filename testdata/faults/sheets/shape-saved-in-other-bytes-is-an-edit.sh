@@ -2,6 +2,7 @@
 # A program saves an export's polygons without the optional box in their header, so every shape is the same and its bytes differ. One cover was edited.
 # Meanwhile the office redraws plot B. The edit comes in, and nothing clashes, or the import asks about the spelling.
 # CONTROL=1 leaves the headers alone.
+# timed
 . "$(dirname "$0")/../lib.sh"
 must "$T" init office
 layer() { # the file, and the plots' codes

@@ -20,5 +20,5 @@ runs ben remote home $named
 runs ben sync town
 
 T=$old; edit ana "INSERT INTO t VALUES (1)"; runs ana sync; anas=$code
-T=$new; does office sync; grep -q carrier "$W/said" && role=carrier || role=home
+T=$new; must on office remote home origin; does office sync; grep -q carrier "$W/said" && role=carrier || role=home
 want "Ana's exit code, the host's role, and the locked rows" "$anas $role $(ask office "SELECT count(*) FROM species")" "0 home 0"

@@ -1,9 +1,10 @@
 # 0.6.0 ($OLD6) seals a value and revokes Ben, and Ana has a late value unsent. Its keys don't count revocations.
 # Right: after the upgrade all values can be read, and new ones wait for the key that the office's sync makes. CONTROL=1: nobody is revoked.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 [ -x "${OLD6:-}" ] || broke "name 0.6.0 in OLD6"
 NEW=$T T=$OLD6
-survey "$NESTS; ALTER TABLE nests ADD COLUMN owner TEXT" ana ben
+private_survey "$NESTS; ALTER TABLE nests ADD COLUMN owner TEXT" ana ben
 triggered && must on office members revoke ben@example.org
 syncs office ana; edit ana "UPDATE nests SET owner = '$SECRET'"
 save office "ALTER TABLE nests ALTER COLUMN owner TYPE PRIVATE(office)"
