@@ -105,7 +105,8 @@ func isAsBefore(t table.Table, change table.RowChange) (bool, error) {
 	if change.New == nil {
 		return true, nil
 	}
-	was, made, now := t.NewRow(), t.NewRow(), t.NewRow()
+	was, made := t.NewRow(), t.NewRow()
+	now := t.NewRow()
 	if err := errors.Join(was.Reset(change.OldKey, change.Old), made.Reset(change.NewKey, change.New), now.Reset(change.OldKey, cells)); err != nil {
 		return false, err
 	}

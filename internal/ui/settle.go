@@ -79,17 +79,22 @@ func settle(ctx context.Context, db *tabletrail.DB, in settleRequest) (result se
 	result.InDoubt = resolved.Unnamed
 	result.OverruledCount = len(resolved.Overruled)
 	result.Overruled = resolved.Overruled[:min(len(resolved.Overruled), mostOverruled)]
-	switch {
-	case err != nil || resolved.Settled > 0 || len(resolved.Unnamed) > 0 && o.DryRun:
+	if err != nil || resolved.Settled > 0 || len(resolved.Unnamed) > 0 && o.DryRun {
 		return result, err
+	}
+	return result, whyNoneSettled(resolved, in.Take)
+}
+
+func whyNoneSettled(resolved tabletrail.ResolveResult, take string) error {
+	switch {
 	case len(resolved.NotAdded) > 0:
-		return result, errors.New("these can't be added up: " + resolved.NotAdded[0].Reason)
+		return errors.New("these can't be added up: " + resolved.NotAdded[0].Reason)
 	case len(resolved.Unnamed) > 0:
-		return result, errors.New("all of those rows may have been deleted on purpose: choose their table, or settle them on their cards")
-	case in.Take == "both":
-		return result, tabletrail.ErrOneRow
+		return errors.New("all of those rows may have been deleted on purpose: choose their table, or settle them on their cards")
+	case take == "both":
+		return tabletrail.ErrOneRow
 	default:
-		return result, fmt.Errorf("the clashes have changed since you looked, so %w", tabletrail.ErrStale)
+		return fmt.Errorf("the clashes have changed since you looked, so %w", tabletrail.ErrStale)
 	}
 }
 
