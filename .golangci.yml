@@ -111,6 +111,17 @@ linters:
             - tabletrail/internal/data/table
             - tabletrail/internal/data/history
             - tabletrail/internal/data/merge
+        corrections:
+          files: ["**/internal/data/corrections/**", "!$test"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - tabletrail/internal/storage/chunk
+            - tabletrail/internal/storage/tree
+            - tabletrail/internal/data/value
+            - tabletrail/internal/data/table
+            - tabletrail/internal/data/history
+            - tabletrail/internal/data/merge/rowops
         rules:
           files: ["**/internal/data/rules/**", "!$test"]
           list-mode: lax
