@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A stated limit. 0.6.0 imports a list, and a slip is put back before the commit, which names no cell. After the upgrade the first
 # list asks, whatever else came in between. After the answer, the slip is taken for news. In the control nothing was put back.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../../lib.sh"
+own_settings
 [ -x "${OLD6:-}" ] || broke "name 0.6.0 in OLD6"
 new=$T T=$OLD6
 alone "CREATE TABLE homes (id INTEGER PRIMARY KEY, n INTEGER); INSERT INTO homes VALUES (1, 1), (2, 2)"
