@@ -11,6 +11,8 @@ import (
 // the download is the newest.
 const (
 	answerBeginAgain = "begin-again"
+	answerNewKeys    = "new-keys"
+	answerSameKeys   = "same-keys"
 	answerNotSecret  = "not-secret"
 	answerRefilled   = "refilled"
 	answerReturned   = "returned"
@@ -18,6 +20,7 @@ const (
 	emptiedPrefix    = "emptied:"
 	renamedPrefix    = "renamed:"
 	retiredPrefix    = "retired:"
+	repeatPrefix     = "repeat:"
 )
 
 // answerEmptied says that one member's cells were emptied on the server. It has no comma, and needs no quotes in a shell.
@@ -28,6 +31,11 @@ func answerRenamed(heading string) string { return renamedPrefix + url.QueryEsca
 
 // answerRetired says that a repeat is no longer downloaded.
 func answerRetired(repeat string) string { return retiredPrefix + url.QueryEscape(repeat) }
+
+// answerRepeatIs says which repeat one of a zip's files is.
+func answerRepeatIs(file, repeat string) string {
+	return repeatPrefix + url.QueryEscape(file) + "=" + url.QueryEscape(repeat)
+}
 
 func (j *sourceImport) hasAnswer(answer string) bool {
 	return slices.Contains(splitSaves(j.SameAs), answer)
@@ -40,8 +48,9 @@ func (j *sourceImport) choice(text string, answers ...string) Choice {
 
 func (j *sourceImport) refuseUnknownAnswers() error {
 	for _, answer := range splitSaves(j.SameAs) {
-		isAboutOne := strings.HasPrefix(answer, emptiedPrefix) || strings.HasPrefix(answer, renamedPrefix) || strings.HasPrefix(answer, retiredPrefix)
-		if !slices.Contains([]string{SameAsNone, answerBeginAgain, answerNotSecret, answerRefilled, answerReturned, answerSameSheets}, answer) && !isAboutOne {
+		isAboutOne := slices.ContainsFunc([]string{emptiedPrefix, renamedPrefix, retiredPrefix, repeatPrefix}, func(prefix string) bool { return strings.HasPrefix(answer, prefix) })
+		known := []string{SameAsNone, answerBeginAgain, answerNewKeys, answerSameKeys, answerNotSecret, answerRefilled, answerReturned, answerSameSheets}
+		if !slices.Contains(known, answer) && !isAboutOne {
 			return fmt.Errorf("%q answers no question that a source asks", answer)
 		}
 	}

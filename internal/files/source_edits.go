@@ -18,18 +18,23 @@ var bookkeeping = []string{
 	"_validation_status", "_notes", "_tags", "_status", "_submitted_by", "_attachments", "__version__", "meta/rootUuid",
 }
 
+func isEditMark(heading string) bool { return slices.Contains(editMarks, heading) }
+
 func (f *feed) isBookkeeping(at int) bool {
 	heading := f.headings[at]
+	if question, isAddress := strings.CutSuffix(heading, "_URL"); isAddress && slices.Contains(f.headings, question) { // of Kobo's copy of a photo
+		return true
+	}
 	object, _, _ := strings.Cut(heading, "-")
 	isCentrals := slices.Contains(centralHeadings, heading) && centralPlace(f.headings, heading) == at
-	return (isCentrals || slices.Contains(bookkeeping, object)) && !slices.Contains(editMarks, heading)
+	return (isCentrals || slices.Contains(bookkeeping, object)) && !isEditMark(heading)
 }
 
 // showsEveryEdit reports whether an edit of a private cell would show in another. Only a mark in the form's own table
 // does that, and it may be missing or left out.
 func (im *importer) showsEveryEdit() bool {
 	form := im.feed.source.parts[0]
-	at := slices.IndexFunc(form.feed.headings, func(heading string) bool { return slices.Contains(editMarks, heading) })
+	at := slices.IndexFunc(form.feed.headings, isEditMark)
 	return at >= 0 && form.sheet.places[at] >= 0
 }
 

@@ -21,15 +21,26 @@ import (
 // submission's _id lasts.
 const (
 	koboID          = "_id"
+	koboUUID        = "_uuid"
 	koboIndex       = "_index"
 	koboParentIndex = "_parent_index"
 	koboParentSheet = "_parent_table_name"
 	koboSubmission  = "_submission__id"
 )
 
+// isKoboSheet reports whether some headings are those of a form or a repeat in Kobo's workbook.
+func isKoboSheet(headings []string) bool {
+	return slices.Contains(headings, koboIndex) && (slices.Contains(headings, koboID) || slices.Contains(headings, koboParentIndex))
+}
+
+// isKoboForm reports whether they are those of the form itself, in any format.
+func isKoboForm(headings []string) bool {
+	return slices.Contains(headings, koboID) && (slices.Contains(headings, koboIndex) || slices.Contains(headings, koboUUID))
+}
+
 // rowNumbers returns those of some headings that Kobo works out again for each download, or copies from a submission.
 func (f *feed) rowNumbers(headings []string) []string {
-	if !slices.Contains(headings, koboIndex) || !slices.Contains(headings, koboID) && !slices.Contains(headings, koboParentIndex) {
+	if !isKoboSheet(headings) {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(headings), func(heading string) bool {
@@ -130,7 +141,7 @@ func (j *sourceImport) missingRepeats(sheets []string) (parts []*part) {
 	for _, name := range slices.Sorted(maps.Keys(j.pasts)) {
 		switch {
 		case name == "" || slices.Contains(sheets, name):
-		case j.hasAnswer(answerRetired(name)) || slices.Contains(j.pasts[""].last.Retired, name):
+		case j.isRetired(name):
 			j.retired = append(j.retired, name)
 		default:
 			file := &grid.File{Names: []string{parentHeading, keyHeading}, Scan: func(context.Context, func() grid.Visitor) error { return nil }}
@@ -140,33 +151,37 @@ func (j *sourceImport) missingRepeats(sheets []string) (parts []*part) {
 	return parts
 }
 
-// askMissingRepeat returns a Question if such a repeat would lose rows, since it may have left the form or the export. An edit
-// of its submission accounts for a single one.
+// askMissingRepeat returns a Question if a repeat has no rows any more, since it may have left the form or the export. Edits of
+// their submissions account for them if its file is still there, and otherwise for a single one.
 func (im *importer) askMissingRepeat(_ context.Context, d *draft) error {
 	f := im.feed
-	if f == nil || !f.isMissing || d.Deleted == 0 || f.source.hasAnswer(answerEmptied(f.name)) {
+	if f == nil || f.name == "" || !f.isEmpty || d.Deleted == 0 || f.source.hasAnswer(answerEmptied(f.name)) {
+		return nil
+	}
+	isAccountedFor := !f.isMissing || d.Deleted == 1
+	for change, err := range tree.Diff(d.base, d.rows) {
+		if err != nil {
+			return err
+		}
+		submission := d.submissionOf(change.Key)
+		isEdited := f.source.edited[submission] || f.source.marksRepeats && f.source.maybeEdited[submission]
+		isAccountedFor = isAccountedFor && (isEdited || !f.submissions[submission])
+	}
+	if isAccountedFor {
 		return nil
 	}
 	rows := fmt.Sprintf("%d rows", d.Deleted)
 	if d.Deleted == 1 {
 		rows = "a row"
-		for change, err := range tree.Diff(d.base, d.rows) {
-			if err != nil {
-				return err
-			}
-			if submission := d.submissionOf(change.Key); f.source.edited[submission] || !f.submissions[submission] {
-				return nil
-			}
-		}
 	}
-	return &Question{
-		Kind: AskRepeat,
-		Why:  fmt.Sprintf("the workbook has no sheet %s any more, which had %s", f.name, rows),
-		Choices: []Choice{
-			f.source.choice("The repeat has left the form or the export, and its rows stay", answerRetired(f.name)),
-			f.source.choice("Those rows were deleted", answerEmptied(f.name)),
-		},
+	why := fmt.Sprintf("the download has no rows of %s any more, which had %s", f.name, rows)
+	if f.isMissing {
+		why = fmt.Sprintf("the workbook has no sheet %s any more, which had %s", f.name, rows)
 	}
+	return &Question{Kind: AskRepeat, Why: why, Choices: []Choice{
+		f.source.choice("The repeat has left the form or the export, and its rows stay", answerRetired(f.name)),
+		f.source.choice("Those rows were deleted", answerEmptied(f.name)),
+	}}
 }
 
 // addKeys gives a repeat two more columns, with keys such as ODK's. It adds its rows' own to keys.

@@ -80,13 +80,48 @@ func (d *draft) mayBeWithheld(key []byte) bool {
 
 const namesakeSuffix = "_answer"
 
-// renameNamesakes gives another name to a question, such as deviceid, that is called as one of Central's own columns is.
+// namesakeHeadings are those that a question may share with the server.
+var namesakeHeadings = slices.Concat([]string{dateHeading, keyHeading, parentHeading}, centralHeadings)
+
+// dateHeading is Central's first.
+const dateHeading = "SubmissionDate"
+
+// ownPlace is centralPlace for any of the namesakeHeadings.
+func ownPlace(headings []string, heading string) int {
+	switch {
+	case slices.Contains(centralHeadings, heading):
+		return centralPlace(headings, heading)
+	case heading == dateHeading:
+		return slices.Index(headings[:min(len(headings), 1)], heading)
+	}
+	for at := len(headings) - 1; at >= 0; at-- {
+		if headings[at] == heading {
+			return at
+		}
+	}
+	return -1
+}
+
+// renameDoubles gives another heading to a question that has just that of a key, or of the date, so that nothing takes it for those.
+func renameDoubles(headings []string) {
+	for at, heading := range headings {
+		if own := ownPlace(headings, heading); own >= 0 && own != at && slices.Contains([]string{dateHeading, keyHeading, parentHeading}, heading) {
+			headings[at] += namesakeSuffix
+		}
+	}
+}
+
+// renameNamesakes gives another name to a question, such as deviceid, that is called as one of the server's own columns is.
 func (im *importer) renameNamesakes() {
 	s, f := im.sheet, im.feed
-	for _, heading := range centralHeadings {
-		own := centralPlace(s.Names, heading)
-		at := slices.IndexFunc(s.Names, func(name string) bool { return table.Fold(name) == table.Fold(heading) })
-		if own < 0 || at == own || s.places[at] < 0 {
+	for _, heading := range namesakeHeadings {
+		own, others := ownPlace(s.Names, heading), slices.Clone(s.Names)
+		if own < 0 {
+			continue
+		}
+		others[own] = ""
+		at := slices.IndexFunc(others, func(name string) bool { return table.Fold(name) == table.Fold(heading) })
+		if at < 0 || s.places[at] < 0 {
 			continue
 		}
 		question, name := s.Names[at], s.Names[at]+namesakeSuffix

@@ -41,6 +41,7 @@ func Open(in grid.Input) (*grid.File, error) {
 		f.Notes = append(f.Notes, setting.Messagef("read the sheet %q; %v chooses another", c.name, setting.Sheet))
 	}
 	f.ReadLabel(w.label)
+	w.hasTypedFormulas = in.TypedFormulas != nil && in.TypedFormulas(f.Names)
 	f.Scan = func(ctx context.Context, start func() grid.Visitor) error {
 		task := progress.Start(ctx, "reading "+in.Table, progress.Rows, 0)
 		defer task.End()

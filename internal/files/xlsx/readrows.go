@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/xml"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -31,6 +32,9 @@ type sheetReader struct {
 	formula     bool
 	// inFormula says that the tokens are those of a formula.
 	inFormula bool
+	// typed is the text that its writer took for that formula. isArray says that it was in braces.
+	typed   []byte
+	isArray bool
 }
 
 // scan visits the rows below the header that are not empty, each up to its last cell. With a header of -1 it visits
@@ -40,14 +44,16 @@ func (w *workbook) scan(part string, header int64, visit grid.Visitor) error {
 	r := &sheetReader{workbook: w, header: header, visit: visit}
 	return w.stream(part, func(token xml.Token) error {
 		r.text.take(token)
-		if len(r.text.data)+len(r.arena)+r.shared > 2*table.MaxRowSize {
+		if len(r.text.data)+len(r.typed)+len(r.arena)+r.shared > 2*table.MaxRowSize {
 			return fmt.Errorf("row %d is larger than any table holds", r.line)
 		}
 		switch token := token.(type) {
 		case xml.StartElement:
 			return r.start(token)
 		case xml.CharData:
-			if r.inFormula && r.line > r.header && sumsColumn(token, r.column) {
+			if r.inFormula && r.hasTypedFormulas {
+				r.typed = append(r.typed, token...)
+			} else if r.inFormula && r.line > r.header && sumsColumn(token, r.column) {
 				w.sums = append(w.sums, r.line)
 			}
 		case xml.EndElement:
@@ -95,6 +101,7 @@ func (r *sheetReader) start(e xml.StartElement) error {
 	case "f":
 		r.formula = true
 		r.inFormula = true
+		r.typed, r.isArray = append(r.typed[:0], '='), attribute(e, "t") == "array"
 	case "mergeCell":
 		from, to, _ := strings.Cut(attribute(e, "ref"), ":")
 		_, top, _ := excelize.SplitCellName(from)
@@ -130,6 +137,11 @@ func (r *sheetReader) cell() (grid.Cell, error) {
 	case r.kind == "inlineStr" && string(raw) == escapedNullRow:
 		return keep(grid.Quoted), nil
 	case r.kind == "inlineStr":
+		return keep(grid.String), nil
+	case r.lacksResult() && r.hasTypedFormulas:
+		if raw = r.typed; r.isArray {
+			raw = slices.Concat([]byte("{"), raw, []byte("}"))
+		}
 		return keep(grid.String), nil
 	case r.lacksResult():
 		return grid.Cell{Value: value.Text("a formula that was never worked out"), Form: grid.Broken}, nil

@@ -30,6 +30,8 @@ type workbook struct {
 	label    string
 	// isUncalculated says that its writer asked for every formula to be worked out. Libraries then store 0 for each.
 	isUncalculated bool
+	// hasTypedFormulas says that a formula without a result is a text that somebody typed.
+	hasTypedFormulas bool
 }
 
 type sheetEntry struct {

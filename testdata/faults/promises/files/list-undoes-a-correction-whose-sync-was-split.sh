@@ -2,7 +2,7 @@
 # A slip is put back before an import's commit, and another row of that sync clashes. Right: after the review, the next list asks.
 . "$(dirname "$0")/../../lib.sh"
 own_settings
-CONTROL= # it has no control
+# no control
 start "CREATE TABLE homes (id INTEGER PRIMARY KEY, n INTEGER); INSERT INTO homes VALUES (1, 1), (2, 2)" ben
 save ben "UPDATE homes SET n = 11 WHERE id = 1"
 lines list.csv id,n 1,12 2,200 3,3; must on office import homes "$W/list.csv" --update

@@ -3,7 +3,7 @@
 # and end no doubt. Another laptop asks at its first list that adds rows, and after the answer takes the row for news.
 . "$(dirname "$0")/../../lib.sh"
 own_settings
-CONTROL= # it has no control
+# no control
 start "CREATE TABLE homes (id INTEGER PRIMARY KEY, n INTEGER); INSERT INTO homes VALUES (1, 1)" ben
 lines list.csv id,n 2,2 3,3; must on office import homes "$W/list.csv" --update; save office "DELETE FROM homes WHERE id = 3"
 lines list.csv id,n 4,4; load homes "$W/list.csv" --update; must on office sync; must on ben sync
