@@ -38,11 +38,11 @@ type prober struct {
 }
 
 func (p prober) run(ctx context.Context) error {
-	first, err := p.advance(ctx, "", 1)
+	first, err := p.advance(ctx, "", make([]string, 1))
 	if err != nil {
 		return err
 	}
-	second, err := p.advance(ctx, first, probeRacers)
+	second, err := p.advance(ctx, first, make([]string, probeRacers))
 	if err != nil {
 		return err
 	}
@@ -71,14 +71,15 @@ func (p prober) version(ctx context.Context) (Version, error) {
 }
 
 // advance races swaps with a true condition until one has been applied, and
-// returns the version that it made.
-func (p prober) advance(ctx context.Context, from Version, racers int) (now Version, err error) {
+// returns the version that it made. Each racer has an address, which may be empty.
+func (p prober) advance(ctx context.Context, from Version, addresses []string) (now Version, err error) {
+	racers := len(addresses)
 	err = p.persist(ctx, func() (bool, error) {
 		versions := make([]Version, racers)
 		errs := make([]error, racers)
 		var wg sync.WaitGroup
-		for i := range racers {
-			wg.Go(func() { versions[i], errs[i] = p.swap(ctx, from) })
+		for i, address := range addresses {
+			wg.Go(func() { versions[i], errs[i] = p.swap(Through(ctx, address), from) })
 		}
 		wg.Wait()
 		winners, cause := 0, errs[0]

@@ -29,7 +29,7 @@ var remedyAdvice = map[tabletrail.Remedy]string{
 	tabletrail.RemedySyncFirst:       "; run sync, or pull first",
 	tabletrail.RemedyListReviews:     ": review --list shows those that do",
 	tabletrail.RemedyReview:          "; it goes by itself once 'tabletrail review' has merged it",
-	tabletrail.RemedyRecoverRewound: ". If it was restored from a backup, run 'tabletrail remote recover SUBJECT' on one laptop; " +
+	tabletrail.RemedyRecoverRewound: ". If it was restored from a backup or files were deleted, run 'tabletrail remote recover SUBJECT' on one laptop; " +
 		"each laptop's next sync then puts back what it has",
 	tabletrail.RemedyRecoverReplaced: ". If it was restored from an old backup, run 'tabletrail remote recover SUBJECT'",
 	tabletrail.RemedyRecoverLog:      "'tabletrail remote recover SUBJECT' starts a new log, and each laptop's next sync then puts back what it has",

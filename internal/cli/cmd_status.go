@@ -118,6 +118,8 @@ func safetyLine(s *tabletrail.Status) string {
 		return ""
 	case safety == tabletrail.SafetyUnknown && s.Emptied:
 		return "the host's folder was empty when it was last tried, so this laptop's work may not be saved: connect its drive and sync, or run 'tabletrail remote recover'"
+	case safety == tabletrail.SafetyUnknown && s.Doubted && !s.Rewound:
+		return "another laptop has found that the survey's home may have lost changes, so this laptop's work may not be saved there: keep the carrier, and sync with the home when you can"
 	case safety == tabletrail.SafetyUnknown:
 		return "the host has lost changes that this laptop saw there, so its work may not be saved: 'tabletrail sync' says what to do"
 	case safety == tabletrail.SafetyLaptopOnly && s.Home == "":

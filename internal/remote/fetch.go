@@ -73,6 +73,7 @@ func (client *Client) NoteLoss() error {
 		if stored, ok := n.Remotes[client.Name]; ok {
 			stored.Rewound = !stored.Branches.IsZero()
 			stored.Emptied = false
+			client.lookout.noteLack(&stored)
 			n.Remotes[client.Name] = stored
 		}
 		return nil

@@ -68,7 +68,10 @@ func (client *Client) TestHost(ctx context.Context) error {
 	if client.trust.tested.Load() {
 		return nil
 	}
-	err := client.probe(ctx)
+	err := client.unite(ctx, true)
+	if err == nil {
+		err = client.probe(ctx)
+	}
 	client.trust.tested.Store(err == nil)
 	return err
 }

@@ -12,9 +12,17 @@ import (
 	"tabletrail/internal/remote/upkeep"
 )
 
-// repairAround loses a pack, and repairs the host with a swap that waits for meanwhile.
+// oldest returns the name of the file without which the host takes no work.
+func (o *office) oldest() string {
+	m, err := format.DecodeManifest(o.files()[format.ManifestName])
+	o.Must(err)
+	return m.OldestFile()
+}
+
+// repairAround loses a pack other than that, and repairs the host with a swap that waits for meanwhile.
 func (o *office) repairAround(meanwhile func()) {
 	files := o.files()
+	delete(files, o.oldest())
 	names := slices.Sorted(maps.Keys(files))
 	o.Must(o.Host.Delete(o.T.Context(), names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(string(files[name]), "TTPK") })]))
 	if v := o.Copy().Via(sim.Pausing(o.Host, "swap", "manifest", meanwhile)).Audit(true); len(v.Damage) > 0 || len(v.Repaired) == 0 {

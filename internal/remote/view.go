@@ -284,7 +284,7 @@ func (client *Client) HasSeen(rec *format.Record) bool {
 
 func (client *Client) rewound(found string) error {
 	return remedy.RecoverRewound.About(client.Name, fmt.Errorf("%w (%s)", ErrRewound, found),
-		". If it was restored from a backup, recover it from one laptop; each laptop's next sync then puts back what it has")
+		". If it was restored from a backup or files were deleted, recover it from one laptop; each laptop's next sync then puts back what it has")
 }
 
 // ContinuesWhatWasSeen reports whether a whole log has every record that this laptop has seen.

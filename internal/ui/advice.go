@@ -32,7 +32,7 @@ func explain(err error) string {
 		case tabletrail.RemedyResolve:
 			return ": settle them under Review, and then commit"
 		case tabletrail.RemedyRecoverRewound, tabletrail.RemedyRecoverReplaced, tabletrail.RemedyRecoverLog:
-			return ". If it was restored from a backup, press Recover; each laptop's next sync then puts back what it has"
+			return ". If it was restored from a backup or files were deleted, press Recover; each laptop's next sync then puts back what it has"
 		case tabletrail.RemedyCloneOrPull:
 			return `. Give this survey a place of its own under "Address and key"`
 		case tabletrail.RemedyNewKey:

@@ -61,7 +61,7 @@ type Safety = "merging" | "uncommitted" | "laptop-only" | "rows-saved" | "on-car
 type SyncStage = "" | "saving" | "merging" | "downloading" | "helping" | "sending";
 interface Status extends DiffSummary {
   branch: string; head: string; clean: boolean; upstream: string; ahead: number; behind: number; unsaved: number;
-  emptied?: boolean; unsaved_links?: string[];
+  emptied?: boolean; doubted?: boolean; unsaved_links?: string[];
   shared: boolean; merging: string[]; conflicts: number; reviews: string[]; rescued?: string[]; rewound: boolean; unshared_tags: string[] | null; queued: number; held_rows: number;
   home: string; on_carrier: number; to_carry: number; carriers: string[]; waits_on?: string; would_be_held?: string[];
   unsent_files: number; unsent_bytes: number; files_on_carrier: number; warnings?: { commit: string; text: string }[];

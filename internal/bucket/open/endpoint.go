@@ -1,11 +1,9 @@
 package open
 
 import (
-	"cmp"
-	"net"
 	"slices"
-	"strings"
 
+	"tabletrail/internal/base/seq"
 	"tabletrail/internal/bucket/rest"
 )
 
@@ -16,17 +14,8 @@ func IsAmong(endpoint, other string) bool {
 	return len(servers) > 0 && !slices.ContainsFunc(servers, isNew)
 }
 
-var usualPorts = map[string]string{"http": "80", "https": "443"}
-
 // serversIn returns an endpoint's addresses, each in one spelling.
-func serversIn(endpoint string) (servers []string) {
+func serversIn(endpoint string) []string {
 	addresses, _ := rest.ParseEndpoints(endpoint) // a bad endpoint has none
-	for _, address := range addresses {
-		name := strings.TrimSuffix(strings.ToLower(address.Hostname()), ".")
-		if name == "localhost" {
-			name = "127.0.0.1"
-		}
-		servers = append(servers, net.JoinHostPort(name, cmp.Or(address.Port(), usualPorts[address.Scheme]))+address.Path)
-	}
-	return servers
+	return seq.Map(addresses, rest.Server)
 }

@@ -29,16 +29,15 @@ func (b *Client) do(ctx context.Context, c Call, byteRange string) (Answer, erro
 	if detour > 0 {
 		b.dropDeadConnections()
 	}
-	at := b.endpoints.pick(detour)
-	for skipped, mended := 0, 0; ; {
-		a, err := b.send(ctx, b.endpoints.urls[at], c, byteRange)
-		b.noteHealth(ctx, at, detour > 0, a.Status, err)
+	route := b.endpoints.route(bucket.AddressOf(ctx), detour)
+	for mended := 0; ; {
+		a, err := b.send(ctx, route[0], c, byteRange)
+		b.noteHealth(ctx, route[0], detour > 0, a.Status, err)
 		switch {
 		case err == nil:
 			return a, nil
-		case errors.Is(err, bucket.ErrNotSent) && ctx.Err() == nil && skipped+1 < len(b.endpoints.urls):
-			skipped++
-			at = (at + 1) % len(b.endpoints.urls)
+		case errors.Is(err, bucket.ErrNotSent) && ctx.Err() == nil && len(route) > 1:
+			route = route[1:]
 		case errors.Is(err, errCorrected) && mended < 2:
 			mended++
 		case errors.Is(err, errCorrected):
@@ -50,7 +49,7 @@ func (b *Client) do(ctx context.Context, c Call, byteRange string) (Answer, erro
 }
 
 // noteHealth records what a request showed of an address. The status is 0 if no answer came.
-func (b *Client) noteHealth(ctx context.Context, address int, detour bool, status int, err error) {
+func (b *Client) noteHealth(ctx context.Context, address *url.URL, detour bool, status int, err error) {
 	stalled := errors.Is(context.Cause(ctx), bucket.ErrStalled)
 	switch {
 	case status > 0 && status < 500:

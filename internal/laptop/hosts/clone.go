@@ -52,6 +52,7 @@ func Clone(ctx context.Context, stored repo.Remote, dir, seed string, newcomer N
 		}
 		return nil, err
 	}
+	r.KeepSpareRoom()
 	return r, nil
 }
 

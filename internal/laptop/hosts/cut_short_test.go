@@ -3,6 +3,7 @@ package hosts_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"tabletrail"
@@ -16,25 +17,35 @@ func syncAPack(p apitest.Person, remote string) {
 	p.SyncWith(remote)
 }
 
-// withoutPacks runs a command while a host's packs can't be read.
-func withoutPacks(host string, command func()) {
-	packs := filepath.Join(host, "packs")
-	must.Do(os.Rename(packs, packs+".away"))
+func packsOn(host string) []string {
+	return must.Get(filepath.Glob(filepath.Join(host, "packs", "*-*")))
+}
+
+// withoutPacks runs a command while a host's packs can't be read, but for some that are kept.
+func withoutPacks(host string, kept []string, command func()) {
+	packs := slices.DeleteFunc(packsOn(host), func(pack string) bool { return slices.Contains(kept, pack) })
+	away := func(pack string) string { return filepath.Join(host, "."+filepath.Base(pack)) }
+	for _, pack := range packs {
+		must.Do(os.Rename(pack, away(pack)))
+	}
 	command()
-	must.Do(os.Rename(packs+".away", packs))
+	for _, pack := range packs {
+		must.Do(os.Rename(away(pack), pack))
+	}
 }
 
 func TestASideBranchIsSavedOnACarrierBeforeAnyPackIsDownloaded(t *testing.T) {
 	stick := filepath.Join(t.TempDir(), "stick")
 	ana := apitest.Founder(t, filepath.Join(t.TempDir(), "host"), "")
 	ana.AddRemote("stick", stick)
-	ana.SyncWith("stick")
+	syncAPack(ana, "stick") // a host that lacks its oldest file takes no work
 	ben := apitest.CloneAs(t, "ben", stick, "")
+	fetched := packsOn(stick)
 	syncAPack(ana, "stick")
 
 	must.Do(ben.DB.Switch(t.Context(), "trial", true))
 	ben.Commit("UPDATE t SET note = 'ben' WHERE k = 'a'")
-	withoutPacks(stick, func() {
+	withoutPacks(stick, fetched, func() {
 		if report := must.Get(ben.DB.Sync(t.Context(), tabletrail.SyncOptions{})); report.Behind == nil {
 			t.Error("catching up needed no pack")
 		}
@@ -55,7 +66,7 @@ func TestACloneThatWasCutShortGoesOnAfterARestore(t *testing.T) {
 	ana.Exec("UPDATE t SET note = 'lost' WHERE k = 'a'")
 	ana.SyncWith("origin")
 	syncAPack(ana, "origin")
-	withoutPacks(host, func() {
+	withoutPacks(host, nil, func() {
 		if _, err := tabletrail.Clone(t.Context(), host, dir, tabletrail.CloneOptions{}); err == nil {
 			t.Fatal("the clone needed no pack")
 		}

@@ -54,6 +54,7 @@ func storeRemote(l *laptop.Laptop, name string, stored repo.Remote, mayReplace f
 	if history.CheckName(name) != nil || strings.Contains(name, "/") {
 		return fmt.Errorf("%q can't be a remote's name: use one word, such as %s", name, repo.Origin)
 	}
+	defer l.Repo.KeepSpareRoom()
 	return l.Repo.ChangeMetadata(func(n *repo.Metadata) error {
 		if old, taken := n.Remotes[name]; taken {
 			if err := mayReplace(old); err != nil {

@@ -75,6 +75,17 @@ func sendMembersFirst(ctx context.Context, l *laptop.Laptop, w *repo.Work, remot
 	return sent, l.RenewHostKey(ctx)
 }
 
+// beforeSaving words every failure of a sync whose work is not saved. Whichever step ran out of time, it is worth another try.
+func (sent membersSent) beforeSaving(err error) error {
+	if errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, remote.ErrUnknown) {
+		err = fmt.Errorf("%w: time ran out, and nothing was saved", remote.ErrUnreachable)
+	}
+	if errors.Is(err, remote.ErrUnreachable) {
+		return sent.explain(err)
+	}
+	return err
+}
+
 // explain words the failure of the rest of the sync, which can't say that nothing was saved if the members were.
 func (sent membersSent) explain(err error) error {
 	goesOn := err == nil || errors.Is(err, errLate) || errors.Is(err, remote.ErrNewPrivate)

@@ -3,10 +3,13 @@ package syncing
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
+	"tabletrail/internal/base/disk"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/laptop"
+	"tabletrail/internal/laptop/attached"
 	"tabletrail/internal/laptop/gate"
 	"tabletrail/internal/laptop/readers"
 	"tabletrail/internal/remote"
@@ -25,6 +28,18 @@ type PushResult struct {
 
 // Push saves a branch or a tag on a remote, without merging; an empty name stands for the current branch.
 func Push(ctx context.Context, l *laptop.Laptop, remoteName, name string) (PushResult, error) {
+	defer l.Repo.KeepSpareRoom()
+	result, err := tryPush(ctx, l, remoteName, name)
+	if !result.Moved && disk.IsFull(err) && l.Repo.FreeSpareRoom() {
+		result, err = tryPush(ctx, l, remoteName, name)
+	}
+	if !result.Moved && !errors.Is(err, attached.ErrFilesUnsent) {
+		err = membersSent{}.beforeSaving(err)
+	}
+	return result, err
+}
+
+func tryPush(ctx context.Context, l *laptop.Laptop, remoteName, name string) (PushResult, error) {
 	if err := prepareToSend(ctx, l); err != nil {
 		return PushResult{}, err
 	}
@@ -48,7 +63,7 @@ func Push(ctx context.Context, l *laptop.Laptop, remoteName, name string) (PushR
 		gate.Guard(l, client)
 		result.Commit = tip.Hash.String()
 		if result.Moved, err = push(ctx, result.Branch, tip); err == nil && !result.Moved {
-			err = client.AdmitFiles(ctx)
+			err = admitAsSaved(ctx, client)
 		}
 		if err == nil {
 			result.FilesSent, err = pushFiles(ctx, l, client, tip.Hash)
@@ -62,6 +77,14 @@ func Push(ctx context.Context, l *laptop.Laptop, remoteName, name string) (PushR
 		_ = l.RenewHostKey(ctx) // the push is done, and the next sync does this first
 	}
 	return result, err
+}
+
+// admitAsSaved is for a push that has moved nothing. The host must still be one on which work counts as saved.
+func admitAsSaved(ctx context.Context, client *remote.Client) error {
+	if err := client.AdmitFiles(ctx); err != nil {
+		return err
+	}
+	return client.RequireFiles(ctx)
 }
 
 // followPush tells a host what it should know once a branch has moved.

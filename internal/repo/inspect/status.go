@@ -38,6 +38,8 @@ type Status struct {
 	Rewound bool
 	// Emptied means that its folder was empty when it was last tried.
 	Emptied bool
+	// Doubted means that a carrier has told of such a loss at the home since this laptop was last there.
+	Doubted bool
 	// Merging names what an open merge brings in, and Conflicts counts its conflict rows.
 	Merging   []string
 	Conflicts int
@@ -78,6 +80,7 @@ func (s *Status) compareWithHost(w *repo.Work) error {
 	s.Queued = w.Metadata.Remotes[name].Queued
 	s.Rewound = w.Metadata.Remotes[name].Rewound
 	s.Emptied = w.Metadata.Remotes[name].Emptied
+	s.Doubted = remote.HeardOfLoss(w.Metadata)
 	branches, err := w.Metadata.RemoteBranches(repo.Survey)
 	if err != nil {
 		return err

@@ -39,3 +39,19 @@ mount_share() {
   mkdir -p "$2" "$3"; python3 "$FAULTS/lib/share.py" "$1" "$W/$2" "$W/$3" 2>"$3.errors" &
   mounts+=("$W/$3"); within 10 mountpoint -q "$3" || broke "it needs FUSE and python3-fusepy: $(cat "$3.errors")"
 }
+
+# vm MODULES QEMU-ARGS...: runs standard input on Debian's own kernel, with the program as tt, and then cuts the power.
+# KERNEL names a folder into which Debian's packages linux-image and busybox-static have been unpacked with `dpkg -x`.
+vm() {
+  [ -x "${KERNEL:-}/bin/busybox" ] || broke "name an unpacked kernel in KERNEL"
+  local version=$(ls "$KERNEL/lib/modules") bb=$KERNEL/bin/busybox m f
+  [ -s "$KERNEL/lib/modules/$version/modules.dep" ] || "$bb" depmod -b "$KERNEL" "$version"
+  mkdir -p vm/{bin,dev,proc,sys,tmp,m,root}; cp "$bb" vm/bin; cp "$T" vm/bin/tt; cat >vm/case
+  (cd "$KERNEL"; cp --parents "lib/modules/$version/modules.dep" "$W/vm"
+   for m in virtio_pci $1; do for f in $(grep "^[^:]*/$m.ko:" "lib/modules/$version/modules.dep" | tr -d :); do cp --parents "lib/modules/$version/$f" "$W/vm"; done; done)
+  printf '%s\n' >vm/init '#!/bin/busybox sh' '/bin/busybox --install -s /bin; mount -t proc p /proc; mount -t sysfs s /sys; mount -t devtmpfs d /dev' \
+    "for m in virtio_pci $1; do modprobe \$m; done; export HOME=/root TABLETRAIL_AUTHOR='ben <ben@example.org>'; cd /root; . /case; poweroff -nf"
+  chmod +x vm/init; (cd vm; find . | cpio -o -H newc --quiet) >initrd
+  timeout 120 qemu-system-x86_64 -accel tcg -cpu max -m 700 -nographic -no-reboot -nic none -vga none -kernel "$KERNEL/boot/vmlinuz-$version" \
+    -initrd initrd -append "console=ttyS0 quiet loglevel=0 panic=-1" "${@:2}" </dev/null | tr -d '\r' | sed 's/.*\x1b\[2J//' | grep -av 'SeaBIOS\|Booting from\|reboot:\|^$'
+}

@@ -125,6 +125,7 @@ function answer() {
       return answerOnCarrier();
     case "unknown":
       if (now.status.emptied) return ["bad", "question", "Unknown", "The host's folder is empty. Your work is still on this laptop. If its drive isn't connected, connect it and sync. If it was emptied, press Recover."];
+      if (status.doubted && !status.rewound) return ["bad", "question", "Unknown", "Another laptop has found that the host may have lost work. Yours is still on this laptop. Sync with the host when you can."];
       return ["bad", "question", "Unknown", status.rewound
         ? "The host has lost work that it had, as after a restore from a backup. Yours is still on this laptop. Someone must press Recover, and then everyone syncs."
         : "The last sync couldn't confirm that the host has your work. It is still on this laptop: sync again."];
