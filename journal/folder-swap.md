@@ -33,4 +33,4 @@ Between steps 2 and 3 there is no file `manifest`. A snapshot from that moment w
 
 Under Wine, listing the lock failed while a rival renamed it, so a listing is tried again.
 
-No real share was run. The scripts use a FUSE mount with one habit each. `TestSwapsOfSleepersLoseNothing` has four laptops sleep and fail at random steps on a share with both habits.
+[Real drivers](real-drives.md) later showed three more faults, and raised a swap to nine syncs. The scripts here use a FUSE mount with one habit each. `TestSwapsOfSleepersLoseNothing` has four laptops sleep and fail at random steps on a share with both habits.

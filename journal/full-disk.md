@@ -23,3 +23,19 @@ the last file is closed, and so makes room for the next.
 - Not saving what is built ahead. That would undo the gain in memory, for the sake of a rare case.
 
 My first test passed with the freeing taken out. When the build itself fails, its files are temporary and go by themselves. The leak needs a build that succeeds and a later step that fails, and the test now has one.
+
+## Ballast after all
+
+That account held for a *nearly* full disk. With no byte free, 0.6.0 saved none of these on an encrypted survey of 1,200 members:
+
+| what the laptop had | free | 0.6.0 | with ballast |
+| --- | --- | --- | --- |
+| a commit of one row | 0 | exit 1 | saved |
+| a commit of 1.3 MB | 0 | exit 1 | saved |
+| the same | 64 kB | saved | saved |
+| 600 uncommitted rows, with `-m` | 0 | exit 1 | saved |
+| one row, after a revocation | 64 kB | exit 1 | saved |
+
+A sync writes before it sends: the commit, the check of names, a new host key, the note of its request. Making each of these optional would be a rule in many places, and the commit can't be. And temporary files are no ballast when another program has filled the disk.
+
+So `.tabletrail/spare-room` keeps 1 MB of noise, from the first clone, remote or sync on. A sync or push that fails on a full disk before it has saved deletes that, and starts again. It ends by taking back what room there is. No other command may spend it, or an import would leave none for the sync. Uncommitted work whose commit needs more than that still fails, with nothing lost. `full-disk-stops-a-sync-from-saving` is the test.

@@ -42,3 +42,20 @@ The stamp is now the drive's serial number with the path on the drive. Only an i
 ## SeaweedFS
 
 4.18 passes the suite and a storm of 40 laptops. It answers a request for a folder's name with 200, and keeps rival swaps waiting for a second. The product never asks for the first, and takes the second as a swap in doubt.
+
+## Sites that replicate
+
+The manual let an endpoint be a list, and never said that it must be one cluster. Two MinIO sites that replicate each passed the test, which went through one address. Ana and Ben were both told `saved`, and a new clone had one count.
+
+The test now also makes a file through one address, and races swaps through all of them four times. Each race must have one winner, which every address must show at once. Reading alone would not do, since a site may have the file by then. The real sites showed it, and failed in the race.
+
+| option | verdict |
+| --- | --- |
+| Test only when the host is tested | It misses a list that is set later, or comes from a variable. |
+| Each laptop tests its list once | About ten round trips in every newcomer's first sync. |
+| The manifest records the lists that have passed | Taken. A laptop also notes its own result, since it may only post tickets. |
+| Refuse while an address is down | A list exists so that one may be down. |
+| Pass over one that is down | It could be a replica, and take a swap later. |
+| Keep to those that have passed, and test another when a command starts at it | Taken. It must pass together with one that has. |
+
+Two laptops that each name a single, different site are beyond any test. The rule of [named addresses](named-home.md) stops that, unless a list from before this test has named both.

@@ -1,0 +1,34 @@
+# A false "saved" after the home has lost files
+
+## Packs that are gone
+
+A laptop that is up to date reads only the manifest. With every pack deleted and the manifest left, twenty syncs said `saved`, while no clone worked. A check may not add a round trip, since `saved` takes only a few, and a national storm allows a laptop about 30 reads.
+
+| option | verdict |
+| --- | --- |
+| Check a file that the manifest's tail names | Those are the newest. A lifecycle rule takes the oldest, and after a wipe the next sync's own pack would pass. |
+| Check the first index file | It is written again at each new level, so it can be much younger than the first pack. |
+| Walk down the index to the first pack | Up to four requests, one after another. |
+| Check a file at random | A loss shows late, and on one laptop but not the next. |
+| The manifest names its oldest file | Taken. It costs about 40 bytes, and is chosen again after each rewrite of the log. |
+
+The laptop remembers the name, so the one listing goes out with the read of the manifest, and a refusal comes before anything is sent. An upload waits at most 100 ms for it, and `saved` waits for it in full. If the name has changed, the listing runs beside the upload, and a loss then ends the sync with exit 6.
+
+A miss is believed only if the file is missed again, and a manifest that is read after that still names it. Cleanup deletes nothing that is named, so it can't raise an alarm. A look that fails for another reason doesn't hold up `saved`.
+
+The laptop notes the missing name. Without that, the next `fetch` found the log unchanged and ended the warning in `status`.
+
+One file can't speak for a loss in the middle of the log. `verify --remote` finds that. Tests that hid a host's only pack, to keep a laptop from catching up, now hide a later one.
+
+## The same word by stick
+
+Ben's work went by stick to Ana, and to the home. The home was emptied, and Ana's sync found that. She still told the stick of the `main` that she had last seen, and Ben read "Saved".
+
+Keeping quiet would mend only that order. If the stick was told before the loss, its copy stays. Deleting the copy is no good either, since a crew puts a lost `main` back from it, and any laptop with an older sight would write it again.
+
+So a carrier has a word beside the copy: a rank, and whether the home has lost work. A laptop that knows of a loss gives it a rank above any that it knows, and at least the Unix time. Only a laptop that has that word ends it, one rank higher, by a whole sync with the home. So a laptop that has heard nothing can't end it, and a wrong clock can't either. A home's empty folder counts as a loss, though its drive may only be absent: the crew then sees what its finder sees.
+
+## Two smaller false reports
+
+- A lander whose landing failed reported the head at which it had first been up to date, 32 to 55 commits behind in one run. Only a landing that ended well moved the branch once more. Now every ending does, unless the host has lost changes. A sync that was stopped gets 2 s for that.
+- A curator's sync that ran out of time while it asked whether a new host key was due exited 1, and not 5. Six calls each worded that error, and a seventh didn't. `syncing.Sync` now does it once, for every failure before the work is saved.
