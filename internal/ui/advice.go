@@ -2,6 +2,7 @@ package ui
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"tabletrail"
@@ -11,12 +12,17 @@ import (
 var goWords = strings.NewReplacer(context.Canceled.Error(), "it was stopped", context.DeadlineExceeded.Error(), "it took too long")
 
 // needsRecovery reports whether recovering the host would help. It wouldn't with the address of another survey.
-func needsRecovery(err error) (needs bool) {
+func needsRecovery(err error) bool {
+	return hasRemedy(err, tabletrail.RemedyRecoverRewound, tabletrail.RemedyRecoverReplaced, tabletrail.RemedyRecoverLog)
+}
+
+// hasRemedy reports whether an error names one of some remedies.
+func hasRemedy(err error, among ...tabletrail.Remedy) (has bool) {
 	_ = tabletrail.Advise(err, func(remedy tabletrail.Remedy, _ string) string {
-		needs = remedy == tabletrail.RemedyRecoverRewound || remedy == tabletrail.RemedyRecoverReplaced || remedy == tabletrail.RemedyRecoverLog
+		has = slices.Contains(among, remedy)
 		return ""
 	})
-	return needs
+	return has
 }
 
 // explain returns an error's text, with the page's own advice where the plain hint is not enough.
@@ -35,6 +41,8 @@ func explain(err error) string {
 			return ". If it was restored from a backup or files were deleted, press Recover; each laptop's next sync then puts back what it has"
 		case tabletrail.RemedyCloneOrPull:
 			return `. Give this survey a place of its own under "Address and key"`
+		case tabletrail.RemedySendPlain:
+			return ". Press Sync to decide whether to send them as they are"
 		case tabletrail.RemedyNewKey:
 			return `: choose your invitation under "Address and key"`
 		case tabletrail.RemedySetEndpoint, tabletrail.RemedyMoveToEndpoint:

@@ -127,6 +127,8 @@ func errorKind(err error) string {
 		return "unreachable"
 	case errors.Is(err, tabletrail.ErrWhichHome):
 		return "which-home"
+	case hasRemedy(err, tabletrail.RemedySendPlain):
+		return "plain-values"
 	case needsRecovery(err):
 		return "lost"
 	case errors.Is(err, context.Canceled):

@@ -174,7 +174,7 @@ interface Calls {
   sql: [{ sql: string; seen?: string }, SQLResult];
   commit: [{ message: string; seen: string }, { commit: string; would_be_held?: string[] }];
   discard: [{ table: string; seen: string }, {}];
-  sync: [{ place: string; keepEdits: boolean }, SyncResult];
+  sync: [{ place: string; keepEdits: boolean; sendPlain: boolean }, SyncResult];
   "fetch-file": [Attached, { picture: boolean }];
   "files-here": [{ files: Attached[] }, number];
   "note-reason": [{ id: string; why: string }, {}];

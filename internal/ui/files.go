@@ -19,7 +19,7 @@ type importRequest struct {
 	Skip                                               []int64
 	HeaderLine                                         int64
 	Decimal, Dates, Encoding, Separator, Quotes, Sheet string
-	Thousands, MissingFiles                            string
+	Thousands, MissingFiles, Respelled                 string
 	// Files is the folder on this laptop in which a FILE column's paths start.
 	Files string
 	// Answers are those of the choices that the person made.
@@ -36,7 +36,7 @@ func (in importRequest) options() (tabletrail.ImportOptions, error) {
 		Spell: asFlag,
 		Name:  in.Name, DryRun: in.Seen == "", Key: in.Key, Types: in.Types, Null: in.Null, Ignore: in.Ignore, Skip: in.Skip,
 		Decimal: in.Decimal, Dates: in.Dates, Thousands: in.Thousands, Columns: in.Columns, MissingFiles: in.MissingFiles,
-		Encoding: in.Encoding, HeaderLine: in.HeaderLine, Sheet: in.Sheet, Verbatim: in.Verbatim, Quotes: in.Quotes,
+		Encoding: in.Encoding, HeaderLine: in.HeaderLine, Sheet: in.Sheet, Verbatim: in.Verbatim, Quotes: in.Quotes, Respelled: in.Respelled,
 	}
 	mode, ok := map[string]tabletrail.ImportMode{"insert": tabletrail.Insert, "update": tabletrail.Update, "replace": tabletrail.Replace}[in.Mode]
 	if !ok {

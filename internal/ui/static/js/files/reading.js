@@ -2,7 +2,7 @@
 import { button, h, labelled, select } from "../dom.js";
 import { sentence } from "../format.js";
 
-const proposal = /(--(?:dates (?:dmy|mdy|ymd)|decimal (?:point|comma|either)|quotes (?:standard|none)|separator tab|thousands space|missing-files skip|(?:skip|ignore|header-line) \d+)\b(?: +(?= ))?|--null (?:"[^\s",\\]+"|'[^\s',\\]+'|\w+$))/;
+const proposal = /(--(?:dates (?:dmy|mdy|ymd)|decimal (?:point|comma|either)|quotes (?:standard|none)|separator tab|thousands space|missing-files skip|respelled keep|(?:skip|ignore|header-line) \d+)\b(?: +(?= ))?|--null (?:"[^\s",\\]+"|'[^\s',\\]+'|\w+$))/;
 
 /** @type {Record<string, string>} What the page calls each flag. */
 const labels = {
@@ -11,6 +11,7 @@ const labels = {
   encoding: "Encoding", quotes: "Quotation marks", verbatim: "Take cells as they stand",
   thousands: "Mark between thousands", column: "Headings and their columns", "missing-files": "Photos that have not arrived",
   update: "Add and update rows", replace: "Replace the table", key: "Key", type: "Type", files: "Folder of the photos",
+  respelled: "Cells that a program may have spoilt",
 };
 
 /**
@@ -60,6 +61,7 @@ export function readingSettings(changed) {
     { flag: "separator", name: "separator", input: choice([",", "comma"], [";", "semicolon"], ["\t", "tab"], ["|", "bar"]) },
     { flag: "encoding", name: "encoding", input: text("such as windows-1252") },
     { flag: "quotes", name: "quotes", input: choice(["standard", "they enclose values"], ["none", "they are part of the text"]) },
+    { flag: "respelled", name: "respelled", input: select([["", "Ask"], ["keep", "Leave them as they are"]]) },
     { flag: "verbatim", name: "verbatim", input: select([["", "No"], ["yes", "Yes"]]), read: Boolean },
   ];
   const controls = settings.map(({ flag, input }) => labelled(labels[flag], input));

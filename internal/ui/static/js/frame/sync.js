@@ -75,11 +75,23 @@ function showOpenClashes() {
 }
 
 /**
+ * @param {unknown} refusal that of a sync which has sent nothing
+ * @param {string} [place]
+ */
+async function offerToSendPlain(refusal, place) {
+  const body = [h("p", {}, sentence(refusal).replace(/ Press Sync .*/s, "")),
+    h("p", {}, "If you send them as they are, every member can read them in the history, for good. Until then your work is not on the host.")];
+  const title = "Send private values in the clear?";
+  if (await ask({ title, body, confirm: "Send the values in the clear", look: "danger", action: () => true, late: true })) await sync(place, true);
+}
+
+/**
  * Syncs, after whatever has to come first.
  * @param {string} [place] one other than that of a plain sync
+ * @param {boolean} [sendPlain] whether the person has just agreed to send private values that can't be sealed
  * @returns {Promise<void>}
  */
-export async function sync(place) {
+export async function sync(place, sendPlain = false) {
   dropAside();
   const typed = finishTyping();
   if (!typed && (now.safety !== "uncommitted" || now.status.clean)) await refreshStatus();
@@ -96,12 +108,13 @@ export async function sync(place) {
   if (!now.status.shared && !(await askRemote(commits))) return;
   dismissNews();
   const wasSafe = ["saved", "in-review"].includes(now.safety);
-  const syncing = changing(call("sync", { place: place ?? now.main_place, keepEdits: true }));
+  const syncing = changing(call("sync", { place: place ?? now.main_place, keepEdits: true, sendPlain }));
   followSync(syncing);
   try {
     tellOutcome(await syncing, place ?? now.main_place, wasSafe);
   } catch (error) {
     if (now.status.conflicts > 0) showOpenClashes();
+    else if (kindOf(error) === "plain-values") await offerToSendPlain(error, place);
     else if (kindOf(error) !== "which-home") tellFailure(error, place ?? now.main_place);
     else if (await askHome()) await sync(place);
   }
