@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { spawnSync } from "node:child_process";
 import { join } from "node:path";
 import { test } from "node:test";
-import { commit, env, numbered, program, rig, run } from "./rig.js";
+import { commit, env, numbered, program, query, rig, run } from "./rig.js";
 
 test("waiting work says that its laptop has been revoked, and is reviewed only by itself", async (t) => {
   const { root, database, share, folder, open } = await rig(t);
@@ -34,4 +34,6 @@ test("waiting work says that its laptop has been revoked, and is reviewed only b
   await see("Review all 2 that clash");
   await shot("revoked-later");
   assert.equal(await page.locator(".waiting").filter({ hasText: "revoked" }).count(), 1);
+  run(office, "review");
+  assert.deepEqual(query(office, "SELECT theirs FROM trail_conflicts ORDER BY 1"), ["2", "4"]);
 });
