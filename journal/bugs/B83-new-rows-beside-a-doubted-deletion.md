@@ -1,14 +1,16 @@
-# B83: new rows land beside a deletion that was turned down twice (open)
+# B83: new rows landed beside a deletion that was turned down twice
 
-The seed 930005508 of the simulation shows it too, since 75df3977. `TestSeedsOfOpenBugs` plays that.
+`most-rows` holds a table's new rows with its deletions, since they may be the old rows corrected. They landed unasked once the deletions had dropped out of the count. That happened in three ways.
 
-**Cause.** Once an earlier turn of a review has turned a deletion down, the base of those rows is unknown. `knownChanges` in `rules/breach.go` leaves such rows out, since they either agree or clash.
-So `most-rows` sees no deletion. The deletions do clash, but the new rows that would have waited with them land.
+| how | why | fix | test |
+| --- | --- | --- | --- |
+| Two syncs wait whole, and each deletes the rows again by an answer | After the first is turned down, the rows' base is unknown, and `knownChanges` leaves them out | Hold just the new rows, if the shared branch has too many of the deleted ones (`rules/disputed.go`) | `new-rows-land-beside-a-deletion-turned-down-twice`, and `-earlier` |
+| A split holds both, and an earlier turn of the review turns the deletion down | `StillHolding` dropped the recorded breach | It keeps that for the new rows | Seed 930005508, before format 7 shifted its schedule |
+| A split holds both, and a curator's sync turns the deletion down | The same. The lander then joined the branch with her sync, and landed it | The same | `held-new-rows-land-once-their-deletion-is-turned-down` |
 
-**Tried.** Count a deletion whose base is unknown, if the table also gains rows. That mends the script and the seed, and was taken back for three reasons:
+## Tried
 
-- A member who agreed with a deletion in a pull, and then added a row, had his whole sync held.
-- Four of the first 2,000 seeds failed with a question about a rule that holds nothing: 910, 1164, 1398 and 1980.
-- A row with no known base can't be put back, so `ours` for the rule drops all else on the branch, counts included. That is worse than the bug.
-
-**Left to try.** Count only the rows that the curator's side still has, and put those back as that side has them. It needs a new kind of commit that turns work down.
+- **Count a deletion whose base is unknown,** if the table also gains rows. A member who agreed with a deletion in a pull and then added a row had his whole sync held, four of 2,000 seeds failed, and `ours` for the rule dropped all else on the branch.
+- **The first fix alone.** The script passed, and the seed still failed.
+- **Have a sync that waits whole record its breaches,** as a split does. This was the guess at why the seed failed, and it was wrong: the seed's branch was a split, which had its record. So it was not built. The record would need a commit on top of the author's, which her next sync doesn't follow, and the audit would have to make it again.
+- **Keep a recorded breach only beside deletions whose base is unknown.** That mended the seed. The script that was written for it showed the third way, in which no deletion is left at all.

@@ -22,3 +22,5 @@ Nor does it gain anything by the breach: `most-rows` is a limit for one sync, so
 Signatures can't tell where a sync ends either. An unchanged program sends only the last one of a run, but a changed one can send them all. And a laptop that puts several lost syncs back sends one for the lot.
 
 `honest-syncs-put-back-together-are-not-accused` shows the honest twin on the real program: two syncs that each keep to the limit, and that one sync puts back after a restore. Any later cure must still pass it.
+
+So it is a limit, and no open bug. The manual says so beside the rule.

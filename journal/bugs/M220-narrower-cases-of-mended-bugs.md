@@ -14,7 +14,7 @@ The authors of the fixes, models, saw or suspected these. Another developer, a m
 | M227 | T146 | A list undoes a value that was put back under 0.5.0. | That release kept no note. |
 | M229 | F190 | A-007 and B-007 both come in as 7. | A format's other literal text is left out. |
 | M230, M231 | A318 | A held count is listed only under a crewmate. | A row keeps one author if its key was corrected, or a merge on its branch judged it. |
-| M232, M233 | [A315](A315-turned-down-work-looks-landed.md) | A refused rename or constraint has no mark in the log. | The record doesn't say which commit made it. |
+| M232, M233 | [A315](A315-turned-down-work-looks-landed.md) | A refused rename or constraint has no mark in the log. | The record doesn't say which commit made it. [Mended](M232-history-of-a-review.md). |
 | M235 | A326 | A conflict row has no `our_author`. | The search is left out for a row whose key was corrected. |
 | M236 | A323 | An overruled writer hears nothing. | The row has her key neither as the merge opens nor in the end. |
 | M237 | A328 | A writer doesn't hear that her row was let in. | Only whoever synced the branch is told. |

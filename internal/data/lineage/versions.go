@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"sync"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
@@ -109,6 +110,7 @@ func (v *versions) visit(ctx context.Context, i int, yield func(Version, error) 
 	if err != nil {
 		return false, err
 	}
+	branches := sync.OnceValues(func() ([]branch, error) { return v.branchesOf(ctx, s) })
 	for c, err := range changes {
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return false, err
@@ -117,7 +119,7 @@ func (v *versions) visit(ctx context.Context, i int, yield func(Version, error) 
 			continue
 		}
 		version := Version{Commit: s.Commit, Key: bytes.Clone(c.Key)}
-		if version.Old, err = v.present(s.era, c.Key, c.Old); err != nil {
+		if version.Old, err = v.rowBefore(s, c, branches); err != nil {
 			return false, err
 		}
 		s.emptyNewColumns(version.Old)

@@ -14,7 +14,6 @@ func TestSeedsOfOpenBugs(t *testing.T) {
 		seed  uint64
 		fault string
 	}{
-		{"B83", 930005508, "never asked about the rule"},
 		{"B141", 930019748, "a rule, which holds nothing of species"},
 		{"B141", 930019958, "a rule, which holds nothing of species"},
 		{"B142", 930015474, "c ends at"},

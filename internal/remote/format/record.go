@@ -68,6 +68,8 @@ const (
 	TagPrefix = "~"
 	// HiddenPrefix and a hash name the head of a deleted branch, which stays reachable for good.
 	HiddenPrefix = "^"
+	// DeletedPrefix, such a hash, a slash and the short hash of a name record which branch had that head.
+	DeletedPrefix = HiddenPrefix + "was/"
 	// HeardPrefix and a branch's name are a carrier's copy of that branch of the survey's home. It is a hidden ref.
 	HeardPrefix = HiddenPrefix + "home/"
 	// UnbuiltPrefix and a hash name the head of a review branch that a recovery dropped, since it can't be built.
