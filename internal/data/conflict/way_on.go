@@ -18,6 +18,8 @@ type WayOn struct {
 	Why string `json:"why,omitempty"`
 	// Take is the side that is still an answer.
 	Take string `json:"take,omitempty"`
+	// Redo says that the other side's changes can be made again by hand, once that side is taken.
+	Redo bool `json:"redo,omitempty"`
 	// Alone is a branch of this merge that must be merged by itself first, after an abort.
 	Alone string `json:"alone,omitempty"`
 	// Reverts are to be run in order, after an abort. The answer can then be given in a new merge, if that still asks.
@@ -82,7 +84,11 @@ func (e *finalError) Error() string {
 	default:
 		steps = "run " + reverts + ", and try again"
 	}
-	return fmt.Sprintf("%s: %s, and %v. Take %s, or else run merge --abort, and %s", e.place, e.Why, ErrFinal, e.Take, steps)
+	take := e.Take
+	if e.Redo {
+		take += " and make the other side's changes again with SQL"
+	}
+	return fmt.Sprintf("%s: %s, and %v. Take %s, or else run merge --abort, and %s", e.place, e.Why, ErrFinal, take, steps)
 }
 
 // refuseAsFinal refuses to take back what a side has done in a place.
@@ -119,7 +125,7 @@ func (s *series) adviseAlone(err error) error {
 			return errBrings
 		}
 		if brings || slices.Contains(final.landsWith.Parents, t.Theirs.Commit.Hash) {
-			final.WayOn = WayOn{Why: final.Why, Take: final.Take, Alone: t.Name}
+			final.WayOn = WayOn{Why: final.Why, Take: final.Take, Redo: final.Redo, Alone: t.Name}
 			return final
 		}
 	}
