@@ -1,22 +1,22 @@
 # B83. The office turns down a side branch's deletion of the stock. Ben and Ed each merge that branch, and delete the rows again by
 # their answers. Ed's merge also brings new stock. The office reviews Ben's sync and then Ed's, and keeps what it has.
 # Right: the new rows, which may be the old ones corrected, don't land unasked. In the control only Ed does that.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
 start "CREATE TABLE stock (id INTEGER PRIMARY KEY, name TEXT); CREATE TABLE notes (id INTEGER PRIMARY KEY, note TEXT);
   INSERT INTO stock VALUES (1, 'net'), (2, 'jar'), (3, 'oar'); INSERT INTO notes VALUES (1, NULL)" ben cy di ed
-rules curators office@example.org most-rows 2
+set_rules curators office@example.org most-rows 2
 lab cy di
-lands cy "DELETE FROM stock; UPDATE notes SET note = 'cy'"
-take() { gives 0 "$1" sync; gives 3 "$1" merge origin/lab; finish "$1" "$2"; step "$1" sync -m merged; }
+save cy "DELETE FROM stock; UPDATE notes SET note = 'cy'"
+take() { must on "$1" sync; exits 3 on "$1" merge origin/lab; finish "$1" "$2"; step "$1" sync -m merged; }
 take office ours
 edit di "UPDATE notes SET note = 'di'"
-gives 3 di pull; finish di ours; gives 0 di sync -m settled
-! trigger || take ben theirs
-lands di "INSERT INTO stock VALUES (11, 'Nets'), (12, 'Jars'), (13, 'Oars')"
+exits 3 on di pull; finish di ours; must on di sync -m settled
+! triggered || take ben theirs
+save di "INSERT INTO stock VALUES (11, 'Nets'), (12, 'Jars'), (13, 'Oars')"
 take ed theirs
 for branch in $(branches office); do
-  must office review "$branch"
+  does office review "$branch"
   finish office ours
-  must office sync -m reviewed
+  does office sync -m reviewed
 done
 want "the stock" "$(ask office "SELECT id FROM stock")" "1 2 3"
