@@ -75,6 +75,8 @@ func (e *finalError) Error() string {
 	switch {
 	case e.Alone != "":
 		steps = "review " + quoteForShell(e.Alone) + " by itself first"
+	case reverts == "" && e.Redo:
+		steps = "revert the commits that made those rows, and try again"
 	case reverts == "":
 		steps = "restore what was dropped, and try again"
 	case e.inPull:

@@ -134,13 +134,22 @@ func brokenAt(l *lab, revision string) []string {
 }
 
 // resolveAll takes one side for all branches at once, and commits. Ours takes one call. Otherwise a decision that meets
-// an earlier one asks again.
-func resolveAll(l *lab, side merge.Side) {
+// an earlier one asks again. If the answer is refused until a branch is reviewed by itself, it aborts and reports false.
+func resolveAll(l *lab, side merge.Side) bool {
 	l.Helper()
 	for again := 0; again < 5 && side != merge.Ours && !l.view().Merge.IsZero(); again++ {
-		l.resolve(side)
+		result, err := l.session.Resolve(l.Context(), query.Resolution{Take: side.String()})
+		if refusal, ok := errors.AsType[*conflict.Refusal](err); ok {
+			result.Refused = append(result.Refused, refusal)
+		}
+		if slices.ContainsFunc(result.Refused, func(r *conflict.Refusal) bool { return r.Alone != "" }) {
+			l.edit(func(w *repo.Work) error { return w.AbortMerge(l.Context()) })
+			return false
+		}
+		l.ok(err)
 	}
 	finishWith(l, side)
+	return true
 }
 
 // presentRows names the rows of the tables whose key no branch changes.
@@ -183,9 +192,7 @@ type question struct{ source, kind, table, place string }
 func reviewInGroups(l *lab, side merge.Side, groups [][]string) (reviews []review) {
 	l.fork("curator", "shared")
 	for _, group := range groups {
-		l.merge(group...)
-		resolveAll(l, side)
-		checkDefinitions(l)
+		reviewGroup(l, side, group)
 	}
 	for _, family := range families {
 		names := "('" + strings.Join(family, "', '") + "')"
@@ -206,6 +213,20 @@ func reviewInGroups(l *lab, side merge.Side, groups [][]string) (reviews []revie
 		reviews = append(reviews, r)
 	}
 	return reviews
+}
+
+// reviewGroup reviews some branches at once. If that is refused, the first goes by itself.
+func reviewGroup(l *lab, side merge.Side, group []string) {
+	l.merge(group...)
+	switch {
+	case resolveAll(l, side):
+		checkDefinitions(l)
+	case len(group) == 1:
+		l.Fatalf("%s is not taken by itself either", group[0])
+	default:
+		reviewGroup(l, side, group[:1])
+		reviewGroup(l, side, group[1:])
+	}
 }
 
 // Whatever the branches did, and whatever their names: a review of all at once ends as reviewing them one at a time does.
@@ -362,6 +383,21 @@ func TestARowThatPassesThroughAKeyEndsTheTrailOfTheRowThatWasThere(t *testing.T)
 	l.on("ben").exec("UPDATE counts SET n = n + 1, id = 5 WHERE id = 2").commit()
 	l.on("caz").exec("UPDATE counts SET id = 5 WHERE id = 2").commit()
 	compareReviews(l, []string{"ana", "ben", "caz"})
+}
+
+func TestTwoTanglesInOneTableAreReviewedOneAtATime(t *testing.T) {
+	l := newLab(t).exec(reviewBase).commit()
+	l.on("shared").exec("UPDATE counts SET id = 6 WHERE id = 2").commit()
+	l.on("ana").exec("UPDATE counts SET id = 6 WHERE id = 1").commit()
+	l.on("ben").exec("UPDATE counts SET id = 6 WHERE id = 1; UPDATE counts SET id = 1 WHERE id = 2").commit()
+	l.on("caz").exec("UPDATE sites SET name = 'x'").commit()
+	l.fork("curator", "shared").merge("ana", "ben")
+	if resolveAll(l, merge.Theirs) {
+		t.Fatal("the order of the branches has decided")
+	}
+	l.want("SELECT id, species FROM counts", "1,a / 6,b")
+	reviewGroup(l, merge.Theirs, []string{"ben", "ana", "caz"})
+	l.want("SELECT id, species, n FROM counts", "1,b,20 / 6,a,10")
 }
 
 func TestABranchMovesARowThatADecisionHadReplaced(t *testing.T) {

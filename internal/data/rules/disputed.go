@@ -65,6 +65,14 @@ func (r Rules) besideDisputed(t table.TableDelta, shared func() (*table.Editor, 
 	return b, err
 }
 
+// narrowToNewRows has a table's breach of MostRows, if it is among some, hold only the new rows.
+func narrowToNewRows(breaches []Breach, t table.TableDelta) (err error) {
+	if at := slices.IndexFunc(breaches, func(b Breach) bool { return b.Rule == MostRows && b.To == t.To && b.Keys == nil }); at >= 0 {
+		breaches[at].Keys, err = addedKeys(t)
+	}
+	return err
+}
+
 // addedKeys returns, in order, those of a table's new rows.
 func addedKeys(t table.TableDelta) (keys []string, _ error) {
 	for c, err := range t.Rows {

@@ -187,7 +187,8 @@ func answerAtRandom(t *testing.T, db *tabletrail.DB, random *rand.Rand) {
 		tag := tagAt(t, db, c)
 		shown, err := answerCard(t, db, c, take, random.IntN(2) == 0)
 		t.Logf("%s for %s: %s %s %s %s %v: %v", take, c.TheirAuthor, c.Kind, c.Table, c.RowKey, c.Column, c.Sides, err)
-		if errors.Is(err, tabletrail.ErrNotAsShown) && take != "ours" || take == "base" && strings.Contains(fmt.Sprint(err), "no one base") {
+		isRefused := errors.Is(err, tabletrail.ErrNotAsShown) || errors.Is(err, tabletrail.ErrFinal)
+		if isRefused && take != "ours" || take == "base" && strings.Contains(fmt.Sprint(err), "no one base") {
 			continue
 		} else if err != nil {
 			t.Fatal(err)

@@ -35,8 +35,7 @@ func (p player) step(n int) {
 		if result := must.Get(p.db.Merge(ctx, "", branches[p.random.IntN(3)])); result.Conflicts == 0 {
 			return
 		}
-		sql = "UPDATE trail_conflicts SET take = " + []string{"'ours'", "'theirs'"}[n%2]
-		sql += ";" + sql // a row that comes back may have a cell that both wrote
+		p.settle([]string{"ours", "theirs"}[n%2])
 	case choice == 5:
 		sql = fmt.Sprintf("ALTER TABLE %s RENAME TO t%d", l.Name, n)
 	case choice == 6:
@@ -52,9 +51,23 @@ func (p player) step(n int) {
 	default:
 		sql = fmt.Sprintf("INSERT INTO %s (k, %s) VALUES (%d, %d) ON CONFLICT DO UPDATE SET %[2]s = %[4]d", l.Name, column, key, n)
 	}
-	must.Get(p.db.Exec(ctx, sql))
+	if sql != "" {
+		must.Get(p.db.Exec(ctx, sql))
+	}
 	if _, err := p.db.Commit(ctx, fmt.Sprint(n)); err != nil && !errors.Is(err, tabletrail.ErrNothingToCommit) {
 		p.Fatal(err)
+	}
+}
+
+// settle takes one side throughout, or else the side that a refusal names.
+func (p player) settle(side string) {
+	for range 4 { // a row that comes back may have a cell that both wrote
+		result, err := p.db.Resolve(p.Context(), tabletrail.ResolveOptions{Take: side})
+		if refusal, ok := errors.AsType[*tabletrail.Refusal](err); ok {
+			side = refusal.Take
+		} else if must.Get(result, err).Remaining == 0 {
+			return
+		}
 	}
 }
 

@@ -91,3 +91,16 @@ kept_aside() {
   want "the branch before-upgrade" "$(on "$1" sql --at before-upgrade --format csv "$2" | tail -n +2 | tr -d '\r')" "$3"
   right "the edit is on a branch, and that is told"
 }
+# reverts_as_told NAME REFUSAL: aborts the open merge, and runs the reverts that a refusal names. None may clash.
+reverts_as_told() {
+  local all revert
+  all=$(grep -oE 'revert [0-9a-f]{12}( -m [0-9])?( --table [a-z_]+)+' <<<"$2" | awk '!seen[$0]++')
+  [ -n "$all" ] && quiet "$1" merge --abort || wrong "the refusal names no revert: $2"
+  while read -r revert; do on "$1" $revert || wrong "$revert does not go through"; done <<<"$all"
+}
+# drops_copy NAME COMMIT: that laptop's revert of its copy of a file is refused, so it pulls first and then drops the copy.
+drops_copy() {
+  exits 1 on "$1" revert "$2"; grep -q "run pull" <<<"$said" || wrong "the refusal names no way on: $said"
+  step "$1" pull
+  if asked "$1"; then must on "$1" resolve --theirs; must on "$1" commit -m "Drop my copy"; else must on "$1" revert "$2"; fi
+}

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# A153. Ana reloads the sites. Ben reloads the samples under new keys, and deletes the weir. The office takes the base.
-# Right: the weir has its sample once. Control: Ben reloads nothing.
+# A153. Ana reloads the sites. Ben reloads the samples under new keys, and deletes the weir. The office wants the base.
+# Right: that is refused, since Ana's rows have landed, and with ours the weir has its sample once. Control: Ben reloads nothing.
 . "$(dirname "$0")/../../lib.sh"
 own_settings
 start "CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO sites VALUES (1, 'weir');
@@ -11,6 +11,6 @@ save ana "$(reload sites 'id, upper(name) AS name')"
 ! triggered || edit ben "$(reload samples 'id + 100 AS id, site, n')"
 clash ben "DELETE FROM samples; DELETE FROM sites"
 hears office; exits 3 on office review
-for _ in 1 2; do must on office sql "UPDATE trail_conflicts SET take = 'base'"; done
-must on office sync -m review
-want "the herons" "$(ask office "SELECT sum(n) FROM samples")" 16
+exits 1 on office sql "UPDATE trail_conflicts SET take = 'base'"
+must on office resolve --ours; must on office sync -m review
+want "the herons" "$(ask office "SELECT name, n FROM samples LEFT JOIN sites ON site = sites.id")" WEIR,16

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# A184. Ann and Bob import one sheet. The curator drops his copy. Bob, who has not heard, reverts his import.
-# Right: nothing waits, and accepting his revert leaves Ann's copy. Control: the curator has yet to review.
+# A184. Ann and Bob import one sheet. The curator drops his copy. Bob, who has not heard, wants to revert his import.
+# Right: he is told to pull and drop it, after which nothing waits and Ann's copy stays. Control: the curator has yet to review.
 . "$(dirname "$0")/../../lib.sh"
 own_settings
 start "$SURVEY; CREATE TABLE birds (id INTEGER PRIMARY KEY, site TEXT REFERENCES sites, day DATE, species TEXT, n INTEGER)" ann bob
@@ -9,7 +9,7 @@ enters() { must on "$1" import birds "$PWD/sheet.csv"; must on "$1" commit -m sh
 enters ann; hears ann
 enters bob; his=$(last bob); exits 3 on bob sync
 ! triggered || answers ours >/dev/null
-must on bob revert "$his"
+drops_copy bob "$his"
 run on bob sync; held=$code
 ((held != 3)) || answers theirs >/dev/null
 hears office

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# A177. Ann and Bob import one sheet, and the curator keeps both copies. Each, unaware of that, reverts their own.
-# Right: somebody is asked before the last copy goes. Control: only Bob reverts.
+# A177. Ann and Bob import one sheet, and the curator keeps both copies. Unaware of that, she reverts hers, and he
+# drops his as he is told to. Right: somebody is asked before the last copy goes. Control: only Bob does so.
 . "$(dirname "$0")/../../lib.sh"
 own_settings
 start "$SURVEY; CREATE TABLE birds (id INTEGER PRIMARY KEY, site TEXT REFERENCES sites, day DATE, species TEXT, n INTEGER)" ann bob
@@ -10,7 +10,7 @@ enters ann; hers=$(last ann); hears ann
 enters bob; his=$(last bob); exits 3 on bob sync
 answers both >/dev/null
 ! triggered || must on ann revert "$hers"
-must on bob revert "$his"
+drops_copy bob "$his"
 hears ann
 if triggered; then asks bob sync; else hears bob; fi
 hears office

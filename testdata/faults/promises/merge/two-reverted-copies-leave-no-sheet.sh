@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# A177. Ann and Bob import one sheet, and his copy waits. Each reverts their own, before hearing of the other's revert.
-# Right: somebody is asked before the last copy goes. Control: only Bob reverts.
+# A177. Ann and Bob import one sheet, and his copy waits. She reverts hers and he drops his as he is told to, neither
+# having heard of the other. Right: somebody is asked before the last copy goes. Control: only Bob does so.
 . "$(dirname "$0")/../../lib.sh"
 own_settings
 start "$SURVEY; CREATE TABLE birds (id INTEGER PRIMARY KEY, site TEXT REFERENCES sites, day DATE, species TEXT, n INTEGER)" ann bob
@@ -9,7 +9,7 @@ enters() { must on "$1" import birds "$PWD/sheet.csv"; must on "$1" commit -m sh
 enters ann; hers=$(last ann); hears ann
 enters bob; his=$(last bob); exits 3 on bob sync
 ! triggered || asks ann revert "$hers"
-asks bob revert "$his"
+drops_copy bob "$his"
 asks bob sync; asks ann sync
 hears office
 want "the rows" "$(ask office "SELECT count(*) FROM birds")" 20
