@@ -43,8 +43,10 @@ func (m *Merger) markDownloads(ctx context.Context, src *source, marker *bases.M
 	if err != nil {
 		return err
 	}
+	src.downloaded = map[fedRow]bool{}
 	return o.eachChange(ours, func(row fedRow, c fedChange) error {
 		for _, other := range fed[row] {
+			src.downloaded[row] = src.downloaded[row] || c.New != nil && other.New != nil
 			if err := o.mark(ctx, c, other); err != nil {
 				return err
 			}
