@@ -91,6 +91,13 @@ func TestACutTextOrAnErrorIsAskedAboutInEveryFormat(t *testing.T) {
 	}
 }
 
+func TestALimitThatFallsBetweenWordsIsAskedAbout(t *testing.T) {
+	for _, second := range [][2]string{{"Esox lucius", "Esox luciu"}, {"Perca fluviatilis", "Perca fluv"}} {
+		d := exported(t, "CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO t VALUES (1, 'Brown moth larva'), (2, '"+second[0]+"'), (3, 'eel')")
+		d.ask("t", d.rewrite("t.csv", lines("id,name|1,Brown moth|2,"+second[1]+"|3,eel")), updateKeeping, AskRespelled, "'Brown moth' for", "cut short")
+	}
+}
+
 func TestAnErrorInANewRowIsRefused(t *testing.T) {
 	d := exported(t, plain)
 	d.refuse("t", d.write("t.csv", d.read("t.csv")+"4,1,#WERT!,\n"), updateKeeping, "line 5", "#WERT!")
