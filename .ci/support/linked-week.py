@@ -130,14 +130,33 @@ class Person:
 
 
 class Quinn(Person):
-    """Her layers stay open all week, and her edits may stay unsaved through several syncs."""
+    """Her layers stay open until a sync asks her to close them, and her edits may stay unsaved through several syncs."""
 
     def __init__(self):
         super().__init__("quinn")
         trail("quinn", "link", "survey.gpkg")
+        self.is_asked_to_close = False
+        self.open()
+
+    def open(self):
         self.sites, self.visits = (QgsProject.instance().addMapLayer(QgsVectorLayer(f"survey.gpkg|layername={name}", name, "ogr"))
                                    for name in ("sites", "visits"))
         self.unsaved = []
+
+    def send(self):
+        done = trail(self.name, "sync")
+        self.is_asked_to_close = "save and close it there" in done.stdout + done.stderr
+
+    def catch_up(self):
+        """A refresh that deletes rows waits for her to close the file."""
+        if not self.is_asked_to_close:
+            return
+        tally["closings of QGIS"] += 1
+        self.save()
+        QgsProject.instance().clear()
+        self.sync()
+        assert not self.is_asked_to_close
+        self.open()
 
     def site(self, name):
         [found] = [site for site in self.sites.getFeatures() if site["name"] == name]
@@ -320,9 +339,11 @@ def week(quinn, rae, pat):
             act()
         for person in dice.sample(team, 3):
             person.sync()
+        quinn.catch_up()
     quinn.save()
     for person in team + team:
         person.sync()
+    quinn.catch_up()
 
     same(ledger.unseen(), [])
     for person in team:
