@@ -24,3 +24,5 @@ A person who rounds the only long number of a column still gets just a note, sin
 ## Checks
 
 `TestAProgramThatMisreadsAColumnChangesNothingUnasked` damages 80 seeded exports. `TestOrdinaryEditsAreSeldomAskedAbout` wants questions in under 1% of 300 runs, half of which refill a column. `.ci/round-trips` passes seeded tables through LibreOffice in three locales, and through pandas with its defaults.
+
+The first option [has since become a rule](rewritten-columns.md) beside this one. `shortened.go` and the judging of lost digits by other cells are gone.

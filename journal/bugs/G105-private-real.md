@@ -8,4 +8,4 @@
 
 **Test.** `linked-file-rounds-a-private-real`, and `TestAPrivateRealThatAGeoPackageHasCutIsAskedAbout`.
 
-**Cost.** That question. A number whose 13th to 15th digits round to zeros, as 0.1 + 0.2 does, still loses its last bits unasked: nothing in the file shows them. A `BEFORE` trigger, a `CHECK` and a generated column were tried, and each is already given text, just as if `0.3` had been typed. Only asking about every private real would end that. `geopackage-rounds-a-private-real` shows it.
+**Cost.** That question. A number whose 13th to 15th digits round to zeros, as 0.1 + 0.2 does, still loses its last bits unasked: nothing in the file shows them. A `BEFORE` trigger, a `CHECK` and a generated column were tried, and each is already given text, just as if `0.3` had been typed. Only asking about every private real would end that. So it is a limit in the manual, which `linked-private-real-is-what-the-file-shows` tests.

@@ -10,4 +10,4 @@
 
 **Test.** `corrected-digits-are-left-out` and `TestATimeThatIsARowsOneChangeIsAskedAbout`.
 
-**Cost.** A needless question if GDAL writes back some rows unchanged. A correction beside another edit of its row is still left out, since the file is then just as GDAL leaves it after that other edit alone. That is J66, which `corrected-digits-beside-another-edit-are-left-out` shows.
+**Cost.** A needless question if GDAL writes back some rows unchanged. A correction beside another edit of its row is still left out, since the file is then just as GDAL leaves it after that other edit alone. That is J66, which `corrected-digits-beside-another-edit-are-left-out` shows. It ended when [the first trial became the rule](../linked-files-wait.md).

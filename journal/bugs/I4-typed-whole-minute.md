@@ -4,7 +4,7 @@
 
 **Cause.** Each cell was judged alone, and a spreadsheet could have done that.
 
-**Fix.** The import asks if another cell of the column has kept as many digits. That missed a column's only long value, so it also asks if no other cell of the file was cut short. Asking that of JSON too was tried, and stopped an ordinary round trip through pandas. So there a lone real that keeps nine digits is asked about only if it is its row's one change. Beside another edit of its row it has the very bytes of that round trip, and still gets only a note. That is F90, which `long-real-rounded-beside-an-edit-in-json-is-no-edit.sh` shows. See [the rule](../export-forms.md).
+**Fix.** The import asks if another cell of the column has kept as many digits. That missed a column's only long value, so it also asks if no other cell of the file was cut short. Asking that of JSON too was tried, and stopped an ordinary round trip through pandas. So there a lone real that keeps nine digits is asked about only if it is its row's one change. Beside another edit of its row it has the very bytes of that round trip, and still gets only a note. That is F90, which `long-real-rounded-beside-an-edit-in-json-is-no-edit.sh` shows. It ended when [any lost digit came to ask](../rewritten-columns.md#lost-digits).
 
 **Test.** `only-long-real-rounded-in-json-is-no-edit.sh`, `typed-whole-minute-is-no-edit.sh`, `only-long-value-that-is-rounded-is-no-edit.sh` and `small-real-that-is-rounded-by-hand-is-no-edit.sh`.
 

@@ -1,6 +1,6 @@
 # I9: a sync that deletes a row drops its unsaved edit in QGIS
 
-It is still open. The tester of linked files, a model, repeated it in QGIS 3.22 (`sync-drops-an-unsaved-edit-in-qgis`).
+It is mended for a GeoPackage, by [the wait that was first undone](../linked-files-wait.md). The tester of linked files, a model, repeated it in QGIS 3.22 (`sync-drops-an-unsaved-edit-in-qgis`).
 
 **Cause.** To save, QGIS reads the feature first. If that is gone, it logs an error, writes nothing, and reports success. So no trigger can catch the edit or fail the save, and the row must still be there.
 

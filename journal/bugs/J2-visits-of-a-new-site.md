@@ -8,4 +8,4 @@
 
 **Test.** `visits-of-a-new-site-go-to-an-outside-one`, and `rivals_test.go` in `internal/laptop/linking`.
 
-**Cost.** A species that a contractor types in with another spelling has its counts asked about. `theirs` for the site's own cells still overwrites the outside site, as those conflict rows show. That is J65, which `theirs-for-a-new-site-overwrites-an-outside-one` shows.
+**Cost.** A species that a contractor types in with another spelling has its counts asked about. `theirs` for the site's own cells still overwrites the outside site, as those conflict rows show. That is J65, which `theirs-for-a-new-site-overwrites-an-outside-one` shows. [A wait](../linked-files-wait.md) has since replaced these conflict rows.

@@ -12,7 +12,7 @@ The authors of the fixes, models, saw or suspected these. Another developer, a m
 | M225, M228 | T146 | A list undoes a correction that was made before its commit. | The note of it is on one laptop, and the next import from that path replaces it. |
 | M226 | T130 | A list undoes a correction of a large load. | The doubt outlasts another import only for the load's own path. |
 | M227 | T146 | A list undoes a value that was put back under 0.5.0. | That release kept no note. |
-| M229 | F190 | A-007 and B-007 both come in as 7. | A format's other literal text is left out. |
+| M229 | F190 | A-007 and B-007 both come in as 7. | A format's other literal text is left out. It is [now refused](../rewritten-columns.md#lost-digits). |
 | M230, M231 | A318 | A held count is listed only under a crewmate. | A row keeps one author if its key was corrected, or a merge on its branch judged it. |
 | M232, M233 | [A315](A315-turned-down-work-looks-landed.md) | A refused rename or constraint has no mark in the log. | The record doesn't say which commit made it. [Mended](M232-history-of-a-review.md). |
 | M235 | A326 | A conflict row has no `our_author`. | The search is left out for a row whose key was corrected. |

@@ -2,4 +2,12 @@
 
 A tester of the fixes, a model, found that [Q6's fix](Q6-written-value-is-not-found.md) acted only if all other operands were numbers. Quoted texts are now respelled with the column, and `real-in-a-mixed-list-is-not-found` passes, at no new cost.
 
-Ranges, subqueries and a `CHECK` are not mended, and `real-is-not-between-itself` still fails. Two spellings have two places in the order, and a `CHECK`'s answers must never change.
+That left ranges, subqueries and a `CHECK`, since two spellings have two places in the order.
+
+**Fix.** Every comparison of a `TEXT` with a real that has two spellings fails, and says to write it in quotes. A new `CHECK` with such a number is refused, and a stored one keeps its answers.
+
+**A wrong guess.** The first version judged by the number: below 0.0001, from 10^15 on, or over 15 digits. But SQLite wrote 17 digits for 1,115 of 11,655 random reals that passed, and those comparisons found no row. With 12 digits, 6 of 62,977 were left, such as 0.000999. So the function now compares SQLite's own text with the stored one.
+
+**Test.** `real-is-not-between-itself`, `real_texts.txt` and `TestARealThatIsWrittenToATextIsFoundOrRefused`.
+
+**Cost.** An equality that used to find both spellings now fails too.

@@ -9,3 +9,5 @@
 **Test.** `literal-zero-in-a-format-is-lost` and `TestACodeIsReadAsItIsShown`.
 
 **Cost.** A `TEXT` that came in without its zero gains it if its workbook is imported again, and in a key that is another row. A column whose type was guessed asks, as it does about 007.
+
+[A refusal of every format with text of its own](../rewritten-columns.md#lost-digits) has since replaced this fix.
