@@ -109,14 +109,31 @@ func (r *rescue) inDoubt() *rescue {
 }
 
 // askAboutLoss is put for a child that is in doubt. The keeper's side has it under its parent, and the deleter's has lost it.
+// The tables hold ours meanwhile.
 func (r *rescue) askAboutLoss(ctx context.Context, from *versionReader, p *placement, parent reference, child rowops.Row) ([]*placement, error) {
 	r.rescued = true
-	if p.Was.Data == nil {
-		if asked, err := r.isAskedAbout(p.table, child.Key, -1); asked || err != nil {
-			return nil, err
-		}
+	if p.Was.Data != nil {
+		return r.askAboutEmptying(ctx, p, parent)
+	}
+	if asked, err := r.isAskedAbout(p.table, child.Key, -1); asked || err != nil {
+		return nil, err
+	}
+	if r.deleter == Ours {
 		return nil, r.inDoubt().askAboutChild(ctx, from, p.table, child)
 	}
+	placed, err := r.put(ctx, from, p, parent, child)
+	if !slices.Contains(placed, p) || err != nil { // then put has asked
+		return nil, err
+	}
+	back, err := r.rowNow(ctx, from, p.table, p.Now)
+	if err != nil {
+		return nil, err
+	}
+	return placed, r.inDoubt().askAboutRow(record.Member{Table: p.table, Sides: [3]rowops.Row{Base: back, Ours: back}}, back.Key)
+}
+
+// askAboutEmptying is askAboutLoss for a child that has lost only its reference.
+func (r *rescue) askAboutEmptying(ctx context.Context, p *placement, parent reference) ([]*placement, error) {
 	l, stands := p.table, p.Was
 	if r.deleter == Theirs {
 		stands = p.Now

@@ -62,23 +62,33 @@ func (r *rescue) askIfStray(ctx context.Context, e ending, link rescueLink, pare
 	if err := errors.Join(errWent, errNow, err); went || asked || err != nil {
 		return err
 	}
-	if now.Data == nil { // it is offered under the kept parent, since its own may have lost its key by now
-		if link.then.OnDelete != "CASCADE" || parent.link == nil {
-			return nil
-		}
-		if stays, err := r.staysDeleted(ctx, e, link.then, child); stays || err != nil {
-			return err
-		}
-		m := record.Member{Table: l}
-		m.Sides[r.deleter.Other()], err = rowops.WithReference(parent.link, child, parent.values)
-		if err != nil {
-			return err
-		}
-		return r.inDoubt().askAboutRow(m, child.Key)
+	if now.Data == nil {
+		return r.askAboutDeletedStray(ctx, e, link, parent, child)
 	}
 	p, err := r.relinked(ctx, e, parent, link.then.OnDelete, child)
 	if p != nil && err == nil {
 		_, err = r.askAboutLoss(ctx, e.before, p, parent, child)
 	}
 	return err
+}
+
+// askAboutDeletedStray offers one as theirs under the kept parent, since its own may have lost its key by now. As ours it is back
+// meanwhile where it was committed.
+func (r *rescue) askAboutDeletedStray(ctx context.Context, e ending, link rescueLink, parent reference, child rowops.Row) error {
+	if link.then.OnDelete != "CASCADE" || parent.link == nil {
+		return nil
+	}
+	if stays, err := r.staysDeleted(ctx, e, link.then, child); stays || err != nil {
+		return err
+	}
+	l := r.currentTable(link.then.Child)
+	if r.deleter == Theirs {
+		_, err := r.askAboutLoss(ctx, e.before, &placement{table: l, Change: rowops.Change{Now: child}}, reference{}, child)
+		return err
+	}
+	offered, err := rowops.WithReference(parent.link, child, parent.values)
+	if err != nil {
+		return err
+	}
+	return r.inDoubt().askAboutRow(record.Member{Table: l, Sides: [3]rowops.Row{Theirs: offered}}, child.Key)
 }

@@ -74,7 +74,8 @@ func (o *Open) requireWhole(ctx context.Context, c *record.Conflict, dropper Sid
 	if err := errors.Join(errBase, errKeeper, errLacking, err); err != nil {
 		return err
 	}
-	for _, d := range (dropped{c.Table, c.Column}).withParents(keeper.data.Catalog, lacking.data.Catalog) {
+	needed := dropped{c.Table, c.Column}.withParents(keeper.data.Catalog, lacking.data.Catalog)
+	for _, d := range needed {
 		alone, errAlone := o.earlierDropper(ctx, c, d)
 		wrote, errWrote := line.lostWorkIn(ctx, d, alone != "")
 		moved, err := d.hasOtherParents(ctx, base, keeper, lacking)
@@ -88,7 +89,7 @@ func (o *Open) requireWhole(ctx context.Context, c *record.Conflict, dropper Sid
 			way.Why = "the keys that it refers to have changed since"
 		}
 		if alone == "" {
-			way.Reverts, err = line.revertsOf(d)
+			way.Reverts, err = line.revertsOf(ctx, needed)
 		}
 		return cmp.Or(err, error(o.refuseAsFinal(c.String(), dropper, way)))
 	}

@@ -98,25 +98,53 @@ func writesIn(t table.TableDelta, column int) (bool, error) {
 	return false, nil
 }
 
-// revertsOf returns those that bring something back as it was when it left the shared tables. That was in an answer, if one
-// accepted its drop. Each has the tables that it needs, and that went with it.
-func (l dropLine) revertsOf(d dropped) (reverts []Revert, _ error) {
-	endings, merges, err := l.endingsOf(d)
-	if accepted := slices.DeleteFunc(slices.Clone(merges), func(e history.Ending) bool { return !e.IsAnswer() }); len(accepted) > 0 {
-		endings = accepted
-	} else if len(endings) == 0 {
-		endings = merges
+// lastStepsOf returns those by which something left the shared tables. They are the answers that accepted its drop over
+// landed work, if there are any.
+func (l dropLine) lastStepsOf(ctx context.Context, d dropped) (accepting []history.Ending, _ error) {
+	drops, merges, err := l.endingsOf(d)
+	for _, e := range merges {
+		if e.After.Resolutions.IsZero() {
+			continue
+		}
+		if lost, err := l.hasWork(ctx, e, d); err != nil {
+			return nil, err
+		} else if lost {
+			accepting = append(accepting, e)
+		}
 	}
-	for _, e := range endings {
-		before, errBefore := l.graph.Catalog(e.Before)
-		after, err := l.graph.Catalog(e.After)
-		if err := errors.Join(errBefore, err); err != nil {
+	switch {
+	case len(accepting) > 0:
+		return accepting, err
+	case len(drops) > 0:
+		return drops, err
+	}
+	return merges, err
+}
+
+// revertsOf returns the reverts of those, for something and then the parents that it needs. Theirs come first.
+func (l dropLine) revertsOf(ctx context.Context, needed []dropped) (reverts []Revert, _ error) {
+	for _, d := range slices.Backward(needed) {
+		steps, err := l.lastStepsOf(ctx, d)
+		for i := 0; i < len(steps) && err == nil; i++ {
+			var before *table.Catalog
+			if before, err = l.graph.Catalog(steps[i].Before); err == nil {
+				then, _ := d.in(before)
+				reverts = withRevert(reverts, revertOf(steps[i], then.Name))
+			}
+		}
+		if err != nil {
 			return nil, err
 		}
-		reverts = append(reverts, revertOf(e, seq.Map(d.withParents(before, after), func(own dropped) string {
-			then, _ := own.in(before)
-			return then.Name
-		})...))
 	}
-	return reverts, err
+	return reverts, nil
+}
+
+// withRevert appends one, or adds its tables to an earlier one of that commit.
+func withRevert(reverts []Revert, r Revert) []Revert {
+	at := slices.IndexFunc(reverts, func(own Revert) bool { return own.Commit == r.Commit && own.Parent == r.Parent })
+	if at < 0 {
+		return append(reverts, r)
+	}
+	reverts[at].Tables = append(reverts[at].Tables, r.Tables...)
+	return reverts
 }

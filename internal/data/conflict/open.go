@@ -33,6 +33,8 @@ type Open struct {
 	conflicts *record.Ledger
 	// log holds the resolutions, and answers those that are carried out again whenever the turns are played.
 	log, answers *tree.Editor
+	// loggedBefore is set in a turn, whose log starts with the resolutions of earlier ones. It counts those.
+	loggedBefore int
 	// edits lists what was written by hand, and the cells that answers have decided.
 	edits *tree.Editor
 	// additions are the working set's record of what was added to counts.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -194,12 +195,18 @@ func (p *parting) settleRow(ctx context.Context, l *table.Layout, row, ours, the
 	return p.logResolution(both, TakeBoth, theirs)
 }
 
-// hasResolutionAt reports whether an answer has been given at a place.
+// hasResolutionAt reports whether an answer has been given at a place. An earlier turn's doesn't count, since that is another merge.
 func (o *Open) hasResolutionAt(place []byte) (bool, error) {
 	if err := o.writeLog(); err != nil {
 		return false, err
 	}
-	return hasPrefix(o.log.Cursor(), place)
+	cursor := o.log.Cursor().Within(place)
+	for ok := cursor.Seek(place); ok && bytes.HasPrefix(cursor.Key(), place); ok = cursor.Next() {
+		if key := cursor.Key(); int(binary.BigEndian.Uint32(key[len(key)-record.SerialSize:])) > o.loggedBefore {
+			return true, nil
+		}
+	}
+	return false, cursor.Err()
 }
 
 // takeChildren has the children that theirs gave its row follow that. The change leads from the parent that the merge gave

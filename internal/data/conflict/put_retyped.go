@@ -40,6 +40,9 @@ func (r *rescue) askAboutRetyped(ctx context.Context, e ending, p *placement, pa
 		return nil
 	}
 	child, err := r.underParent(ctx, e.before, l, parent, p.Now)
+	if r.deleter == Theirs && err == nil { // the tables hold ours meanwhile
+		_, err = r.placeAlone(ctx, []*placement{{table: l, Change: rowops.Change{Was: typed, Now: child}}}, typesFrom(e.before))
+	}
 	if err != nil {
 		return err
 	}

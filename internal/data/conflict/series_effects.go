@@ -112,6 +112,9 @@ func (s effects) add(r *round) {
 		s.rows[row] = max(s.rows[row], round)
 	}
 	s.addEffect(round, r.effect)
+	if r.outcome != nil && r.outcome.rescued { // even ours has then changed rows
+		s.locations[anywhere] = true
+	}
 	for _, f := range r.fits {
 		if f.kind.IsConstraint() {
 			s.locations[inConstraint] = true

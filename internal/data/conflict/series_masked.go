@@ -55,9 +55,13 @@ func (o *Open) hasParentBack(ctx context.Context, c *record.Conflict, answers ef
 		}
 		to := reference{link, rowops.Pick(child, link.ChildColumns)}
 		own, errOwn := from.parentRow(ctx, to)
-		now, err := readerOf(o.editor).parentRow(ctx, to)
-		if err := errors.Join(errOwn, err); err != nil || own.Data != nil && now.Is(own.ID()) && answers.changed(link.Target, now.Key) {
-			return err == nil, err
+		back, errBack := o.rowNow(ctx, from, link.Target, own)
+		there, err := readerOf(o.editor).parentRow(ctx, to)
+		if err := errors.Join(errOwn, errBack, err); err != nil {
+			return false, err
+		}
+		if back.Data != nil && (there.Data == nil || there.Is(back.ID())) && answers.changed(link.Target, back.Key) {
+			return true, nil
 		}
 	}
 	return false, nil

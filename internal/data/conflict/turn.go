@@ -2,6 +2,7 @@ package conflict
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"tabletrail/internal/data/merge/bases"
@@ -39,6 +40,8 @@ type turn struct {
 	carried []*round
 	// met has the cell, row or table of each conflict that has arisen in it, before its answers or from them.
 	met map[location]bool
+	// unprompted are the conflicts that it had before any answer.
+	unprompted map[record.Identity]bool
 }
 
 // A fit is an answer, and the open conflict that it is to.
@@ -79,6 +82,9 @@ func (t *turn) settle(ctx context.Context) error {
 			return err
 		}
 		t.series.first.follow(t.open.opened.Catalog, t.open.editor.Catalog())
+		if t.open.rescued { // what has come back is in none of its commits
+			t.footprint = wideFootprint
+		}
 		tables = t.open.editor
 		remaining = t.open.conflicts
 		b.log = t.open.log
@@ -93,6 +99,7 @@ func (t *turn) settle(ctx context.Context) error {
 		}
 		c.Source = len(b.sources)
 		c.Stamp = stampOf(c, t.number)
+		c.FollowsAnswer = t.open != nil && c.Kind != record.Rule && !t.unprompted[c.Stamp.Identity]
 		t.unanswered.toggle(c)
 		isSame := func(other *record.Conflict) bool { return locationOf(other) == locationOf(c) }
 		if c.Aspects&record.OfExistence != 0 && c.Sides[Ours].Data == nil && !slices.ContainsFunc(t.series.drops, isSame) {
@@ -158,6 +165,9 @@ func (t *turn) replay(ctx context.Context) error {
 	if err := t.restoreTurnedDown(ctx); err != nil {
 		return err
 	}
+	if err := t.noteUnprompted(); err != nil {
+		return err
+	}
 	answers := slices.DeleteFunc(slices.Clone(t.answers), func(a storedAnswer) bool { return a.kind == record.Rule })
 	for len(answers) > 0 {
 		size := slices.IndexFunc(answers, func(a storedAnswer) bool { return a.round != answers[0].round })
@@ -168,6 +178,17 @@ func (t *turn) replay(ctx context.Context) error {
 			return err
 		}
 		answers = answers[size:]
+	}
+	return nil
+}
+
+func (t *turn) noteUnprompted() error {
+	t.unprompted = map[record.Identity]bool{}
+	for c, err := range t.open.conflicts.All(nil) {
+		if err != nil {
+			return err
+		}
+		t.unprompted[stampOf(c, t.number).Identity] = true
 	}
 	return nil
 }
@@ -230,6 +251,7 @@ func (t *turn) begin(ctx context.Context) error {
 	t.open.Mode = t.series.mode
 	t.open.log = b.log
 	t.open.Logged = t.series.logged
+	t.open.loggedBefore = t.series.logged
 	t.met = map[location]bool{}
 	err = t.open.adopt(ctx, merged.Conflicts)
 	for i := 0; i < len(t.ruled) && err == nil; i++ {
@@ -243,21 +265,22 @@ func (t *turn) begin(ctx context.Context) error {
 
 // replayRound gives the answers of one statement again.
 //
-// An earlier turn may have changed this one's conflict rows since. Unless each of those still has an answer, the statement
-// is then not what the curator would say now, and part of it might settle rows that they never saw. So only the answers
-// that concern nothing but their own rows stand, and the other rows ask again. A tangle shows all of its rows, so a
-// statement about tangles stands if those are as they were, and it leaves the other conflict rows alone.
+// An earlier turn may have changed this one's conflict rows since. The answers whose rows are as they were shown still stand,
+// or else one answer would take back others, and so change rows that it didn't show. But they may not settle a row that
+// nobody has answered. Then only those stand that concern nothing but their own rows, or failing that none.
 func (t *turn) replayRound(ctx context.Context, answers []storedAnswer) error {
 	r, err := t.match(answers)
 	if err != nil {
 		return err
 	}
-	stands, err := t.tryWhole(ctx, r, answers)
+	isAsAsked := len(r.fits) == len(r.open) || len(r.fits) == len(answers) && answers[0].asked == r.asked
+	if !isAsAsked { // a definition doesn't show all that goes with it, which may be more by now
+		r.leaveOut(func(f fit) bool { return f.kind == record.Schema })
+	}
+	stands, err := t.tryRound(ctx, r, isAsAsked)
 	if !stands && err == nil {
 		r.leaveOut(func(f fit) bool { return !standsAlone(f.conflict) })
-		if stands, err = t.try(ctx, r); stands {
-			stands, err = t.leavesOnly(r.outcome, r.othersThanFits())
-		}
+		stands, err = t.tryRound(ctx, r, false)
 	}
 	if stands {
 		t.open = r.outcome
@@ -269,13 +292,8 @@ func (t *turn) replayRound(ctx context.Context, answers []storedAnswer) error {
 	return err
 }
 
-// tryWhole is try, but reports whether the round stands as the statement that it was.
-func (t *turn) tryWhole(ctx context.Context, r *round, answers []storedAnswer) (bool, error) {
-	allFit := len(r.fits) == len(answers)
-	isAsAsked := len(r.fits) == r.rows || allFit && answers[0].asked == r.asked
-	if !isAsAsked && (!allFit || !r.isAboutTangles()) {
-		return false, nil
-	}
+// tryRound is try, but reports whether the round stands. Unless the turn is as it was asked, it must leave the other rows open.
+func (t *turn) tryRound(ctx context.Context, r *round, isAsAsked bool) (bool, error) {
 	stands, err := t.try(ctx, r)
 	if stands && slices.ContainsFunc(r.fits, fit.mayUndo) {
 		var held bool
@@ -283,7 +301,7 @@ func (t *turn) tryWhole(ctx context.Context, r *round, answers []storedAnswer) (
 		stands = !held && err == nil
 	}
 	if stands && !isAsAsked {
-		return t.leavesOnly(r.outcome, r.othersThanFits())
+		return t.leavesOthers(r)
 	}
 	return stands, err
 }
@@ -309,9 +327,9 @@ func (t *turn) holdsBack(ctx context.Context, r *round) (bool, error) {
 
 // A round is one statement's answers, beside the conflict rows that a turn has.
 type round struct {
-	// asked are those rows but for the rules', and rows counts them.
+	// open are those rows but for the rules', and asked is their digest.
+	open  map[record.Identity]bool
 	asked questions
-	rows  int
 	// fits are the answers that still mean what they did, in the order of their rows, and spent those that don't.
 	fits  []fit
 	spent []storedAnswer
@@ -323,7 +341,7 @@ type round struct {
 }
 
 func (t *turn) match(answers []storedAnswer) (*round, error) {
-	r := &round{}
+	r := &round{open: map[record.Identity]bool{}}
 	byIdentity := map[record.Identity]storedAnswer{}
 	for _, a := range answers {
 		byIdentity[a.stamp.Identity] = a
@@ -338,7 +356,7 @@ func (t *turn) match(answers []storedAnswer) (*round, error) {
 		c.Stamp = stampOf(c, t.number)
 		t.meet(c)
 		r.asked.toggle(c)
-		r.rows++
+		r.open[c.Stamp.Identity] = true
 		switch a, answered := byIdentity[c.Stamp.Identity]; {
 		case !answered:
 		case t.stillMeans(a, c):
@@ -362,13 +380,6 @@ func (t *turn) stillMeans(a storedAnswer, c *record.Conflict) bool {
 	return a.stamp == c.Stamp || a.standsAnyway(c)
 }
 
-// isAboutTangles reports whether it answers a tangle, and besides those only what stands alone.
-func (r *round) isAboutTangles() bool {
-	isTangle := func(f fit) bool { return f.kind == record.Tangle }
-	isOther := func(f fit) bool { return !isTangle(f) && !standsAlone(f.conflict) }
-	return slices.ContainsFunc(r.fits, isTangle) && !slices.ContainsFunc(r.fits, isOther)
-}
-
 func (r *round) leaveOut(test func(fit) bool) {
 	for _, f := range r.fits {
 		if test(f) {
@@ -376,14 +387,6 @@ func (r *round) leaveOut(test func(fit) bool) {
 		}
 	}
 	r.fits = slices.DeleteFunc(r.fits, test)
-}
-
-func (r *round) othersThanFits() questions {
-	others := r.asked
-	for _, f := range r.fits {
-		others.toggle(f.conflict)
-	}
-	return others
 }
 
 // try gives a round its outcome, and reports whether it has one. An old answer that is refused by now is no error, since
@@ -436,16 +439,20 @@ func (t *turn) after(ctx context.Context, fits []fit) (*Open, error) {
 	return o, o.Refresh(ctx, data)
 }
 
-// leavesOnly reports whether a version of the turn's merge has just these conflict rows.
-func (t *turn) leavesOnly(o *Open, wanted questions) (bool, error) {
-	for c, err := range o.conflicts.All(nil) {
+// leavesOthers reports whether a round's outcome still has each conflict row that it didn't answer. Part of a sweep
+// may not cause any either, since the rest of it would have mended those.
+func (t *turn) leavesOthers(r *round) (bool, error) {
+	others := maps.Clone(r.open)
+	for _, f := range r.fits {
+		delete(others, f.conflict.Stamp.Identity)
+	}
+	for c, err := range r.outcome.conflicts.All(nil) {
 		if err != nil {
 			return false, err
 		}
-		c.Stamp = stampOf(c, t.number)
-		wanted.toggle(c)
+		delete(others, stampOf(c, t.number).Identity)
 	}
-	return wanted == 0, nil
+	return len(others) == 0 && (!r.fits[0].Sweeping || r.outcome.Count() == t.open.Count()-len(r.fits)), nil
 }
 
 // standsAlone reports whether a conflict is over a cell that is decided by itself, or over a row that has only one key.

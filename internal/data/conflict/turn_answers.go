@@ -96,12 +96,26 @@ type storedAnswer struct {
 	// room has the changes of key by hand that come before it.
 	room []table.KeyChange
 	// The rest is from the conflict row as it was shown.
-	kind    record.Kind
-	aspects record.Aspect
-	table   table.ID
-	key     []byte
-	column  table.ID
-	authors [3]string
+	kind          record.Kind
+	aspects       record.Aspect
+	table         table.ID
+	key           []byte
+	column        table.ID
+	authors       [3]string
+	followsAnswer bool
+}
+
+// The flags of a stored answer.
+const (
+	sweeping = 1 << iota
+	followsAnswer
+)
+
+func flagIf(is bool, flag uint64) uint64 {
+	if is {
+		return flag
+	}
+	return 0
 }
 
 // location returns the cell, the row or the definition that the answer is about.
@@ -130,7 +144,7 @@ func (o *Open) remember(ctx context.Context, c *record.Conflict, answer Answer) 
 		w.Text(text)
 	}
 	record.WriteOptional(&w, rowops.EncodeCell(answer.Value))
-	w.Bool(answer.Sweeping)
+	w.Uint(flagIf(answer.Sweeping, sweeping) | flagIf(c.FollowsAnswer, followsAnswer))
 	w.Uint(uint64(o.Sources[c.Source].Unanswered))
 	var previewed uint64
 	if o.Previewed && standsAlone(c) {
@@ -239,7 +253,8 @@ func (o *Open) answersOf(source int) (answers []storedAnswer, err error) {
 	for ok := cursor.Seek(prefix); ok && bytes.HasPrefix(cursor.Key(), prefix); ok = cursor.Next() {
 		in := wire.NewReader(bytes.Clone(cursor.Value()))
 		a := readAnswerHeading(in, o.Rounds)
-		a.Sweeping = in.Bool()
+		flags := in.Uint()
+		a.Sweeping, a.followsAnswer = flags&sweeping != 0, flags&followsAnswer != 0
 		a.asked = questions(in.Uint())
 		a.previewed = in.Uint()
 		a.readAsShown(in)
@@ -286,10 +301,10 @@ func splitReplaced(answers []storedAnswer) (kept, replaced []storedAnswer) {
 }
 
 // turnsDownIn returns the place in which an answer turned its source's change down, in the terms of a catalog.
-// base is that of its turn.
+// base is that of its turn. A conflict that followed from another answer was about no change that the merge could let in.
 func (a storedAnswer) turnsDownIn(catalog *table.Catalog, base *rowops.Converters, first firstIDs) (d bases.Doubt, ok bool) {
 	at := slices.IndexFunc(catalog.Tables, func(l *table.Layout) bool { return first.of(l.ID) == first.of(a.table) })
-	if at < 0 || a.takes(Theirs) || a.Adds() || a.kind == record.Rule || a.kind.IsConstraint() {
+	if at < 0 || a.followsAnswer || a.takes(Theirs) || a.Adds() || a.kind == record.Rule || a.kind.IsConstraint() {
 		return d, false
 	}
 	d.Table = catalog.Tables[at]

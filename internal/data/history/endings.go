@@ -37,10 +37,14 @@ func (e Ending) IsAnswer() bool {
 	return (c.IsReview() || e.bringsHeld) && c.Parents[0] == e.Before.Hash
 }
 
-// IsTurnedDown reports whether it is such a review or pull, and one of its other parents. What it removed had not landed.
+// IsTurnedDown reports whether it is a merge with answers, and a parent that was merged in, or a pull's own. What it removed had
+// not landed.
 func (e Ending) IsTurnedDown() bool {
-	c := e.After
-	return len(c.Parents) > 1 && !c.Resolutions.IsZero() && (c.has(TagPulled) || c.IsReview() || e.bringsHeld) && !e.IsAnswer()
+	c, shared := e.After, 0
+	if c.has(TagPulled) {
+		shared = 1
+	}
+	return len(c.Parents) > 1 && !c.Resolutions.IsZero() && c.Parents[shared] != e.Before.Hash
 }
 
 // EndingsIn returns the endings that may be among some commits, which another side lacks, or in the held work behind

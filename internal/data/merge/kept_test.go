@@ -11,7 +11,8 @@ import (
 	"tabletrail/internal/lab/long"
 )
 
-// Ann deletes a site, and an answer keeps it. Its samples must then be what everybody else's work makes them.
+// Ann deletes a site, and an answer keeps it. Its samples must then be what everybody else's work makes them. Only one that
+// somebody has deleted by hand may be asked about.
 func TestAKeptSiteIsAsIfNeverDeleted(t *testing.T) {
 	for seed := range uint64(long.Size(6, 60)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -41,8 +42,10 @@ func storyOfAKeptSite(random *rand.Rand) []string {
 	if maybe("ours: INSERT INTO samples VALUES (6, 1, 6)") {
 		counts[6] = 6
 	}
+	byHand := "0"
 	for i, who := range []string{"ours", "cy", "dee", "theirs"} {
 		if maybe("%s: DELETE FROM samples WHERE id = %d", who, i+2) {
+			byHand += fmt.Sprint(", ", i+2)
 			delete(counts, i+2)
 		}
 	}
@@ -59,5 +62,9 @@ func storyOfAKeptSite(random *rand.Rand) []string {
 	for _, id := range slices.Sorted(maps.Keys(counts)) {
 		rows = append(rows, fmt.Sprintf("%d,%d", id, counts[id]))
 	}
-	return append(steps, "do: UPDATE trail_conflicts SET take = '{theirs}'", "done:", "want: SELECT id, n FROM samples => "+strings.Join(rows, " / "))
+	_, isBack := counts[3]
+	return append(steps, "do: UPDATE trail_conflicts SET take = '{theirs}'",
+		"want: SELECT id FROM trail_conflicts_samples WHERE id NOT IN ("+byHand+") =>",
+		fmt.Sprintf("do: UPDATE trail_conflicts_samples SET take = iif(id = 3 AND %t, '{theirs}', '{ours}')", isBack),
+		"done:", "want: SELECT id, n FROM samples => "+strings.Join(rows, " / "))
 }

@@ -131,14 +131,6 @@ func (l *lab) merge(revisions ...string) (conflicts int) {
 	return conflicts
 }
 
-// resolve takes a side in every conflict row, and returns how many remain.
-func (l *lab) resolve(side merge.Side) int {
-	l.Helper()
-	result, err := l.session.Resolve(l.Context(), query.Resolution{Take: side.String()})
-	l.ok(err)
-	return result.Remaining
-}
-
 // rows returns a query's rows, each with its values between commas. NULL is a dash.
 func (l *lab) rows(sql string) (all []string) {
 	l.Helper()

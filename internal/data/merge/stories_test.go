@@ -24,6 +24,7 @@ import (
 //	A restores B TABLE...                restores from B, runs the SQL, and commits
 //	conflicts                            the merge under test, and its rows as kind,table,key,column between slashes
 //	do, refuse                           SQL that must succeed, or fail
+//	follow                               SQL that is refused; runs the reverts that this names, which must be clean, and merges again
 //	want                                 a query, "=>" and its rows
 //	done                                 commits the merge
 //
@@ -112,6 +113,7 @@ func playMerge(l *lab, steps []string, into string, others ...string) {
 	if conflicts > 0 && !errors.Is(l.tryCommit(), repo.ErrConflicts) {
 		l.Fatal("a merge with conflict rows was committed")
 	}
+	followed := false
 	for _, step := range steps {
 		switch verb, text := splitStep(either.ReplaceAllString(names.Replace(step), pick)); verb[0] {
 		case "conflicts":
@@ -122,12 +124,18 @@ func playMerge(l *lab, steps []string, into string, others ...string) {
 			if before := l.dump(); l.try(text) == nil || l.dump() != before {
 				l.Fatalf("not refused: %s", text)
 			}
+		case "follow":
+			l.follow(l.refusalOf(text), "", others...)
+			followed = true
 		case "want":
 			query, rows, _ := strings.Cut(text, "=>")
 			l.want(query, strings.TrimSpace(rows))
 		case "done":
 			l.want(conflictList, "")
-			l.commit().audit()
+			if !followed || !l.view().Merge.IsZero() {
+				l.commit()
+			}
+			l.audit()
 		default:
 			l.Fatalf("unknown step %s", step)
 		}

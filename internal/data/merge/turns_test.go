@@ -90,7 +90,8 @@ func curate(l *lab, sides map[string]merge.Side, order []string) {
 			before := presentRows(l)
 			filter := query.ConflictFilter{Where: fmt.Sprintf("source = '%s'", branch)}
 			result, err := l.session.Resolve(l.Context(), query.Resolution{Take: sides[branch].String(), Filter: filter})
-			if err != nil && (strings.Contains(err.Error(), "has no one base") || strings.Contains(err.Error(), "was edited by hand")) {
+			if errors.Is(err, conflict.ErrFinal) || err != nil && (strings.Contains(err.Error(), "has no one base") || strings.Contains(err.Error(), "was edited by hand")) ||
+				err == nil && result.Settled == 0 && len(result.Unnamed) > 0 {
 				result, err = l.session.Resolve(l.Context(), query.Resolution{Take: "ours", Filter: filter})
 			}
 			l.ok(err)

@@ -41,6 +41,7 @@ func (l *Ledger) UpdateHeading(c *Conflict) error {
 	if c.Stamp != (Stamp{}) {
 		c.Stamp.Write(&w)
 		w.Bool(c.Masked)
+		w.Bool(c.FollowsAnswer)
 	}
 	return l.rows.Put(c.ID, w)
 }
@@ -80,6 +81,7 @@ func (l *Ledger) decode(id, data []byte) (*Conflict, error) {
 	if r.More() {
 		c.Stamp = ReadStamp(r)
 		c.Masked = r.More() && r.Bool()
+		c.FollowsAnswer = r.More() && r.Bool()
 	}
 	r.Require((c.Table == nil) == (c.Aspects&OfView != 0) && (c.Key != nil || c.Kind == Schema || c.Kind == Rule) && (!c.InCell() || c.Column >= 0))
 	return c, r.End("a conflict row")

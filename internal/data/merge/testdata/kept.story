@@ -132,7 +132,7 @@ do: UPDATE trail_conflicts SET take = '{theirs}'
 done:
 want: SELECT sum(n) FROM counts => 34
 
-== children that were deleted in the commits just before their parent come back with it
+== children that were deleted in the commits just before their parent are asked about, and can come back
 main: CREATE TABLE visits (id INTEGER PRIMARY KEY, site TEXT); INSERT INTO visits VALUES (1, 'wier');
   CREATE TABLE counts (visit INTEGER REFERENCES visits, species TEXT, n INTEGER, PRIMARY KEY (visit, species));
   INSERT INTO counts VALUES (1, 'mayfly', 30), (1, 'midge', 4)
@@ -142,6 +142,9 @@ ours: DELETE FROM visits
 theirs: UPDATE visits SET site = 'weir'
 conflicts: delete,visits,[1],-
 do: UPDATE trail_conflicts SET take = '{theirs}'
+want: SELECT species FROM trail_conflicts_counts => mayfly / midge
+refuse: UPDATE trail_conflicts SET take = 'theirs'
+do: UPDATE trail_conflicts_counts SET take = '{theirs}'
 done:
 want: SELECT sum(n) FROM counts => 34
 
@@ -173,7 +176,7 @@ ours: ALTER TABLE t DROP COLUMN depth
 ours: UPDATE t SET id = 4 WHERE id = 3
 theirs: UPDATE t SET depth = 5 WHERE id = 2
 conflicts: schema,t,-,depth
-do: UPDATE trail_conflicts SET take = '{theirs}'
+follow: UPDATE trail_conflicts SET take = '{theirs}'
 done:
 want: SELECT id, depth FROM t => 1,9 / 2,5 / 4,3
 
@@ -182,7 +185,9 @@ main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, depth INTEGER); INSERT 
 ours: UPDATE t SET depth = 9 WHERE id = 1
 ours: ALTER TABLE t DROP COLUMN depth
 theirs: UPDATE t SET depth = 5 WHERE id = 1
-conflicts: schema,t,-,depth / cell,t,[1],depth
+conflicts: schema,t,-,depth
+follow: UPDATE trail_conflicts SET take = '{theirs}'
+want: SELECT kind, row_key, column_name, {ours}, {theirs} FROM trail_conflicts => cell,[1],depth,9,5
 
 == a kept table has the rows and the columns that its drop removed
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, depth INTEGER); INSERT INTO t VALUES (1, 'weir', 1), (2, 'ford', 2)
@@ -190,7 +195,7 @@ ours: UPDATE t SET depth = 9; INSERT INTO t VALUES (3, 'marsh', 3); ALTER TABLE 
 ours: DROP TABLE t
 theirs: UPDATE t SET depth = 5 WHERE id = 2; INSERT INTO t VALUES (4, 'pool', 4)
 conflicts: schema,t,-,-
-do: UPDATE trail_conflicts SET take = '{theirs}'
+follow: UPDATE trail_conflicts SET take = '{theirs}'
 want: SELECT row_key, {ours}, {theirs} FROM trail_conflicts => [2],9,5
 do: UPDATE trail_conflicts SET take = '{theirs}'
 done:
@@ -215,7 +220,9 @@ main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, depth INTEGER)
 ours: INSERT INTO t VALUES (1, 'weir', 9)
 ours: ALTER TABLE t DROP COLUMN depth
 theirs: INSERT INTO t VALUES (1, 'weir', 5)
-conflicts: schema,t,-,depth / cell,t,[1],depth
+conflicts: schema,t,-,depth
+follow: UPDATE trail_conflicts SET take = '{theirs}'
+want: SELECT kind, row_key, column_name, {ours}, {theirs} FROM trail_conflicts => cell,[1],depth,9,5
 
 == a foreign key that the deleter never had brings no child back
 main: CREATE TABLE visits (id INTEGER PRIMARY KEY, site TEXT); INSERT INTO visits VALUES (1, 'wier');
@@ -262,3 +269,48 @@ conflicts: delete,sites,[1],-
 do: UPDATE trail_conflicts SET take = '{theirs}'
 done:
 want: SELECT * FROM sites => 1,weir,15
+
+== a table is kept unasked if its parents were only edited or deleted since its drop
+main: CREATE TABLE sites (code TEXT PRIMARY KEY, name TEXT); INSERT INTO sites VALUES ('A', 'weir'), ('B', 'mill'), ('C', 'ford');
+  CREATE TABLE samples (label TEXT PRIMARY KEY, site TEXT REFERENCES sites ON UPDATE CASCADE); INSERT INTO samples VALUES ('S1', 'A')
+ours: DROP TABLE samples
+ours: UPDATE sites SET name = 'old weir' WHERE code = 'A'; UPDATE sites SET code = 'D' WHERE code = 'B'; DELETE FROM sites WHERE code = 'C'
+theirs: INSERT INTO samples VALUES ('S2', 'A')
+conflicts: schema,samples,-,-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT label, name FROM samples JOIN sites ON site = code ORDER BY 1 => S1,old weir / S2,old weir
+
+== a table whose parents have swapped their keys since its drop comes back only by a revert
+main: CREATE TABLE sites (code TEXT PRIMARY KEY, name TEXT); INSERT INTO sites VALUES ('A', 'weir'), ('B', 'mill');
+  CREATE TABLE samples (label TEXT PRIMARY KEY, site TEXT REFERENCES sites ON UPDATE CASCADE); INSERT INTO samples VALUES ('S1', 'A'), ('S2', 'B')
+ours: DROP TABLE samples
+ours: UPDATE sites SET code = 'C' WHERE code = 'B'; INSERT INTO sites VALUES ('B', 'bridge')
+theirs: INSERT INTO samples VALUES ('S3', 'A')
+conflicts: schema,samples,-,-
+follow: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT label, name FROM samples JOIN sites ON site = code ORDER BY 1 => S1,weir / S2,mill / S3,weir
+
+== a table whose parent table was dropped with other work comes back only with that work
+main: CREATE TABLE sites (code TEXT PRIMARY KEY, name TEXT); INSERT INTO sites VALUES ('A', 'weir');
+  CREATE TABLE samples (label TEXT PRIMARY KEY, site TEXT REFERENCES sites)
+ours: INSERT INTO sites VALUES ('B', 'mill')
+ours: DROP TABLE samples; DROP TABLE sites
+theirs: INSERT INTO samples VALUES ('S1', 'A')
+conflicts: schema,samples,-,- / schema,sites,-,-
+follow: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT name, (SELECT label FROM samples WHERE site = code) FROM sites => weir,S1 / mill,-
+
+== a child that was entered again with its parent, but at another, is no question
+main: CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT); CREATE TABLE samples (id INTEGER PRIMARY KEY, site INTEGER REFERENCES sites, jar INTEGER);
+  INSERT INTO sites VALUES (1, 'weir'), (2, 'ford'); INSERT INTO samples VALUES (1, 1, 10), (2, 1, 20), (3, 1, 30)
+ours: DELETE FROM samples; DELETE FROM sites; INSERT INTO sites VALUES (1, 'Weir'), (2, 'ford'); INSERT INTO samples VALUES (1, 2, 10), (2, 1, 20), (3, 2, 31)
+theirs: UPDATE samples SET jar = 25 WHERE id = 2
+conflicts: tangle,samples,[2],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+want: SELECT row_key, {ours} ->> 'jar', {theirs} ->> 'jar' FROM trail_conflicts => [3],31,30
+do: UPDATE trail_conflicts_samples SET take = '{theirs}'
+done:
+want: SELECT * FROM samples => 1,2,10 / 2,1,25 / 3,1,30

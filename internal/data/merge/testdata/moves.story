@@ -430,7 +430,8 @@ theirs: UPDATE t SET n = n + 5 WHERE name = 'heron'
 ana: INSERT INTO t VALUES (3, 'tern', 0)
 ours: UPDATE t SET id = id + 10; UPDATE t SET id = 13 - id
 ours: DROP TABLE t
-ours merges ana: UPDATE trail_conflicts SET take = 'theirs'
+ours reverts ours:
+ours merges ana:
 conflicts: tangle,t,[1],-
 do: UPDATE trail_conflicts SET take = '{theirs}'
 want: SELECT * FROM t => 1,heron,5 / 2,egret,0 / 3,tern,0

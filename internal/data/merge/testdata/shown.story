@@ -118,7 +118,7 @@ do: UPDATE trail_conflicts SET take = '{ours}'
 done:
 want: SELECT count(*), min(id) FROM samples => 3,1
 
-== a child whose copy went by a cascade comes back
+== a child whose copy went by a cascade is asked about, and can come back
 main: CREATE TABLE sites (code TEXT PRIMARY KEY, note TEXT); INSERT INTO sites VALUES ('weir', NULL);
   CREATE TABLE samples (id INTEGER PRIMARY KEY, site TEXT REFERENCES sites ON DELETE CASCADE);
   WITH RECURSIVE s (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < 3) INSERT INTO samples SELECT i, 'weir' FROM s
@@ -126,5 +126,7 @@ ours: UPDATE sites SET note = 'deep'
 theirs: INSERT INTO samples SELECT 9, site FROM samples WHERE id = 1; DELETE FROM samples WHERE id = 1; DELETE FROM sites
 conflicts: delete,sites,["weir"],-
 do: UPDATE trail_conflicts SET take = '{ours}'
+want: SELECT kind, row_key FROM trail_conflicts_samples => delete,[1] / delete,[2] / delete,[3]
+do: UPDATE trail_conflicts_samples SET take = '{ours}'
 done:
 want: SELECT count(*), min(id) FROM samples => 3,1
