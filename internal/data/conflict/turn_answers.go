@@ -300,11 +300,17 @@ func splitReplaced(answers []storedAnswer) (kept, replaced []storedAnswer) {
 	return kept, replaced
 }
 
+// turnsDown reports whether an answer is against a change that its source's merge could let in. A conflict that followed
+// from another answer was about none.
+func (a storedAnswer) turnsDown() bool {
+	return !a.followsAnswer && !a.takes(Theirs) && !a.Adds() && a.kind != record.Rule && !a.kind.IsConstraint()
+}
+
 // turnsDownIn returns the place in which an answer turned its source's change down, in the terms of a catalog.
-// base is that of its turn. A conflict that followed from another answer was about no change that the merge could let in.
+// base is that of its turn.
 func (a storedAnswer) turnsDownIn(catalog *table.Catalog, base *rowops.Converters, first firstIDs) (d bases.Doubt, ok bool) {
 	at := slices.IndexFunc(catalog.Tables, func(l *table.Layout) bool { return first.of(l.ID) == first.of(a.table) })
-	if at < 0 || a.followsAnswer || a.takes(Theirs) || a.Adds() || a.kind == record.Rule || a.kind.IsConstraint() {
+	if at < 0 || !a.turnsDown() {
 		return d, false
 	}
 	d.Table = catalog.Tables[at]

@@ -5,14 +5,14 @@
 # So do the answers `take = 'ours'` and `value = 'office'`. Only `theirs` keeps the jar.
 # Right: the jar stays, with the note that the table showed, and no conflict row remains.
 # Control: Cy makes no edit.
-. "$(dirname "$0")/lib.sh"
-take() { gives 0 office sql "UPDATE trail_conflicts SET take = '$1' WHERE kind = 'delete' AND source LIKE '%/$2-%'"; }
+. "$(dirname "$0")/../lib.sh"
+take() { must on office sql "UPDATE trail_conflicts SET take = '$1' WHERE kind = 'delete' AND source LIKE '%/$2-%'"; }
 start "CREATE TABLE jars (jar TEXT PRIMARY KEY, note TEXT); INSERT INTO jars VALUES ('J1', 'old'), ('J2', 'old')" ana ben cy
-lands office "UPDATE jars SET note = 'office' WHERE jar = 'J1'"
-waits ana "DELETE FROM jars"
-waits ben "UPDATE jars SET note = 'ben' WHERE jar = 'J1'"
-! trigger || waits cy "UPDATE jars SET note = 'cy' WHERE jar = 'J2'"
-gives 0 office sync; gives 3 office review
+save office "UPDATE jars SET note = 'office' WHERE jar = 'J1'"
+clash ana "DELETE FROM jars"
+clash ben "UPDATE jars SET note = 'ben' WHERE jar = 'J1'"
+! triggered || clash cy "UPDATE jars SET note = 'cy' WHERE jar = 'J2'"
+must on office sync; exits 3 on office review
 take theirs ana; take ours cy; take theirs ben
 on office conflicts
 shown=$(ask office "SELECT * FROM jars"); [ -n "$shown" ] || broke "the jar was not kept"

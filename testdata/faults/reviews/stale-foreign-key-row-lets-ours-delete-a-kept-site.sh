@@ -4,20 +4,20 @@
 # A foreign_key conflict row stays open, though the site is there. `resolve --ours` deletes the site and its count, and asks Tom's question again.
 # Right: no conflict row says that the site is missing, and `resolve --ours` leaves the tables as they are.
 # Control: Ben makes no late edit.
-. "$(dirname "$0")/lib.sh"
-take() { gives 0 "$1" sql "UPDATE trail_conflicts SET take = '$2' WHERE source LIKE '%/$3-%' AND kind = '$4'"; }
+. "$(dirname "$0")/../lib.sh"
+take() { must on "$1" sql "UPDATE trail_conflicts SET take = '$2' WHERE source LIKE '%/$3-%' AND kind = '$4'"; }
 tables() { echo "$(ask office 'SELECT * FROM sites') / $(ask office 'SELECT * FROM counts')"; }
 start "CREATE TABLE sites (code TEXT PRIMARY KEY, name TEXT);
   CREATE TABLE counts (site TEXT REFERENCES sites ON UPDATE CASCADE, species TEXT, note TEXT, n COUNTER, PRIMARY KEY (site, species));
   INSERT INTO sites VALUES ('W', 'weir'); INSERT INTO counts VALUES ('W', 'heron', 'old', 1)" ana ben cy tom
-lands ben "UPDATE counts SET n = n + 4"
-waits ana "DELETE FROM counts; DELETE FROM sites"
-waits cy "UPDATE counts SET species = 'egret'"
-gives 3 tom review; take tom ours ana foreign_key; take tom theirs cy delete; take tom ours ana delete
-gives 3 office review; take office theirs ana delete; take office ours cy tangle
-gives 0 office sync -m "The site is gone"; gives 3 tom sync -m "The site stays"
-! trigger || waits ben "UPDATE counts SET note = 'ben'"
-gives 3 office review; take office theirs ben delete; take office theirs tom tangle
+save ben "UPDATE counts SET n = n + 4"
+clash ana "DELETE FROM counts; DELETE FROM sites"
+clash cy "UPDATE counts SET species = 'egret'"
+exits 3 on tom review; take tom ours ana foreign_key; take tom theirs cy delete; take tom ours ana delete
+exits 3 on office review; take office theirs ana delete; take office ours cy tangle
+must on office sync -m "The site is gone"; exits 3 on tom sync -m "The site stays"
+! triggered || clash ben "UPDATE counts SET note = 'ben'"
+exits 3 on office review; take office theirs ben delete; take office theirs tom tangle
 on office conflicts
 shown=$(tables); [[ $shown == W,weir* ]] || broke "the site was not kept"
 on office resolve --ours
