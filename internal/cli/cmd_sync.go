@@ -69,6 +69,7 @@ the crew. The next sync of any of them with the home takes all of that work alon
 A copy of the home, or a former home, takes no work.
 
 On another branch than main nothing waits for review: sync pulls and pushes, and a clash is settled on the laptop.
+So is a clash of work with plain values of a column that has become private, which a sync seals before it sends them.
 
 With --watch it stays until it is interrupted, and syncs whenever there is a commit and the host can be reached.
 It never sends uncommitted changes, and asks nothing of the host while there is nothing to send.
