@@ -122,7 +122,7 @@ interface ClashesPage {
 interface Choice { take: Side | "both" | "add" | "value"; value?: Cell; named?: string }
 interface RevertStep { commit: string; parent?: number; tables: string[] }
 /** Why a clash can't take an answer, and the ways on. */
-interface RefusedAnswer { table: string; key: unknown; column?: string; source: string; message: string; why?: string; take?: Side; alone?: string; reverts?: RevertStep[]; on?: string }
+interface RefusedAnswer { table: string; key: unknown; column?: string; source: string; message: string; why?: string; take?: Side; redo?: boolean; alone?: string; reverts?: RevertStep[]; on?: string }
 interface Refusals { refused: RefusedAnswer[]; refused_count: number }
 interface Settlement extends Effects, Refusals {
   in_doubt: string[] | null; settled: number; not_added: { reason: string; conflicts: number }[] | null; overruled: { table: string; key: unknown; how: string }[] | null; overruled_count: number;

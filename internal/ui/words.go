@@ -10,6 +10,7 @@ var (
 	conflictKind = regexp.MustCompile(`(^|; )([a-z_]+ conflict|rule [a-z-]+): `)
 	conflictName = regexp.MustCompile(`\bthe [a-z_]+ conflict in `)
 	restoreHint  = regexp.MustCompile(`restore the tables that belong together in one command`)
+	pullHint     = regexp.MustCompile(`run pull first\. If that asks about your copy.*`)
 	mostRowsRule = regexp.MustCompile(`, and most-rows is (\d+)`)
 )
 
@@ -29,6 +30,7 @@ func plainAdvice(text string) string { return plainReason(answerWords.Replace(te
 func plainReason(reason string) string {
 	reason = conflictName.ReplaceAllString(reason, "the clash in ")
 	reason = restoreHint.ReplaceAllString(reason, "discard the other table's changes first, or discard all")
+	reason = pullHint.ReplaceAllString(reason, "sync instead. If your copy then waits, its review can drop it")
 	return mostRowsRule.ReplaceAllString(conflictKind.ReplaceAllString(reason, "$1"), ", and the rules allow $1")
 }
 

@@ -58,6 +58,36 @@ test("an answer to many settles the others, and names the clash that it passes o
   assert.deepEqual(query(dir, "SELECT name FROM sites"), ["weir", "ford"]);
 });
 
+test("two branches that meet a refill are reviewed one at a time, and the refill is undone first", async (t) => {
+  const { database, share, open } = await rig(t);
+  const dir = database("Ines", "CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO sites VALUES (1, 'ford'), (2, 'mill')");
+  const laptops = share(dir, "Ana", "Ben");
+  commit(dir, "CREATE TABLE list AS SELECT * FROM sites; DELETE FROM sites; INSERT INTO sites SELECT id + 10, name FROM list; DROP TABLE list", "Renumber");
+  run(dir, "sync");
+  for (const [n, laptop] of laptops.entries()) {
+    commit(laptop, `UPDATE sites SET name = 'old ' || name WHERE id = ${n + 1}`);
+    run(laptop, "sync");
+  }
+  run(dir, "review");
+  const { page, press, see, confirm, safety, shot } = await open(dir, "#/review");
+  const keepAnas = () => page.getByRole("region", { name: "In review" }).filter({ hasText: "Ana" }).getByRole("button").click();
+  await keepAnas();
+  await press("Review one branch by itself first…");
+  await confirm("Abort, and review it");
+  await see("Merging origin/review/ana");
+  await keepAnas();
+  await see("type these changes again");
+  await shot("refill");
+  await press("Undo the earlier change first…");
+  await confirm("Abort, and undo");
+  await see("That is undone on this laptop");
+  await press("Review all 2");
+  await see("It is merged on this laptop");
+  await press("Sync", page.locator(".topbar"));
+  await safety("Saved");
+  assert.deepEqual(query(dir, "SELECT * FROM sites"), ["1,old ford", "2,old mill"]);
+});
+
 test("a child in doubt is left by an answer to many, unless that names its table", async (t) => {
   const { database, share, open } = await rig(t);
   const dir = database("Ines", `${survey}, ('S2', 'A')`);

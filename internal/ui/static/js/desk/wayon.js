@@ -89,6 +89,7 @@ export function offerWaysOn(refusal, keep) {
   const close = tell("That answer can't be given here", [
     h("p", {}, way ? spellRefusal(refusal) : visible(sentence(message))),
     way && h("p", "muted", "An answer only chooses among the versions on its card, so nothing was changed."),
+    way && refusal.redo && h("p", "muted", "If you keep the other version, you can then type these changes again."),
     h("div", "row", take && offer(`Keep “${sideNames(source)[take]}” instead`, () => keep(take)), way && offer(...way)),
   ]);
 }
