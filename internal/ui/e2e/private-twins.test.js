@@ -1,7 +1,7 @@
 // A private column takes, refuses and keeps what is typed as a plain one does, for a reader and for a volunteer.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { comesToHold, commit, query, rig, run } from "./rig.js";
+import { comesToHold, commit, query, rig, run, runWithKey } from "./rig.js";
 
 /**
  * Opens a table of three rows, whose columns are id, open, and then private ones.
@@ -12,8 +12,9 @@ async function nests(t, reads) {
   const tools = await rig(t);
   const dir = tools.database("Carla", "CREATE TABLE t (id INTEGER PRIMARY KEY, open TEXT); INSERT INTO t (id) VALUES (1), (2), (3)");
   run(dir, "config", "user.email", "carla@example.org");
-  run(dir, "readers", "add", "office", "carla@example.org", "--spare", `${dir}.spare`);
-  if (!reads) run(dir, "readers", "remove", "office", "carla@example.org");
+  const addReader = ["readers", "add", "office", "carla@example.org", "--spare", `${dir}.spare`];
+  if (reads) run(dir, ...addReader);
+  else runWithKey(tools.folder("reader"), dir, ...addReader);
   const columns = Object.entries({ note: "TEXT", eggs: "INTEGER", lat: "REAL", day: "DATE", seen: "BOOLEAN" });
   commit(dir, `${columns.map(([name, type]) => `ALTER TABLE t ADD COLUMN ${name} PRIVATE(office, ${type});`).join("")}
     UPDATE t SET note = '${"long ".repeat(84)}', eggs = 10, lat = 51.5, seen = true WHERE id = 1`);

@@ -3,20 +3,25 @@ import assert from "node:assert/strict";
 import { readdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { comesToHold, commit, rig, run } from "./rig.js";
+import { comesToHold, commit, rig, run, runWithKey } from "./rig.js";
 
-/** @param {Awaited<ReturnType<typeof rig>>} tools */
-function nests(tools) {
+/**
+ * @param {Awaited<ReturnType<typeof rig>>} tools
+ * @param {boolean} reads whether this laptop is the group's reader
+ */
+function nests(tools, reads) {
   const dir = tools.database("Carla", "CREATE TABLE t (id INTEGER PRIMARY KEY, eggs INTEGER)");
   run(dir, "config", "user.email", "carla@example.org");
-  run(dir, "readers", "add", "office", "carla@example.org", "--spare", `${dir}.spare`);
+  const addReader = ["readers", "add", "office", "carla@example.org", "--spare", `${dir}.spare`];
+  if (reads) run(dir, ...addReader);
+  else runWithKey(tools.folder("reader"), dir, ...addReader);
   commit(dir, "ALTER TABLE t ADD COLUMN phone PRIVATE(office); INSERT INTO t VALUES (1, 2, '07700 900111')");
   return dir;
 }
 
 test("a reader sees and corrects a private value", async (t) => {
   const tools = await rig(t);
-  const dir = nests(tools);
+  const dir = nests(tools, true);
   const { cell, type, see } = await tools.open(dir);
   await see("07700 900111");
   await cell(0, 2).click();
@@ -28,8 +33,7 @@ test("a reader sees and corrects a private value", async (t) => {
 
 test("anybody else's refused row keeps its private value, sealed", async (t) => {
   const tools = await rig(t);
-  const dir = nests(tools);
-  run(dir, "readers", "remove", "office", "carla@example.org");
+  const dir = nests(tools, false);
   commit(dir, "UPDATE t SET phone = '07700 900333'");
   const { page, cell, type, see, press, kept } = await tools.open(dir);
   await cell(0, 2).getByLabel("private").waitFor();
