@@ -82,7 +82,8 @@ func TestAMarkIsNotBelievedBesideAChangedAnswer(t *testing.T) {
 func TestARepeatIsKnownByItsPath(t *testing.T) {
 	for choice, want := range map[string]string{"the same table": "'Ada',40 'Bo',8 'Di',7", "of its own": "'Ada',40 'Bo',8"} {
 		d := withMembers(t, "KEY,Edits a,0")
-		const form, old, moved = "KEY,Edits a,0 c,0", memberHeadings + ada + bo, "sex,name,age,PARENT_KEY,KEY f,Di,7,c,c/roster/member[1]"
+		const form, old = "KEY,Edits a,0 c,0", memberHeadings + ada + bo
+		const moved = "sex,name,age,PARENT_KEY,KEY f,Di,7,c,c/roster/member[1]"
 		d.answer("", d.zipped(map[string]string{"h.csv": form, "h-member~1.csv": old, "h-member~2.csv": moved}), fromServer, AskRepeat, choice)
 		d.commit()
 		d.expect(allMembers, want)

@@ -131,7 +131,7 @@ func (j *sourceImport) followIn(ctx context.Context, shift *forms.Shift, name st
 		w.Data, err = w.Data.With(table.Table{Layout: l, Rows: rows})
 	}
 	if err == nil {
-		w.Data, err = cascade.Follow(ctx, w.Data, l.ID, changes, func(*table.Link, []byte) bool { return false })
+		w.Data, err = takeChildrenAlong(ctx, w.Data, l.ID, changes)
 	}
 	if err == nil {
 		err = w.Data.Audit(ctx, l.Name, t.Rows, int64(len(changes)))
@@ -141,9 +141,22 @@ func (j *sourceImport) followIn(ctx context.Context, shift *forms.Shift, name st
 	}
 	record := *past.last
 	record.IsNewTable, record.InheritsMode = false, true
-	record.Spared, record.Repeated, record.Brought = nil, nil, nil
+	record.Spared, record.Repeated = nil, nil
+	record.Brought = nil
 	record.Headings = past.headings
 	return record.keep(ctx, w, l, f.rows, downloaded)
+}
+
+func takeChildrenAlong(ctx context.Context, data table.Snapshot, parent table.ID, changes []rowops.Change) (table.Snapshot, error) {
+	var refusal error
+	data, err := cascade.Follow(ctx, data, parent, changes, func(link *table.Link, _ []byte) bool {
+		if !rowops.Cascades(link) {
+			refusal = fmt.Errorf("rows of %s can't follow those of %s to their new keys: give that foreign key ON UPDATE CASCADE, and import the download again",
+				link.Child.Name, link.Target.Name)
+		}
+		return refusal != nil
+	})
+	return data, cmp.Or(refusal, err)
 }
 
 // withNewKeys leaves the key of a repeat's parent alone if one of some links takes it along.

@@ -115,3 +115,13 @@ func TestNewKeysNeverOverwriteARowOfTheOffice(t *testing.T) {
 	d.load("", "download.csv", answering(answerNewKeys))
 	d.expect("SELECT _id, name FROM people", "7,'Oak' 100,'Paper'")
 }
+
+func TestNewKeysLeaveNoChildBehind(t *testing.T) {
+	d := newDB(t, "SELECT 1")
+	d.download("name,_id,_uuid Oak,1,a Elm,2,b", fromServer)
+	d.colleague("CREATE TABLE lab (id INTEGER PRIMARY KEY, home INTEGER, CONSTRAINT of FOREIGN KEY (home) REFERENCES people); INSERT INTO lab VALUES (1, 1)")
+	d.refuse("", d.write("download.csv", "name,_id,_uuid\nOak,2,a\nElm,1,b\n"), answering(answerNewKeys), "ON UPDATE CASCADE")
+	d.colleague("ALTER TABLE lab DROP CONSTRAINT of; ALTER TABLE lab ADD FOREIGN KEY (home) REFERENCES people ON UPDATE CASCADE")
+	d.load("", "download.csv", answering(answerNewKeys))
+	d.expect("SELECT name FROM lab JOIN people ON home = _id", "'Oak'")
+}

@@ -33,6 +33,11 @@ func isKoboSheet(headings []string) bool {
 	return slices.Contains(headings, koboIndex) && (slices.Contains(headings, koboID) || slices.Contains(headings, koboParentIndex))
 }
 
+// hasTypedFormulas is grid.Input's TypedFormulas. Kobo writes an answer that starts with = as a formula.
+func (im *importer) hasTypedFormulas(headings []string) bool {
+	return im.feed != nil && isKoboSheet(headings)
+}
+
 // isKoboForm reports whether they are those of the form itself, in any format.
 func isKoboForm(headings []string) bool {
 	return slices.Contains(headings, koboID) && (slices.Contains(headings, koboIndex) || slices.Contains(headings, koboUUID))
@@ -158,17 +163,8 @@ func (im *importer) askMissingRepeat(_ context.Context, d *draft) error {
 	if f == nil || f.name == "" || !f.isEmpty || d.Deleted == 0 || f.source.hasAnswer(answerEmptied(f.name)) {
 		return nil
 	}
-	isAccountedFor := !f.isMissing || d.Deleted == 1
-	for change, err := range tree.Diff(d.base, d.rows) {
-		if err != nil {
-			return err
-		}
-		submission := d.submissionOf(change.Key)
-		isEdited := f.source.edited[submission] || f.source.marksRepeats && f.source.maybeEdited[submission]
-		isAccountedFor = isAccountedFor && (isEdited || !f.submissions[submission])
-	}
-	if isAccountedFor {
-		return nil
+	if isAccountedFor, err := d.deletesOnlyEdited(); err != nil || isAccountedFor && (!f.isMissing || d.Deleted == 1) {
+		return err
 	}
 	rows := fmt.Sprintf("%d rows", d.Deleted)
 	if d.Deleted == 1 {
@@ -182,6 +178,22 @@ func (im *importer) askMissingRepeat(_ context.Context, d *draft) error {
 		f.source.choice("The repeat has left the form or the export, and its rows stay", answerRetired(f.name)),
 		f.source.choice("Those rows were deleted", answerEmptied(f.name)),
 	}}
+}
+
+// deletesOnlyEdited reports whether each row that an empty repeat lacks is of a submission that was edited, or has gone.
+func (d *draft) deletesOnlyEdited() (bool, error) {
+	j := d.feed.source
+	for change, err := range tree.Diff(d.base, d.rows) {
+		if err != nil {
+			return false, err
+		}
+		submission := d.submissionOf(change.Key)
+		isEdited := j.edited[submission] || j.marksRepeats && j.maybeEdited[submission]
+		if !isEdited && d.feed.submissions[submission] {
+			return false, nil
+		}
+	}
+	return true, nil
 }
 
 // addKeys gives a repeat two more columns, with keys such as ODK's. It adds its rows' own to keys.

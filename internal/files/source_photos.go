@@ -12,36 +12,41 @@ import (
 	"tabletrail/internal/files/grid"
 )
 
-// findKoboMedia is for the form itself. It tells all the parts where their files are.
-func (im *importer) findKoboMedia(ctx context.Context) error {
-	f, j := im.feed, im.feed.source
-	if f.name != "" || j.Files == "" || !isKoboForm(f.headings) {
-		return nil
+// findKoboMedia returns nil unless the download is Kobo's, and its folder of files has the zip's.
+func (j *sourceImport) findKoboMedia(ctx context.Context) (*forms.Media, error) {
+	form := j.parts[0]
+	if j.Files == "" || !isKoboForm(form.feed.headings) {
+		return nil, nil
 	}
-	if j.media = forms.FindMedia(os.DirFS(j.Files), j.givenFiles() != ""); j.media == nil {
-		return nil
+	media := forms.FindMedia(os.DirFS(j.Files), j.givenFiles() != "")
+	if media == nil {
+		return nil, nil
 	}
-	asWritten := *im.sheet.File
-	asWritten.Names = f.headings[:f.width]
-	return eachText(ctx, &asWritten, []string{koboID, koboUUID, "meta/rootUuid", "meta/deprecatedID"}, func(_ int64, texts []string) {
-		j.media.Add(texts[0], texts[1:]...)
+	asWritten := *form.sheet.File
+	asWritten.Names = form.feed.headings[:form.feed.width]
+	return media, eachText(ctx, &asWritten, []string{koboID, koboUUID, "meta/rootUuid", "meta/deprecatedID"}, func(_ int64, texts []string) {
+		media.Add(texts[0], texts[1:]...)
 	})
 }
 
 // locatePhotos gives the cells of the part's FILE columns the paths of their files among Kobo's media.
 func (im *importer) locatePhotos(ctx context.Context) error {
-	s, f, media := im.sheet, im.feed, im.feed.source.media
+	s, f := im.sheet, im.feed
 	var photos []int
 	for at, i := range s.places[:f.width] {
 		if i >= 0 && im.table.Columns[i].Type.Kind == value.KindFile {
 			photos = append(photos, at)
 		}
 	}
-	if media == nil || photos == nil {
+	key := slices.Index(f.headings[:f.width], ownKey(f.headings))
+	if photos == nil || key < 0 {
 		return nil
 	}
-	strays, err := im.findStrays(ctx, photos)
-	key := slices.Index(f.headings, ownKey(f.headings))
+	media, err := f.source.findKoboMedia(ctx)
+	if media == nil || err != nil {
+		return err
+	}
+	strays, err := im.findStrays(ctx, media, photos)
 	s.Scan = withCells(s.File, func(cells []grid.Cell) {
 		submission, _, _ := strings.Cut(forms.Text(cells[key].Value), "/")
 		for _, at := range photos {
@@ -57,7 +62,7 @@ func (im *importer) locatePhotos(ctx context.Context) error {
 }
 
 // findStrays returns the paths of the files that are in no submission's own folder, by name. Just one cell may name each.
-func (im *importer) findStrays(ctx context.Context, photos []int) (map[string]string, error) {
+func (im *importer) findStrays(ctx context.Context, media *forms.Media, photos []int) (map[string]string, error) {
 	var headings []string
 	for _, at := range photos {
 		headings = append(headings, im.sheet.Names[at])
@@ -66,7 +71,7 @@ func (im *importer) findStrays(ctx context.Context, photos []int) (map[string]st
 	err := eachText(ctx, im.sheet.File, headings, func(_ int64, names []string) {
 		for _, name := range names {
 			_, isNamedTwice := strays[name]
-			if path := im.feed.source.media.Stray(name); path != "" {
+			if path := media.Stray(name); path != "" {
 				if _, err := fs.Stat(os.DirFS(im.Files), name); isNamedTwice || err == nil { // the top of the folder comes first
 					path = ""
 				}

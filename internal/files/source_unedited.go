@@ -17,7 +17,7 @@ import (
 // or fill their empty cells. None of that is an edit: a submission whose mark has not changed loses nothing, and its rows stay
 // the same rows. If one of its answers has become another, the mark is not believed.
 
-// noteEdits finds the submissions that the part shows to be edited or new, or of which it shows nothing.
+// noteEdits finds the submissions that the part shows to be new, edited or gone.
 func (im *importer) noteEdits(ctx context.Context, d *draft) error {
 	f, j := im.feed, im.feed.source
 	f.markColumn, f.keyColumn = -1, im.serverKeyColumn()
@@ -33,8 +33,10 @@ func (im *importer) noteEdits(ctx context.Context, d *draft) error {
 		if err := cmp.Or(err, decodeErr, ctx.Err()); err != nil {
 			return err
 		}
-		if f.name == "" && (was == nil || is == nil || !was[f.markColumn].Equal(is[f.markColumn])) || d.replacesAnswer(was, is) {
-			j.maybeEdited[d.serverKeyOf(change.Key, append(is, was...))] = true
+		for _, row := range [][]value.Value{was, is} {
+			if row != nil && d.mayShowEdit(was, is) {
+				j.maybeEdited[d.serverKeyOf(change.Key, row)] = true
+			}
 		}
 	}
 	return d.err
@@ -49,11 +51,16 @@ func (f *feed) believesMarks() bool {
 	return f.source.marksRepeats && isInStep
 }
 
-// replacesAnswer reports whether a cell that is filled in two versions of a row differs. Either may be nil.
-func (d *draft) replacesAnswer(was, is []value.Value) bool {
-	return was != nil && is != nil && slices.ContainsFunc(d.feed.answers, func(i int) bool {
-		return !was[i].IsNull() && !is[i].IsNull() && !d.isSameAnswer(i, was[i], is[i])
-	})
+// mayShowEdit reports whether two versions of a row differ in the mark, or in a cell that both have filled. Either may be nil.
+func (d *draft) mayShowEdit(was, is []value.Value) bool {
+	f := d.feed
+	if was == nil || is == nil {
+		return f.name == ""
+	}
+	if f.name == "" && !was[f.markColumn].Equal(is[f.markColumn]) {
+		return true
+	}
+	return slices.ContainsFunc(f.answers, func(i int) bool { return !was[i].IsNull() && !is[i].IsNull() && !d.isSameAnswer(i, was[i], is[i]) })
 }
 
 // serverKeyOf is submissionOf for a table whose key may be the user's.
@@ -144,5 +151,9 @@ func (d *draft) findSteadyRows(ctx context.Context) (map[string]bool, error) {
 func (d *draft) hasLeftTheExport(key []byte) bool {
 	f := d.feed
 	place, ok := d.layout.RepeatKey(key)
-	return ok && f.submissions[place.Submission] && !f.isEmpty && !f.owners[place.Submission] && !slices.Contains(f.paths, forms.PathOf(place.Siblings+"[]"))
+	if !ok || f.isEmpty || !f.submissions[place.Submission] || f.owners[place.Submission] {
+		return false
+	}
+	endsParent := slices.ContainsFunc(f.source.parts, func(im *importer) bool { return im.feed.changed[parentKeyOf(place)] })
+	return !endsParent && !slices.Contains(f.paths, forms.PathOf(place.Siblings+"[]"))
 }

@@ -29,7 +29,8 @@ func FindMedia(folder fs.FS, isInside bool) *Media {
 	for _, pattern := range patterns {
 		found, _ := fs.Glob(folder, pattern) // the pattern is sound
 		for _, file := range found {
-			if name := storedName(path.Base(file)); !strings.Contains("/"+file, "/.") {
+			if !strings.Contains("/"+file, "/.") {
+				name := storedName(path.Base(file))
 				m.paths[name] = append(m.paths[name], file)
 			}
 		}

@@ -139,7 +139,8 @@ func (r *sheetReader) cell() (grid.Cell, error) {
 	case r.kind == "inlineStr":
 		return keep(grid.String), nil
 	case r.lacksResult() && r.hasTypedFormulas:
-		if raw = r.typed; r.isArray {
+		raw = r.typed
+		if r.isArray {
 			raw = slices.Concat([]byte("{"), raw, []byte("}"))
 		}
 		return keep(grid.String), nil
