@@ -14,7 +14,6 @@ import (
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/grid"
 	"tabletrail/internal/files/xlsx"
-	"tabletrail/internal/storage/tree"
 )
 
 // Kobo numbers the rows of each download from 1, and a repeat's rows name their parents by those numbers. Only a
@@ -156,15 +155,15 @@ func (j *sourceImport) missingRepeats(sheets []string) (parts []*part) {
 	return parts
 }
 
-// askMissingRepeat returns a Question if a repeat has no rows any more, since it may have left the form or the export. Edits of
-// their submissions account for them if its file is still there, and otherwise for a single one.
+// askMissingRepeat returns a Question if a repeat has no rows any more, since it may have left the form or the export. If its
+// file is still there, it may lose a single row, or those of edited submissions. If not, only a single one of those.
 func (im *importer) askMissingRepeat(_ context.Context, d *draft) error {
 	f := im.feed
 	if f == nil || f.name == "" || !f.isEmpty || d.Deleted == 0 || f.source.hasAnswer(answerEmptied(f.name)) {
 		return nil
 	}
-	if isAccountedFor, err := d.deletesOnlyEdited(); err != nil || isAccountedFor && (!f.isMissing || d.Deleted == 1) {
-		return err
+	if isOne := d.Deleted == 1; isOne && !f.isFirstSign || !f.isMissing && (isOne || !f.isFirstSign) {
+		return nil
 	}
 	rows := fmt.Sprintf("%d rows", d.Deleted)
 	if d.Deleted == 1 {
@@ -178,22 +177,6 @@ func (im *importer) askMissingRepeat(_ context.Context, d *draft) error {
 		f.source.choice("The repeat has left the form or the export, and its rows stay", answerRetired(f.name)),
 		f.source.choice("Those rows were deleted", answerEmptied(f.name)),
 	}}
-}
-
-// deletesOnlyEdited reports whether each row that an empty repeat lacks is of a submission that was edited, or has gone.
-func (d *draft) deletesOnlyEdited() (bool, error) {
-	j := d.feed.source
-	for change, err := range tree.Diff(d.base, d.rows) {
-		if err != nil {
-			return false, err
-		}
-		submission := d.submissionOf(change.Key)
-		isEdited := j.edited[submission] || j.marksRepeats && j.maybeEdited[submission]
-		if !isEdited && d.feed.submissions[submission] {
-			return false, nil
-		}
-	}
-	return true, nil
 }
 
 // addKeys gives a repeat two more columns, with keys such as ODK's. It adds its rows' own to keys.
