@@ -252,7 +252,7 @@ linters:
           files: ["**/internal/laptop/**", "!$test"]
           list-mode: lax
           deny: *module
-          allow: &product
+          allow:
             - tabletrail/internal/base
             - tabletrail/internal/storage
             - tabletrail/internal/members
@@ -263,11 +263,27 @@ linters:
             - tabletrail/internal/query
             - tabletrail/internal/files
             - tabletrail/internal/laptop
-        public:
-          files: ["${config-path}/*.go", "!$test"]
+        border:
+          files: ["**/internal/regions/border/**", "!$test"]
           list-mode: lax
           deny: *module
-          allow: *product
+          allow: [tabletrail/internal/base, tabletrail/internal/storage, tabletrail/internal/members$, tabletrail/internal/data]
+        public:
+          files: ["${config-path}/*.go", "**/internal/regions/*.go", "!$test"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - tabletrail/internal/base
+            - tabletrail/internal/storage
+            - tabletrail/internal/members
+            - tabletrail/internal/data
+            - tabletrail/internal/repo
+            - tabletrail/internal/bucket
+            - tabletrail/internal/remote
+            - tabletrail/internal/query
+            - tabletrail/internal/files
+            - tabletrail/internal/laptop
+            - tabletrail/internal/regions
         # The page and the command line reach the database through the public package alone.
         ui:
           files: ["**/internal/ui/**", "!$test"]

@@ -13,15 +13,16 @@ import (
 )
 
 func (a *app) verifyCommand() *cobra.Command {
-	var onHost, repair, sizesOnly, merges bool
+	var onHost, repair, sizesOnly, merges, regions bool
 	cmd := &cobra.Command{
-		Use:   "verify [REMOTE] [--remote] [--repair] [--merges]",
+		Use:   "verify [REMOTE] [--remote] [--repair] [--merges] [--regions]",
 		Short: "Check every chunk here, or rebuild every commit from the host's files alone",
 		Long: `Read every chunk that any branch, tag or uncommitted change leads to, check its hash, and check each index against its rows.
 Where names are proved, also check the signatures on all of main. With --merges, make every lander's merge again too.
 With --remote, download all that the host names into a temporary folder, and rebuild every commit from that alone.
 That host is the survey's home, unless you name another.
 The files of FILE cells are checked against their hashes too: this laptop's, or with --remote all that the host has.
+With --regions, check that each region has exactly its part of the whole survey, as of their last exchange.
 
 With --repair, this laptop is mended from its own files, and then from the host's. With --remote --repair, this laptop
 repairs the host, as far as it has the data. It exits 1 if damage remains, or if work was lost.`,
@@ -38,6 +39,9 @@ repairs the host, as far as it has the data. It exits 1 if damage remains, or if
 				return a.repairLaptop(cmd.Context(), argOr(args, 0, ""))
 			}
 			return a.inDB(func(ctx context.Context, db *tabletrail.DB, _ []string) error {
+				if regions {
+					return a.verifyRegions(ctx, db)
+				}
 				if onHost {
 					return a.verifyHost(ctx, db, argOr(args, 0, ""), tabletrail.FileVerifyOptions{Repair: repair, SizesOnly: sizesOnly})
 				}
@@ -53,8 +57,9 @@ repairs the host, as far as it has the data. It exits 1 if damage remains, or if
 	// This finds a member's false merge. It is off because it makes all of history's merges again; that cost was not measured.
 	// Use it when a member's program is in doubt. See journal/members.md.
 	cmd.Flags().BoolVar(&merges, "merges", false, "make every lander's merge again, and compare")
-	cmd.MarkFlagsMutuallyExclusive("merges", "remote")
-	cmd.MarkFlagsMutuallyExclusive("merges", "repair")
+	cmd.Flags().BoolVar(&regions, "regions", false, "compare each region with its part of the whole survey")
+	cmd.MarkFlagsMutuallyExclusive("merges", "regions", "remote")
+	cmd.MarkFlagsMutuallyExclusive("merges", "regions", "repair")
 	return cmd
 }
 

@@ -41,7 +41,8 @@ func (a *app) groups() []group {
 			a.branchCommand(), a.switchCommand(), a.mergeCommand(), a.tagCommand(), a.restoreCommand(), a.undoCommand(), a.revertCommand(),
 		}},
 		{"Hosts and upkeep", list{
-			a.remoteCommand(), a.fetchCommand(), a.pullCommand(), a.pushCommand(), a.verifyCommand(), a.gcCommand(), hostcmd.Command(),
+			a.remoteCommand(), a.fetchCommand(), a.pullCommand(), a.pushCommand(), a.verifyCommand(), a.gcCommand(),
+			a.regionsCommand(), a.exchangeCommand(), hostcmd.Command(),
 		}},
 	}
 }

@@ -35,6 +35,7 @@ func TestTheExamplesOfTheReference(t *testing.T) {
 		(&guideReader{T: t, dir: t.TempDir(), env: append(testEnv(), "TABLETRAIL_AUTHOR=Carla")}).read(page)
 	}
 	(&guideReader{T: t, dir: t.TempDir(), env: testEnv()}).read("review.md")
+	(&guideReader{T: t, dir: t.TempDir(), env: append(testEnv(), "TABLETRAIL_AUTHOR=Carla")}).read("regions.md")
 	(&guideReader{T: t, dir: t.TempDir(), env: append(testEnv(), "TABLETRAIL_AUTHOR=Carla <carla@example.org>", "HOME="+t.TempDir(), "LocalAppData="+t.TempDir())}).read("private.md")
 }
 

@@ -102,7 +102,7 @@ func (client *Client) Convert(ctx context.Context) error {
 	if !client.Current().Outdated {
 		return nil
 	}
-	_, err := client.change(ctx, func(v *View, _ history.Refs) (*format.Record, error) {
+	_, err := client.Change(ctx, func(v *View, _ history.Refs) (*format.Record, error) {
 		if !v.Outdated {
 			return nil, nil
 		}

@@ -20,11 +20,25 @@ type loan struct {
 // under which they have another row.
 func overrides(from, to tree.Tree, borrowed iter.Seq2[[]step, error], shifted *shifts) tree.Changes {
 	return func(yield func(tree.Change, error) bool) {
+		rows := from.Sweeper()
+		row := func(key []byte) ([]byte, error) {
+			if rows.Seek(key) && bytes.Equal(rows.Key(), key) {
+				return rows.Value(), rows.Err()
+			}
+			return nil, rows.Err()
+		}
+		overridesOf(tree.Diff(from, to), row, borrowed, shifted)(yield)
+	}
+}
+
+// overridesOf is overrides, given the changes and a way to look up the rows that they start from, in rising order.
+func overridesOf(changes tree.Changes, from func(key []byte) ([]byte, error), borrowed iter.Seq2[[]step, error], shifted *shifts) tree.Changes {
+	return func(yield func(tree.Change, error) bool) {
 		next, stop := iter.Pull2(borrowed)
 		defer stop()
-		b := &borrowedRows{from: from.Sweeper(), next: next, shifted: shifted}
+		b := &borrowedRows{from: from, next: next, shifted: shifted}
 		b.advance()
-		for c, err := range tree.Diff(from, to) {
+		for c, err := range changes {
 			if err != nil {
 				yield(c, err)
 				return
@@ -42,7 +56,7 @@ func overrides(from, to tree.Tree, borrowed iter.Seq2[[]step, error], shifted *s
 
 // borrowedRows reads the edits that a merge borrows, a row at a time.
 type borrowedRows struct {
-	from *tree.Cursor // the rows that they are applied to
+	from func(key []byte) ([]byte, error) // the rows that they are applied to
 	next func() ([]step, error, bool)
 	row  []step
 	err  error
@@ -76,11 +90,7 @@ func (b *borrowedRows) covers(c tree.Change) bool {
 // yields a change that does nothing for each that the edits would alter. It reports whether to go on.
 func (b *borrowedRows) cancelBefore(key []byte, yield func(tree.Change, error) bool) bool {
 	for ; b.more && b.err == nil && (key == nil || bytes.Compare(b.row[0].Key, key) < 0); b.advance() {
-		var cells []byte
-		if b.from.Seek(b.row[0].Key) && bytes.Equal(b.from.Key(), b.row[0].Key) {
-			cells = b.from.Value()
-		}
-		err := b.from.Err()
+		cells, err := b.from(b.row[0].Key)
 		unchanged := tree.Change{Key: b.row[0].Key, Old: cells, New: cells}
 		if err == nil && amountsTo(b.row, unchanged) {
 			continue

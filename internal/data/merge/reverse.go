@@ -116,6 +116,9 @@ func (m *Merger) worthReversing(src source) (own []*history.Commit, pays bool, e
 	if len(m.sources) > 0 || weight < reversalWeight {
 		return nil, false, nil
 	}
+	if work, err := m.graph.WorkIn(src.brought); err != nil || slices.ContainsFunc(work, (*history.Commit).IsLifted) {
+		return nil, false, err // that direction would take their tables to keep every constraint
+	}
 	return m.graph.Ancestry(src.theirs.Commit).MissingUpTo(weight/2, m.ours.Commit)
 }
 

@@ -50,6 +50,14 @@ func (change renaming) locks(locked, before []string) []string {
 	return items(strings.Join(seq.Map(now, fence.Term.String), ","))
 }
 
+// column returns what the column that names regions becomes. It follows a rename, whatever takes the old name.
+func (change renaming) column(text, before string) string {
+	if renamed, found := fence.ParseLock(text, change.from).Renamed(change.from, change.to); found && text == before {
+		return renamed.String()
+	}
+	return text
+}
+
 // text returns what it makes of the rule Locked or Frozen, if nobody sets that anew.
 func (change renaming) text(rule, text string) string {
 	var r Rules

@@ -3,6 +3,7 @@ package dial
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"tabletrail/internal/base/remedy"
 	"tabletrail/internal/base/userdir"
@@ -33,7 +34,7 @@ func KeyOf(stored repo.Remote) (Key, error) {
 		return Key{}, nil
 	}
 	var kept keptKey
-	if _, err := userdir.Read(keyFile(stored.Key), &kept); err != nil || kept.URL != stored.URL || kept.Endpoint != stored.Endpoint {
+	if _, err := userdir.Read(keyFile(stored.Key), &kept); err != nil || !isHomeOrRegion(stored.URL, kept.URL) || kept.Endpoint != stored.Endpoint {
 		return Key{}, err
 	}
 	return kept.Key, nil
@@ -145,4 +146,13 @@ func checkChosen(ctx context.Context, stored repo.Remote, key Key) error {
 	}
 	return fmt.Errorf("the invitation has no key, and your own credentials would go to the endpoint that it names, %s. "+
 		"If you trust that host with them, put its address in %s. If not, unset them", withoutLogin.ReplaceAllString(stored.Endpoint, ""), variable)
+}
+
+// RegionsFolder has, under a survey's home, the host of each region.
+const RegionsFolder = "regions"
+
+// isHomeOrRegion reports whether an address is a home's, or that of one of its regions.
+func isHomeOrRegion(url, home string) bool {
+	region, isBelow := strings.CutPrefix(url, strings.TrimSuffix(home, "/")+"/"+RegionsFolder+"/")
+	return url == home || isBelow && !strings.ContainsAny(region, "/.")
 }

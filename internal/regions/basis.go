@@ -1,0 +1,76 @@
+package regions
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
+)
+
+// A basis is a lowered commit and its original. A region's work lies on the newest among its ancestors.
+type basis struct {
+	inRegion, inWhole *history.Commit
+	part, all         *commitRows
+}
+
+func loadBasis(local, whole *history.Graph, inRegion, inWhole chunk.Hash) (*basis, error) {
+	if inRegion.IsZero() {
+		return nil, fmt.Errorf("the region has lost its part of commit %s", inWhole.Short())
+	}
+	part, errPart := local.Load(inRegion)
+	all, err := whole.Load(inWhole)
+	if err := errors.Join(errPart, err); err != nil {
+		return nil, err
+	}
+	return &basis{inRegion: part, inWhole: all, part: rowsOf(local, part), all: rowsOf(whole, all)}, nil
+}
+
+// outside returns the cells of the row that the whole had under a key, if the region did not have that row.
+func (b *basis) outside(ctx context.Context, name string, key []byte) ([]byte, error) {
+	cells, err := b.all.get(ctx, name, key)
+	if cells == nil {
+		return nil, err
+	}
+	if own, err := b.part.get(ctx, name, key); own != nil || err != nil {
+		return nil, err
+	}
+	return cells, nil
+}
+
+// commitRows looks rows up in a commit's tables, which it builds when the first is asked for.
+type commitRows struct {
+	graph  *history.Graph
+	commit *history.Commit
+	tables *table.Editor
+}
+
+func rowsOf(g *history.Graph, c *history.Commit) *commitRows { return &commitRows{graph: g, commit: c} }
+
+// get returns a row's cells, or nil if the commit has no such row or table.
+func (r *commitRows) get(ctx context.Context, name string, key []byte) ([]byte, error) {
+	if r.tables == nil {
+		data, err := r.graph.Snapshot(ctx, r.commit)
+		if err != nil {
+			return nil, err
+		}
+		r.tables = data.Edit()
+	}
+	return cellsIn(r.tables, name, key)
+}
+
+// cellsIn returns a copy of a row's cells, or nil if there is no such row or table.
+func cellsIn(tables *table.Editor, name string, key []byte) ([]byte, error) {
+	if tables.Catalog().Table(name) == nil {
+		return nil, nil
+	}
+	rows, err := tables.Table(name)
+	if err != nil {
+		return nil, err
+	}
+	cells, err := rows.Get(key)
+	return bytes.Clone(cells), err
+}

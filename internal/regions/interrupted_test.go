@@ -1,0 +1,83 @@
+package regions_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"testing"
+
+	"tabletrail/internal/lab/apitest"
+	"tabletrail/internal/lab/long"
+)
+
+// A tripwire is a bucket that calls a function before it answers one request of an exchange.
+type tripwire struct {
+	bucket http.Handler
+	left   atomic.Int64
+	trip   atomic.Pointer[func()]
+}
+
+func (w *tripwire) ServeHTTP(out http.ResponseWriter, r *http.Request) {
+	if w.left.Add(-1) == 0 {
+		(*w.trip.Load())()
+	}
+	w.bucket.ServeHTTP(out, r)
+}
+
+// atEachRequest gives an exchange work in both directions, and has something happen at its first request. It does so again
+// for its second, and so on. Every addition must count once.
+func atEachRequest(t *testing.T, happen func(w *world, stop func()) (added int)) {
+	_, bucket := apitest.NewBucket(t)
+	wire := &tripwire{bucket: bucket}
+	w := newWorldAt(t, true, "s3://surveys/rivers", apitest.Serve(t, wire))
+	w.sync("tom")
+	total, turns := 10, 0
+	for request, tripped := 1, true; tripped; request += long.Size(4, 1) {
+		w.do("ana", fmt.Sprintf(addToCount, 1))
+		w.do("cy", "UPDATE species SET seen = seen + 1 WHERE id = 1")
+		w.do("office", fmt.Sprintf(addToCount, 1000))
+		ctx, stop := context.WithCancel(t.Context())
+		added := make(chan int, 1)
+		wire.trip.Store(new(func() { added <- happen(w, stop) }))
+		wire.left.Store(int64(request))
+		_, err := w.db("hub").Exchange(ctx)
+		if tripped = wire.left.Swap(0) <= 0; tripped {
+			total += <-added
+		}
+		if ctx.Err() == nil {
+			w.check(err)
+		}
+		stop()
+		total += 1001
+		turns++
+	}
+	w.end()
+	w.want("ben", mayflies, fmt.Sprint(total))
+	w.want("ben", "SELECT seen FROM species WHERE id = 1", fmt.Sprint(turns))
+	w.want("tom", heldRows, "")
+}
+
+func TestAnExchangeMayBeCutShortAnywhere(t *testing.T) {
+	atEachRequest(t, func(_ *world, stop func()) int {
+		stop()
+		return 0
+	})
+}
+
+func TestAnotherExchangeMayOvertakeOneAnywhere(t *testing.T) {
+	atEachRequest(t, func(w *world, _ func()) int {
+		if _, err := w.db("tom").Exchange(w.Context()); err != nil {
+			w.Error(err)
+		}
+		return 0
+	})
+}
+
+func TestPeopleMayWorkDuringARound(t *testing.T) {
+	atEachRequest(t, func(w *world, _ func()) int {
+		w.do("ben", fmt.Sprintf(addToCount, 1_000_000))
+		w.do("tom", fmt.Sprintf(addToCount, 1_000_000_000))
+		return 1_001_000_000
+	})
+}

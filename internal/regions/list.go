@@ -1,0 +1,97 @@
+package regions
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/regions/border"
+	"tabletrail/internal/remote"
+	"tabletrail/internal/repo"
+)
+
+// An Overview is the state of a survey's regions.
+type Overview struct {
+	Declaration
+	Regions []Status
+	// Unplaced counts the rows of regional tables that are in no region.
+	Unplaced int64
+}
+
+// A Status is the state of one region.
+type Status struct {
+	Name, Address string
+	// Made is false until an exchange has made its host.
+	Made bool
+	// Rows counts those of the regional tables, and HeldRows those of its work that wait for a curator in the whole.
+	Rows     int64
+	HeldRows int
+	// Behind counts the syncs that the region has merged and the whole lacks, and Since is when the first of those landed.
+	Behind int
+	Since  time.Time
+	// Failure says why those two are not known.
+	Failure error
+}
+
+// Overview reads the regions' hosts, and tells of each. It changes none.
+func (x *Exchange) Overview(ctx context.Context) (o Overview, err error) {
+	w, regions, failures, err := x.look(ctx)
+	if err != nil {
+		return o, err
+	}
+	if o.Declaration, err = describe(w.border, w.data); err != nil {
+		return o, err
+	}
+	rows, err := border.Count(ctx, w.border, w.data)
+	if err != nil {
+		return o, err
+	}
+	held, err := heldRows(x.Whole.Repo.Graph, w)
+	o.Unplaced = rows[border.Nowhere]
+	for _, name := range w.names {
+		s := Status{Name: name, Address: Address(w.home.URL, name), Made: slices.Contains(w.made, name), Rows: rows[name], HeldRows: held[name], Failure: failures[name]}
+		if r := x.region(name); slices.Contains(regions, r) {
+			s.Behind, s.Since, s.Failure = r.lag()
+		}
+		o.Regions = append(o.Regions, s)
+	}
+	return o, err
+}
+
+// heldRows counts, by region, the rows that wait on the whole's review branches.
+func heldRows(g *history.Graph, w *whole) (map[string]int, error) {
+	heads, err := remote.ReviewHeads(g, w.refs, repo.MainBranch)
+	if err != nil {
+		return nil, err
+	}
+	waiting, err := g.Ancestry(w.head).Missing(heads...)
+	held := map[string]int{}
+	for i := 0; i < len(waiting) && err == nil; i++ {
+		var region string
+		region, _, err = origin(g, waiting[i])
+		if h := waiting[i].Holding(); h == nil {
+			held[region] += int(waiting[i].Rows().Total())
+		} else if h.Waits {
+			held[region] += h.Rows
+		}
+	}
+	return held, err
+}
+
+// lag counts the region's syncs that have not been taken up, and returns when the first of them landed.
+func (r *region) lag() (syncs int, since time.Time, err error) {
+	w, err := r.laptop.Repo.View()
+	if err != nil {
+		return 0, since, err
+	}
+	ends, err := syncsIn(w, r.receipt, r.head)
+	ends = slices.DeleteFunc(ends, func(c *history.Commit) bool { return !r.pairs.lifted[c.Hash].IsZero() })
+	for landing, failure := range w.Timeline(w.Metadata.Remotes[repo.Origin].Landings, repo.MainBranch) {
+		if failure != nil || !remote.Among(ends, landing.Commit) {
+			break
+		}
+		since = time.Unix(landing.Time, 0)
+	}
+	return len(slices.DeleteFunc(ends, (*history.Commit).IsLanders)), since, err
+}

@@ -1,0 +1,81 @@
+package regions
+
+import (
+	"context"
+	"errors"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge"
+	"tabletrail/internal/laptop"
+	"tabletrail/internal/remote"
+	"tabletrail/internal/repo"
+)
+
+// errClashes means that a region has work which waits whole in the whole survey, and that the two can't be merged without it.
+var errClashes = errors.New("some of its work waits whole for a curator, and it can't be brought up to date before that review")
+
+// A delivery says how a region's part has fared.
+type delivery struct {
+	// arrived says that the region's main has it, and moved that this took a swap.
+	arrived, moved bool
+	// metNewWork says that the region had gained work during the round.
+	metNewWork bool
+}
+
+// send moves the region's main to an image, merged with whatever the region has besides. If those clash, it sends nothing.
+// The next round takes the region's work up first and the whole judges it, so the whole's values never wait in a region.
+func (r *region) send(ctx context.Context, image *history.Commit) (d delivery, err error) {
+	if d.arrived, err = r.graph().IsAncestor(image, r.head); d.arrived || err != nil {
+		return d, err
+	}
+	err = r.laptop.OnRemote(ctx, repo.Origin, func(client *remote.Client) error { return client.Finish(nil, r.push(ctx, client, image, &d)) })
+	if errors.Is(err, errClashes) && (d.metNewWork || r.leftWork) {
+		return d, nil
+	}
+	return d, err
+}
+
+// push tries again whenever the region has gained work. If it always has, the next round goes on.
+func (r *region) push(ctx context.Context, client *remote.Client, image *history.Commit, d *delivery) error {
+	for range laptop.PushTries {
+		tip, err := r.mergedWith(ctx, image)
+		if err == nil {
+			d.moved, err = client.Push(ctx, repo.MainBranch, tip)
+		}
+		if !errors.Is(err, remote.ErrNotFastForward) {
+			d.arrived = err == nil
+			return err
+		}
+		d.metNewWork = true
+		if err = client.Fetch(ctx); err == nil {
+			err = r.read(client.Mirror.Refs)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// mergedWith returns the commit that has both the region's head and an image.
+func (r *region) mergedWith(ctx context.Context, image *history.Commit) (*history.Commit, error) {
+	g := r.graph()
+	if follows, err := g.IsAncestor(r.head, image); follows || err != nil {
+		return image, err
+	}
+	if has, err := g.IsAncestor(image, r.head); has || err != nil {
+		return r.head, err
+	}
+	who, errWho := r.laptop.Sign(nil)
+	m, err := merge.Start(ctx, g, r.head)
+	if err := errors.Join(errWho, err); err != nil {
+		return nil, err
+	}
+	if clashes, err := m.TryAdd(ctx, image); err != nil {
+		return nil, err
+	} else if clashes > 0 {
+		return nil, errClashes
+	}
+	fields := history.Fields{history.LandedField(false)}
+	return m.Commit(ctx, history.Draft{Fields: fields, Author: who.Author, Time: who.Time, Message: "Merge the whole survey's work into main"})
+}
