@@ -33,4 +33,4 @@ Linux remembers a missing name for 1 s, and Windows for 5 s. A reader waited tha
 
 ## Tests
 
-`internal/bucket/folder/drives_test.go` has a mock of each habit. The two `.bench` files in `testdata/faults/hosts` run the real drivers, in about half a minute each. Both fail on 0.6.0 and pass now.
+`internal/bucket/folder/drives_test.go` has a mock of each habit. Three `.bench` files in `testdata/faults/hosts` run the real drivers, in under a minute each. They fail on 0.6.0 and pass now.
