@@ -6,7 +6,7 @@ The folder's swap was designed against mocks with one habit each. A model then r
 
 `vfat_rename` makes an empty entry, and fills it in when the file itself is next written. We synced the folder, which wrote the empty one. Even with `flush`, the manifest and a new pack had 0 bytes 15 s after `saved`, and were whole after 37 s. A stick that was pulled meanwhile could not be cloned. The first guess was clusters that two entries list, which was wrong. Linux's exFAT had the right bytes.
 
-The trial cure synced the file and both folders in the two places where a host renames. But a laptop's own store, its photos, its keys and its exports rename in the same way, and may lie on a stick too. So the rule is now `disk.SyncMove`: the file first, then its new folder, then its old one. The old one matters, since a name that a power cut brings back in the scratch folder is later removed, which on FAT frees the bytes of both.
+The trial cure synced the file and both folders in the two places where a host renames. But a laptop's own store, its photos, its keys and its exports rename in the same way, and may lie on a stick too: there 0.6.0 left a commit's pack with 0 bytes. So the rule is now `disk.SyncMove`: the file first, then its new folder, then its old one. The old one matters, since a name that a power cut brings back in the scratch folder is later removed, which on FAT frees the bytes of both.
 
 - A swap also syncs the move aside before it fills the place. Otherwise a pulled stick could have an empty file aside, which would go back as the manifest.
 - Whoever relies on another's rename syncs the file too: a reader of the manifest, a repeated upload, and a store's next writer.

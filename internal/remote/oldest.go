@@ -52,14 +52,13 @@ func (client *Client) LookAhead(ctx context.Context) {
 	}
 }
 
-func (client *Client) lookFor(ctx context.Context, name string) *async.Task[bool] {
+func (client *Client) lookFor(ctx context.Context, name string) {
 	l := &client.lookout
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.asked[name] == nil {
 		l.asked[name] = async.Start(func() (bool, error) { return client.hasFile(ctx, name) })
 	}
-	return l.asked[name]
 }
 
 func (client *Client) hasFile(ctx context.Context, name string) (bool, error) {
@@ -79,7 +78,8 @@ func (client *Client) ExpectFiles(ctx context.Context) error {
 	ahead := l.asked[name]
 	l.owed = name
 	l.mu.Unlock()
-	if client.lookFor(ctx, name); ahead == nil {
+	if ahead == nil {
+		client.lookFor(ctx, name)
 		return nil
 	}
 	select {

@@ -112,7 +112,8 @@ func TestEndingASlowSwapOnNFSKeepsTheManifest(t *testing.T) {
 		dir := t.TempDir()
 		one := bucket.ContentVersion([]byte("one"))
 		ana := swap{opened(t, dir, Options{}), "ANA" + conditionOf(one)}
-		manifest, aside, litter := ana.path("manifest"), ana.path(ana.aside("manifest")), ana.path(lockName+"/.DS_Store")
+		manifest, aside := ana.path("manifest"), ana.path(ana.aside("manifest"))
+		litter := ana.path(lockName + "/.DS_Store")
 		check(t, errors.Join(
 			os.MkdirAll(ana.path(ana.oldFolder()), 0o777),
 			os.WriteFile(manifest, []byte("one"), 0o666),

@@ -166,7 +166,8 @@ func (d *Draft) Publish(name string) error {
 	}
 	from := d.name
 	d.name = ""
-	if dir := d.folder.Name(); d.folder.isOnFAT {
+	if d.folder.isOnFAT {
+		dir := d.folder.Name()
 		return disk.SyncMove(disk.OS, filepath.Join(dir, from), filepath.Join(dir, name))
 	}
 	return d.folder.SyncDir(path.Dir(name))
