@@ -33,6 +33,10 @@ type Sending struct {
 type LateWork struct {
 	// Unsealable refuses the late values that can't be sealed, if there are any. It wraps ErrPlainValues.
 	Unsealable error
+	// HasReplacement says that an unsent one goes along. A copy of the folder may have landed another, which only a fetch shows.
+	HasReplacement bool
+	// rival is the main that has such another, if any does.
+	rival Source
 	// commits are those to be replaced, oldest first. They end with the tip.
 	commits []*history.Commit
 	// values are the late ones among them. With none, some have been replaced before.
@@ -52,7 +56,7 @@ func (v lateValue) refusal(rest string, args ...any) error {
 }
 
 // NeedsReplacing reports whether Work.SealLate has anything to do.
-func (late LateWork) NeedsReplacing() bool { return len(late.commits) > 0 }
+func (late LateWork) NeedsReplacing() bool { return len(late.commits) > 0 || late.rival.Commit != nil }
 
 // Err returns nil if the work may be sent, and otherwise an error that wraps ErrPlainValues.
 func (late LateWork) Err() error {
@@ -66,14 +70,16 @@ func (late LateWork) cause() error {
 	if len(late.values) > 0 {
 		return late.values[0].refusal("")
 	}
-	return fmt.Errorf("%w: %s has plain values, and another commit has taken its place", ErrPlainValues, describeCommit(late.commits[0]))
+	return fmt.Errorf("%w: it had plain values of a private column, and some of it has been sent before, from another copy or branch", ErrPlainValues)
 }
 
 // FindLateWork looks at the commits that neither the remote nor the survey's home is known to have. It asks no host.
 func (w *Work) FindLateWork(ctx context.Context, s Sending) (late LateWork, err error) {
+	var errRival error
+	late.HasReplacement, late.rival, errRival = w.findRival(s)
 	values, errValues := w.lateValues(ctx, s)
 	replaced, errReplaced := w.replacedBefore(s.Tip)
-	if err := errors.Join(errValues, errReplaced); err != nil || len(values)+len(replaced) == 0 {
+	if err := errors.Join(errRival, errValues, errReplaced); err != nil || len(values)+len(replaced) == 0 {
 		return late, err
 	}
 	sent, err := w.sentTo(s.Remote)

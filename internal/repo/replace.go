@@ -69,6 +69,9 @@ func (w *Work) requireNoneOnMain(late LateWork) error {
 // nextToMerge returns what the branch must merge before its late work is replaced, if anything: an earlier replacement of some of
 // that work, or else a main with the private column. It is merged unasked if a sync of this branch would bring it anyway.
 func (w *Work) nextToMerge(late LateWork) (_ Source, isUnasked bool, _ error) {
+	if late.rival.Commit != nil {
+		return late.rival, w.Branch == MainBranch, nil
+	}
 	if source, isUnasked, err := w.findReplacement(late.commits); source.Commit != nil || err != nil {
 		return source, isUnasked, err
 	}
@@ -106,7 +109,11 @@ func (w *Work) replace(ctx context.Context, commits []*history.Commit, who Autho
 	}
 	w.Facts = w.Facts.With(marks...).With(replacing(commits)...)
 	w.Head = parents[0]
-	return w.writeAlone(ctx, history.Draft{Parents: parents, Message: messageOf(steps)}, who)
+	if err := w.writeAlone(ctx, history.Draft{Parents: parents, Message: messageOf(steps)}, who); err != nil {
+		return err
+	}
+	w.ChangeMetadata(func(n *Metadata) error { return n.keepForNewest(commits[len(commits)-1].Hash) })
+	return nil
 }
 
 // tagsOfMerges speak of a commit's parents, or are worked out again, so a replacement doesn't inherit them.

@@ -14,6 +14,7 @@ import (
 // A commit that was replaced may live on, in a backup of the folder or on another branch. Merged with its replacement, it would make
 // its changes a second time, over any later correction. So the side with the replacement first gets a merge that names the old
 // commit as a parent and changes nothing. The old commit is then a base of the real merge, which brings only later changes.
+// If two copies of a folder have each replaced it, both sides get such a merge.
 
 // replacing returns the fields of a commit that takes the place of some, and so of all that those have replaced.
 func replacing(commits []*history.Commit) (fields history.Fields) {
@@ -53,6 +54,13 @@ func (w *Work) withReplacedLeftOut(ctx context.Context, sources []Source, who Au
 		return sources, nil
 	}
 	for _, src := range sources {
+		twice, err := w.Repo.replacedTwice(w.Head, src.Commit)
+		if err == nil {
+			w.Head, err = w.leaveOut(ctx, w.Head, twice, who)
+		}
+		if err != nil {
+			return nil, err
+		}
 		theirs, err := w.leaveOutReplaced(ctx, src.Commit, w.Head, who)
 		if err != nil {
 			return nil, err
@@ -69,8 +77,16 @@ func (w *Work) withReplacedLeftOut(ctx context.Context, sources []Source, who Au
 // leaveOutReplaced returns side, or its merge with those commits of other that it has replaced.
 func (w *Work) leaveOutReplaced(ctx context.Context, side, other *history.Commit, who Authorship) (*history.Commit, error) {
 	replaced, err := w.Repo.replacedOn(side, other)
-	if len(replaced) == 0 || err != nil {
-		return side, err
+	if err != nil {
+		return nil, err
+	}
+	return w.leaveOut(ctx, side, replaced, who)
+}
+
+// leaveOut returns a merge of side and some commits that has side's tables, or side itself if there are none.
+func (w *Work) leaveOut(ctx context.Context, side *history.Commit, replaced []*history.Commit, who Authorship) (*history.Commit, error) {
+	if len(replaced) == 0 {
+		return side, nil
 	}
 	newest, errNewest := w.Repo.newestOf(replaced)
 	data, errData := w.Repo.Graph.Snapshot(ctx, side)
@@ -92,7 +108,7 @@ func (r *Repo) replacedOn(side, other *history.Commit) ([]*history.Commit, error
 	if has, err := r.Graph.IsAncestor(other, side); has || err != nil {
 		return nil, err
 	}
-	replacements, err := r.Graph.Ancestry(other).MissingOf(history.Tagged(history.TagReplaces), side)
+	replacements, err := r.replacementsOn(side, other)
 	if len(replacements) == 0 || err != nil {
 		return nil, err
 	}
@@ -101,21 +117,76 @@ func (r *Repo) replacedOn(side, other *history.Commit) ([]*history.Commit, error
 	return slices.DeleteFunc(lacked, func(c *history.Commit) bool { return !replaced.has(c) }), err
 }
 
+// replacementsOn returns those of side that other lacks.
+func (r *Repo) replacementsOn(side, other *history.Commit) ([]*history.Commit, error) {
+	return r.Graph.Ancestry(other).MissingOf(history.Tagged(history.TagReplaces), side)
+}
+
+// replacedTwice returns the commits for which each side has its own replacement, as far as the laptop has them and ours doesn't.
+func (r *Repo) replacedTwice(ours, theirs *history.Commit) (twice []*history.Commit, _ error) {
+	own, err := r.replacementsOn(ours, theirs)
+	if len(own) == 0 || err != nil {
+		return nil, err
+	}
+	others, err := r.replacementsOn(theirs, ours)
+	if err != nil {
+		return nil, err
+	}
+	here, there := replacedBy(own), replacedBy(others)
+	for _, name := range slices.Sorted(maps.Keys(here)) {
+		if len(name) != chunk.HashSize || there[name] == nil || !r.Store.Has(chunk.Hash([]byte(name))) {
+			continue
+		}
+		c, err := r.Graph.Load(chunk.Hash([]byte(name)))
+		if err != nil {
+			return nil, err
+		}
+		if has, err := r.Graph.IsAncestor(c, ours); err != nil {
+			return nil, err
+		} else if !has && here.has(c) && there.has(c) {
+			twice = append(twice, c)
+		}
+	}
+	return twice, nil
+}
+
 // replacedBefore returns the commits of tip that the survey's main lacks, and that it or tip itself has a replacement for.
 func (w *Work) replacedBefore(tip *history.Commit) ([]*history.Commit, error) {
 	home, err := w.RemoteHead(Survey, MainBranch)
 	if home == nil || w.Metadata.Unsent.Newest.IsZero() {
 		return nil, err
 	}
-	g := w.Repo.Graph
-	landed, errLanded := g.Ancestry(tip).MissingOf(history.Tagged(history.TagReplaces), home)
-	own, errOwn := g.Ancestry(home).MissingOf(history.Tagged(history.TagReplaces), tip)
+	landed, errLanded := w.Repo.replacementsOn(home, tip)
+	own, errOwn := w.Repo.replacementsOn(tip, home)
 	if err := errors.Join(errLanded, errOwn); len(landed)+len(own) == 0 || err != nil {
 		return nil, err
 	}
-	lacked, err := g.Ancestry(home).Missing(tip)
+	lacked, err := w.Repo.Graph.Ancestry(home).Missing(tip)
 	replaced := replacedBy(append(landed, own...))
 	return slices.DeleteFunc(lacked, func(c *history.Commit) bool { return !replaced.has(c) }), err
+}
+
+// findRival says whether tip has a replacement that was not sent, and names the survey's main if that has another of the same commits.
+func (w *Work) findRival(s Sending) (hasReplacement bool, rival Source, _ error) {
+	home, err := w.RemoteHead(Survey, MainBranch)
+	if home == nil {
+		return false, rival, err
+	}
+	if own, err := w.Repo.replacementsOn(s.Tip, home); len(own) == 0 || err != nil {
+		return false, rival, err
+	}
+	sent, err := w.sentTo(s.Remote)
+	if err != nil {
+		return false, rival, err
+	}
+	if unsent, err := sent.MissingOf(history.Tagged(history.TagReplaces), s.Tip); len(unsent) == 0 || err != nil {
+		return false, rival, err
+	}
+	twice, err := w.Repo.replacedTwice(s.Tip, home)
+	if len(twice) > 0 {
+		rival = Source{Name: w.Metadata.HomeRemote() + "/" + MainBranch, Commit: home}
+	}
+	return true, rival, err
 }
 
 // findReplacement returns a branch with a replacement for some commits of the current one, which has not merged that yet. It

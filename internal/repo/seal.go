@@ -45,7 +45,7 @@ func (r *Repo) checkSeal(n *Metadata) (isSealed bool, _ error) {
 		if err != nil {
 			return false, err
 		}
-		copied = append(copied, unsentCommit{Commit: c.Commit, Copied: true})
+		copied = append(copied, unsentCommit{Commit: c.Commit, Replaced: c.Replaced, Copied: true})
 	}
 	n.Unsent.Newest = chunk.Hash{}
 	return false, n.addUnsent(copied...)

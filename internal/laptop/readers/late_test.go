@@ -5,11 +5,15 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
+	"time"
 
 	"tabletrail"
 	"tabletrail/internal/base/must"
 	"tabletrail/internal/lab/apitest"
+	"tabletrail/internal/members"
+	"tabletrail/internal/repo"
 )
 
 const (
@@ -135,6 +139,48 @@ func TestABackupBringsOnlyItsLaterWork(t *testing.T) {
 			backup.Lands("")
 			o.wantFarms("Lee oak 45, SECRET-late elm 0, - ash 0, SECRET-later fir 0")
 		})
+	}
+}
+
+// replaceUnsent leaves a laptop as a sync does that is killed just after the replacement.
+func replaceUnsent(l apitest.Laptop) {
+	must.Get(l.DB.Fetch(l.Context(), ""))
+	mergeOurs(l, "origin/main")
+	var signer members.Signer
+	apitest.On(l.T, l.Settings, func() {
+		signer.Key = sync.OnceValues(members.UsersKey)
+		must.Get(signer.Key())
+	})
+	r := must.Get(repo.Open(l.DB.Dir(), repo.Options{Signer: signer}))
+	defer r.Close()
+	w, release, err := r.Lock(l.Context())
+	must.Do(err)
+	defer release()
+	late := must.Get(w.FindLateWork(l.Context(), repo.Sending{Remote: "origin", Author: apitest.AnaName, Tip: w.Head}))
+	must.Get(w.SealLate(l.Context(), late, repo.Authorship{Author: apitest.AnaName, Time: time.Now()}))
+	must.Do(w.Save(l.Context()))
+}
+
+func TestTheSecondOfTwoReplacementsUndoesNoCorrection(t *testing.T) {
+	o := newFarms(t)
+	o.ana.Commit(lateWork)
+	backup := backupOf(o.ana)
+	backup.Commit("INSERT INTO farms VALUES (3, NULL, 'ash', 0)")
+	o.makePrivate()
+	replaceUnsent(backup)
+	o.ana.Lands("")
+	o.Carla.Lands("")
+	o.Carla.Lands("UPDATE farms SET tree = 'oak' WHERE id = 1; DELETE FROM farms WHERE id = 2")
+	must.Get(backup.DB.Clean(t.Context()))
+	if _, err := backup.DB.Sync(t.Context(), tabletrail.SyncOptions{}); !errors.Is(err, tabletrail.ErrConflicts) {
+		t.Fatal(err)
+	}
+	backup.WantAnswer("SELECT group_concat(kind || row_key) FROM trail_conflicts", "delete[2]")
+	must.Get(backup.DB.Resolve(t.Context(), tabletrail.ResolveOptions{Take: "theirs"}))
+	backup.Lands("")
+	o.wantFarms("Lee oak 5, - ash 0")
+	if v := must.Get(backup.DB.Verify(t.Context())); len(v.Damage) > 0 {
+		t.Error(v.Damage)
 	}
 }
 
