@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 )
 
@@ -76,17 +77,8 @@ func steadyRuntime() (overlay, error) {
 	return o, nil
 }
 
-// write puts the overlay in dir, without the named rule if there is one, and returns the file for go's -overlay flag.
-func (o overlay) write(dir, without string) (string, error) {
-	if without != "" {
-		r, err := findRule(without)
-		if err != nil {
-			return "", err
-		}
-		if err := o.takeOut(".", r); err != nil {
-			return "", err
-		}
-	}
+// write puts the overlay in dir, and returns the file for go's -overlay flag.
+func (o overlay) write(dir string) (string, error) {
 	replace := map[string]string{}
 	for path, text := range o {
 		replace[path] = filepath.Join(dir, fmt.Sprint(len(replace), ".go"))
@@ -99,19 +91,42 @@ func (o overlay) write(dir, without string) (string, error) {
 	return list, os.WriteFile(list, data, 0o600)
 }
 
-// build compiles the tests of package sim in dir, without the named rule if there is one, and returns the program.
-func build(dir, without string) (string, error) {
-	o, err := steadyRuntime()
+var errorInRule = regexp.MustCompile(`(?m)\brule-([\w-]+):\d+: (.*)`)
+
+// compile builds the tests of the package in a folder, under dir, and returns the program.
+func (o overlay) compile(dir, folder string) (string, error) {
+	dir, err := os.MkdirTemp(dir, "build")
 	if err != nil {
 		return "", err
 	}
-	list, err := o.write(dir, without)
+	list, err := o.write(dir)
 	if err != nil {
 		return "", err
 	}
-	program := filepath.Join(dir, "sim-"+without+".exe")
-	if out, err := exec.Command("go", "test", "-c", "-vet=off", "-overlay", list, "-o", program, "./internal/lab/sim").CombinedOutput(); err != nil {
-		return "", fmt.Errorf("building the simulation: %w\n%s", err, out)
+	program := filepath.Join(dir, "tests.exe")
+	build := exec.Command("go", "test", "-c", "-vet=off", "-tags=steady", "-overlay", list, "-o", program, "./"+folder)
+	build.Env = append(os.Environ(), "GOGC=400") // the compiler is a third quicker for it
+	out, err := build.CombinedOutput()
+	if stale := errorInRule.FindSubmatch(out); stale != nil {
+		return "", fmt.Errorf("rule %s is stale: %s. %s\n%s", stale[1], stale[2], staleRemedy, out)
+	}
+	if err != nil {
+		return "", fmt.Errorf("building the tests of %s: %w\n%s", folder, err, out)
 	}
 	return program, nil
+}
+
+// build compiles the tests of the package in a folder, with a switch for each of these rules, and returns the program.
+// See [overlay.addSwitches] for preset.
+func build(dir, folder string, switches []rule, preset string) (_ string, err error) {
+	o := overlay{}
+	if folder == simPackage {
+		if o, err = steadyRuntime(); err != nil {
+			return "", err
+		}
+	}
+	if err := o.addSwitches(".", switches, preset); err != nil {
+		return "", err
+	}
+	return o.compile(dir, folder)
 }

@@ -1,6 +1,7 @@
 package simulate
 
 import (
+	"errors"
 	"fmt"
 	"go/ast"
 	"go/parser"
@@ -20,37 +21,58 @@ type function struct {
 	goesOn bool
 }
 
-// takeOut replaces the functions that hold a rule, in the module at root.
-func (o overlay) takeOut(root string, r rule) error {
-	for _, f := range r.functions {
-		if err := o.replace(root, f); err != nil {
-			return err
+// withoutVariable names the rule that a program with switches runs without. The switches exist only in an overlay.
+const withoutVariable = "TABLETRAIL_WITHOUT"
+
+// chooserSource is the file that each package with switches gains.
+const chooserSource = `package %s
+
+import (
+	"cmp"
+	"os"
+)
+
+var ruleTakenOut = cmp.Or(os.Getenv(%q), %q)
+`
+
+// addSwitches lets a program run without any one of these rules, in the module at root. That is the one named by
+// withoutVariable, or else by preset.
+func (o overlay) addSwitches(root string, rules []rule, preset string) (stale error) {
+	for _, r := range rules {
+		for _, f := range r.functions {
+			if err := o.addSwitch(root, r.name, f, preset); err != nil {
+				stale = errors.Join(stale, fmt.Errorf("rule %s is stale: %w. %s", r.name, err, staleRemedy))
+			}
 		}
 	}
-	return nil
+	return stale
 }
 
-// replace gives a function its other body. The old one stays behind it, never run, so that the file's imports are still used.
-func (o overlay) replace(root string, f function) error {
-	paths, err := filepath.Glob(filepath.Join(root, f.folder, "*.go"))
+const staleRemedy = "Name the function that holds the rule now, with a body that fits it, in internal/lab/simulate"
+
+// addSwitch puts a function's other body ahead of its own. The compiler names the rule for any error in that body.
+func (o overlay) addSwitch(root, rule string, f function, preset string) error {
+	folder, err := filepath.Abs(filepath.Join(root, f.folder))
+	if err != nil {
+		return err
+	}
+	paths, err := filepath.Glob(filepath.Join(folder, "*.go"))
 	if err != nil {
 		return err
 	}
 	for _, path := range paths {
-		path, err := filepath.Abs(path)
-		if err != nil {
-			return err
-		}
 		text, err := o.read(path)
 		if err != nil {
 			return err
 		}
-		at, err := bodyOffset(text, f.name)
+		pkg, at, err := findBody(path, text, f.name)
 		if err != nil {
-			return fmt.Errorf("%s: %w", path, err)
+			return err
 		}
-		if at > 0 {
-			o[path] = text[:at] + "\n{\n" + f.replacement() + "\n}\n" + text[at:]
+		if at.IsValid() {
+			o[path] = fmt.Sprintf("%s if ruleTakenOut == %q {\n//line rule-%[2]s:1\n%[3]s\n}\n//line %[4]s:%[5]d\n%[6]s",
+				text[:at.Offset], rule, f.replacement(), path, at.Line, text[at.Offset:])
+			o[filepath.Join(folder, "rule_taken_out.go")] = fmt.Sprintf(chooserSource, pkg, withoutVariable, preset)
 			return nil
 		}
 	}
@@ -74,19 +96,20 @@ func (o overlay) read(path string) (string, error) {
 	return strings.ReplaceAll(string(text), "\r\n", "\n"), err
 }
 
-// bodyOffset returns where the named function's first statement may start, or 0 if the source doesn't declare it.
-func bodyOffset(source, name string) (int, error) {
+// findBody returns a file's package, and where the named function's first statement may start. That position is not
+// valid if the file doesn't declare it.
+func findBody(path, source, name string) (pkg string, at token.Position, err error) {
 	positions := token.NewFileSet()
-	file, err := parser.ParseFile(positions, "", source, parser.SkipObjectResolution)
+	file, err := parser.ParseFile(positions, path, source, parser.SkipObjectResolution)
 	if err != nil {
-		return 0, err
+		return "", at, err
 	}
 	for _, decl := range file.Decls {
 		if f, ok := decl.(*ast.FuncDecl); ok && f.Body != nil && fullName(f) == name {
-			return positions.Position(f.Body.Lbrace).Offset + 1, nil
+			return file.Name.Name, positions.Position(f.Body.Lbrace + 1), nil
 		}
 	}
-	return 0, nil
+	return "", at, nil
 }
 
 func fullName(f *ast.FuncDecl) string {

@@ -8,10 +8,10 @@ import (
 	"maps"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -33,27 +33,56 @@ func witnessOf(rule string) string {
 	return ""
 }
 
-// jobsForARule is about how many cores one build keeps busy.
-const jobsForARule = 4
+// A hunt looks for what notices that rules are gone.
+type hunt struct {
+	Options
+	// programs has each watcher's tests, with a switch for every rule.
+	programs map[string]string
+	// searching is held during a search for a seed, which takes all the jobs.
+	searching sync.Mutex
+}
 
-// takeOut fails unless something notices that each of these rules, or of all, is gone.
-func (o Options) takeOut(names []string) error {
+// TakeOut fails unless something notices that each of these rules, or of all, is gone.
+func (o Options) TakeOut(names []string) error {
+	if o.Jobs < 1 {
+		return errNoJobs
+	}
+	rules, err := findRules(names)
+	if err != nil {
+		return err
+	}
 	if len(names) == 0 {
-		for _, r := range allRules() {
-			names = append(names, r.name)
+		rules = allRules()
+	}
+	dir, err := os.MkdirTemp("", "simulate")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	h := &hunt{Options: o, programs: map[string]string{}}
+	for _, r := range rules {
+		if folder := r.watcher(); h.programs[folder] == "" {
+			if h.programs[folder], err = build(dir, folder, rules, ""); err != nil {
+				return err
+			}
 		}
 	}
-	missed := make([]error, len(names))
+	return h.catchAll(rules)
+}
+
+// catchAll prints a line for each rule.
+func (h *hunt) catchAll(rules []rule) error {
+	missed := make([]error, len(rules))
 	var jobs errgroup.Group
-	jobs.SetLimit(max(1, o.Jobs/jobsForARule))
-	for i, name := range names {
+	jobs.SetLimit(h.Jobs)
+	for i, r := range rules {
 		jobs.Go(func() error {
-			caught, err := o.catch(name)
+			caught, err := h.catch(r)
 			if err != nil {
 				caught = "NOT CAUGHT"
-				missed[i] = fmt.Errorf("%s: %w", name, err)
+				missed[i] = fmt.Errorf("%s: %w", r.name, err)
 			}
-			fmt.Printf("%-20s %s\n", name, caught)
+			fmt.Printf("%-20s %s\n", r.name, caught)
 			return nil
 		})
 	}
@@ -61,22 +90,11 @@ func (o Options) takeOut(names []string) error {
 }
 
 // catch returns what notices that a rule is gone.
-func (o Options) catch(name string) (string, error) {
-	dir, err := os.MkdirTemp("", "simulate")
-	if err != nil {
-		return "", err
+func (h *hunt) catch(r rule) (string, error) {
+	if folder := r.watcher(); folder != simPackage {
+		return tests{h.programs[folder], folder}.find(r.name)
 	}
-	defer os.RemoveAll(dir)
-	switch isNamed := func(r rule) bool { return r.name == name }; {
-	case slices.ContainsFunc(plainRules, isNamed):
-		return findTest(dir, name, remotePackage)
-	case slices.ContainsFunc(identityRules, isNamed):
-		return findTest(dir, name, playPackage)
-	case slices.ContainsFunc(mergeRules, isNamed):
-		return findTest(dir, name, mergePackage)
-	default:
-		return o.findSeed(dir, name)
-	}
+	return h.findSeed(r.name)
 }
 
 // only returns the options that play one seed.
@@ -87,51 +105,48 @@ func (o Options) only(seed uint64) Options {
 }
 
 // findSeed returns a seed that breaks a promise without the rule, and none with it.
-func (o Options) findSeed(dir, rule string) (_ string, err error) {
-	mutant := o
-	if mutant.Program, err = build(dir, rule); err != nil {
-		return "", err
-	}
+func (h *hunt) findSeed(rule string) (_ string, err error) {
+	whole := h.Options
+	whole.Program, whole.Without = h.programs[simPackage], ""
+	mutant := whole
+	mutant.Without = rule
 	var all played
 	if last, unknown := strconv.ParseUint(witnessOf(rule), 10, 64); unknown == nil {
 		all, _ = mutant.only(last).play(1) // the search reports a crash
 	}
 	if len(all.failures) == 0 {
+		h.searching.Lock()
 		all, err = mutant.play(1)
+		h.searching.Unlock()
 	}
 	if len(all.failures) == 0 {
 		return "", errors.Join(fmt.Errorf("none of %d seeds needs it", all.counts["seeds"]), err)
 	}
 	seed := slices.Min(slices.Collect(maps.Keys(all.failures)))
-	control, err := o.only(seed).play(1)
+	control, err := whole.only(seed).play(1)
 	if err = errors.Join(err, control.failed()); err != nil {
 		return "", fmt.Errorf("with the rule in place: %w", err)
 	}
 	return fmt.Sprintf("seed %-6d %s", seed, all.failures[seed]), nil
 }
 
-// findTest returns a test of the package in a folder that fails without the rule.
-func findTest(dir, rule, folder string) (string, error) {
-	list, err := overlay{}.write(dir, rule)
-	if err != nil {
-		return "", err
-	}
-	program := filepath.Join(dir, "mutant.test")
-	if out, err := exec.Command("go", "test", "-c", "-o", program, "-vet=off", "-overlay", list, "./"+folder).CombinedOutput(); err != nil {
-		return "", fmt.Errorf("building the tests: %w\n%s", err, out)
-	}
-	if name, err := firstFailure(program, folder, "^"+witnessOf(rule)+"$"); err == nil {
+// tests are those of the package in a folder, built with switches.
+type tests struct{ program, folder string }
+
+// find returns a test that fails without the rule.
+func (t tests) find(rule string) (string, error) {
+	if name, err := t.firstFailure(rule, "^"+witnessOf(rule)+"$"); err == nil {
 		return name, nil
 	}
-	return firstFailure(program, folder, ".")
+	return t.firstFailure(rule, ".")
 }
 
-// firstFailure runs the tests that match a pattern. It ends them as soon as one has failed, since another may never
-// end without the rule.
-func firstFailure(program, folder, pattern string) (string, error) {
-	tests := exec.Command(program, "-test.short", "-test.timeout=10m", "-test.run", pattern)
-	tests.Dir = folder
-	tests.Env = append(os.Environ(), long.Variable+"=1")
+// firstFailure runs the tests that match a pattern, without a rule. It ends them as soon as one has failed, since
+// another may never end.
+func (t tests) firstFailure(rule, pattern string) (string, error) {
+	tests := exec.Command(t.program, "-test.short", "-test.timeout=10m", "-test.run", pattern)
+	tests.Dir = t.folder
+	tests.Env = append(os.Environ(), long.Variable+"=1", withoutVariable+"="+rule)
 	out, err := tests.StdoutPipe()
 	if err == nil {
 		err = tests.Start()

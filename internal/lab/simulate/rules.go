@@ -14,13 +14,31 @@ type rule struct {
 
 func allRules() []rule { return slices.Concat(rules, plainRules, identityRules, mergeRules) }
 
-func findRule(name string) (rule, error) {
+// findRules returns the rules with these names.
+func findRules(names []string) (found []rule, err error) {
 	rules := allRules()
-	i := slices.IndexFunc(rules, func(r rule) bool { return r.name == name })
-	if i < 0 {
-		return rule{}, fmt.Errorf("there is no rule %s: see internal/lab/simulate/rules.go", name)
+	for _, name := range names {
+		i := slices.IndexFunc(rules, func(r rule) bool { return r.name == name })
+		if i < 0 {
+			return nil, fmt.Errorf("there is no rule %s: see internal/lab/simulate/rules.go", name)
+		}
+		found = append(found, rules[i])
 	}
-	return rules[i], nil
+	return found, nil
+}
+
+// watcher returns the package whose tests must notice that the rule is gone.
+func (r rule) watcher() string {
+	switch isSame := func(other rule) bool { return other.name == r.name }; {
+	case slices.ContainsFunc(plainRules, isSame):
+		return remotePackage
+	case slices.ContainsFunc(identityRules, isSame):
+		return playPackage
+	case slices.ContainsFunc(mergeRules, isSame):
+		return mergePackage
+	default:
+		return simPackage
+	}
 }
 
 // The packages that hold rules.

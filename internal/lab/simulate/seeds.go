@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"os/exec"
 	"regexp"
 	"slices"
@@ -64,6 +65,7 @@ func (o Options) play(enough int) (played, error) {
 func (o Options) run(first, seeds uint64, enough int) ([]byte, error) {
 	cmd := exec.Command(o.Program, "-test.run", chaosTest, "-test.v", "-traces", fmt.Sprint("-encrypted=", o.Encrypted),
 		"-failures", fmt.Sprint(enough), "-first", fmt.Sprint(first), "-seeds", fmt.Sprint(seeds))
+	cmd.Env = append(os.Environ(), withoutVariable+"="+o.Without)
 	out, err := cmd.CombinedOutput()
 	if !countLine.Match(out) {
 		return out, fmt.Errorf("the seeds from %d crashed: %w\n%s", first, err, out)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"strings"
 )
 
 // Options say what to play.
@@ -18,20 +19,26 @@ type Options struct {
 	Encrypted    bool   // each seed is played just once, on encrypted hosts
 }
 
+var errNoJobs = errors.New("it takes at least one job")
+
 // withProgram builds the test program unless there is one, and calls use with options that name it.
 func (o Options) withProgram(use func(Options) error) error {
 	if o.Jobs < 1 {
-		return errors.New("it takes at least one job")
+		return errNoJobs
 	}
 	if o.Program != "" {
 		return use(o)
+	}
+	switches, err := findRules(strings.Fields(o.Without))
+	if err != nil {
+		return err
 	}
 	dir, err := os.MkdirTemp("", "simulate")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	if o.Program, err = build(dir, o.Without); err != nil {
+	if o.Program, err = build(dir, simPackage, switches, o.Without); err != nil {
 		return err
 	}
 	return use(o)
@@ -63,12 +70,6 @@ func (o Options) Build(file string) error {
 		}
 		return os.WriteFile(file, program, 0o755)
 	})
-}
-
-// TakeOut fails unless something notices that each of these rules, or of all, is gone.
-func (o Options) TakeOut(names []string) error {
-	o.Without = ""
-	return o.withProgram(func(o Options) error { return o.takeOut(names) })
 }
 
 // attach runs the test program on this process's output.
