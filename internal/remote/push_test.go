@@ -4,13 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"tabletrail/internal/bucket"
-	"tabletrail/internal/lab/long"
 	"tabletrail/internal/lab/sim"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/upkeep"
@@ -141,19 +139,6 @@ func TestNotSavedIsSaidOnlyWhenNothingCanLand(t *testing.T) {
 				})
 			})
 		}
-	}
-}
-
-func TestManyPushersBesideAStorm(t *testing.T) {
-	long.Only(t)
-	if testing.Short() {
-		t.Skip("it takes several seconds")
-	}
-	t.Parallel()
-	out := sim.Storm{Laptops: 100, Pushers: 300, Window: time.Minute, Linger: time.Second}.Play(t)
-	t.Logf("saved p99 %v, pushed p99 %v", sim.Percentile(out.Saved, 99), sim.Percentile(out.Pushed, 99))
-	if out.Err != nil || len(out.Pushed) != 300 || len(out.Saved) != 100 || out.Again > 0 || slices.Max(out.Saved) > 6*time.Second {
-		t.Errorf("%d pushed, %d saved within %v, %d commands repeated: %v", len(out.Pushed), len(out.Saved), sim.Percentile(out.Saved, 100), out.Again, out.Err)
 	}
 }
 

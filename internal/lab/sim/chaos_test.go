@@ -46,9 +46,13 @@ func logCounts(t *testing.T, counts map[string]int) {
 	}
 }
 
-// play runs one seed on one core, with no garbage collection or call to the system in the middle, since each would
-// reorder goroutines.
 func play(t *testing.T, seed uint64, variant Variant) Result {
+	return steadily(t, seed, func() Result { return Chaos(t, seed, variant, logTo()) })
+}
+
+// steadily plays a seed on one core, with no garbage collection or call to the system in the middle, since each would
+// reorder goroutines.
+func steadily[R any](t *testing.T, seed uint64, play func() R) R {
 	cryptotest.SetGlobalRandom(t, seed)
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
@@ -58,7 +62,7 @@ func play(t *testing.T, seed uint64, variant Variant) Result {
 		debug.SetTraceback("all")
 		panic(fmt.Sprint("seed ", seed, ": it spins, and no time passes"))
 	}).Stop()
-	return Chaos(t, seed, variant, logTo())
+	return play()
 }
 
 // playBoth plays a seed with rows held and, if it has clashes, again with whole backlogs held.
