@@ -79,6 +79,8 @@ func (j *sourceImport) askKeys(shift *forms.Shift, canFollow bool) error {
 	q := &Question{Kind: AskKeys, Why: j.Spell.Text(why), Rows: rows[:min(len(rows), mostShown)]}
 	if j.pasts[""] == nil {
 		q.Why += ". To follow the submissions, begin this source with a download that has the table's keys"
+	} else if shift.IsStuck {
+		q.Why += ". The rows can follow their submissions only if the table has an ID such as _uuid, and each key that is to make room is a number"
 	}
 	if canFollow {
 		text := "It is the same project: each row follows its submission, with its repeats and corrections"

@@ -125,3 +125,13 @@ func TestNewKeysLeaveNoChildBehind(t *testing.T) {
 	d.load("", "download.csv", answering(answerNewKeys))
 	d.expect("SELECT name FROM lab JOIN people ON home = _id", "'Oak'")
 }
+
+func TestTimesAloneRaiseTheQuestionAndMoveNoRow(t *testing.T) {
+	d := newDB(t, "SELECT 1")
+	d.download("name,_id,_uuid,_submission_time Oak,1,a,mon", ImportOptions{Source: "people", Ignore: []string{"_uuid"}})
+	d.download("name,_id,_uuid,_submission_time Oak,1,a,mon Elm,2,b,mon", fromServer)
+	d.write("download.csv", "name,_id,_uuid,_submission_time\nElm,7,b,mon\nOak,8,a,mon\n")
+	if choices := d.ask("", "download.csv", answering(answerNewKeys), AskKeys, "_uuid"); len(choices) != 1 {
+		t.Fatalf("the choices are %+v", choices)
+	}
+}

@@ -1,6 +1,8 @@
 # M220 to M237: narrower cases of mended bugs
 
-The authors of the fixes, models, saw or suspected these. Another developer, a model, played them on the real program. All are open, and no fix was tried. The causes are from those fixes' accounts. Each script names its id and has a control. Expected results are model-labelled.
+The authors of the fixes, models, saw or suspected these. Another developer, a model, played them on the real program. No fix was tried at the time. The causes are from those fixes' accounts. Each script names its id and has a control. Expected results are model-labelled.
+
+M220, M221 and M223 ended with [what stands of a download](../what-stands-of-a-download.md), and M225 to M228 when [the commit named the corrected cells](../corrected-imports.md).
 
 **M224 is a regression.** It is right on f92b2b35, where all the others show too. T153's fix (`formerKeys` in `files/saves_declined.go`) takes a row that was deleted before the commit for the former key of a typed row that was turned down. That fix [was undone](T140-imports-and-later-decisions.md), which ends M224. M223's control had relied on it, and now leaves the rejected row's key alone.
 

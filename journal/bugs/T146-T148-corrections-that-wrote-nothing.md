@@ -22,4 +22,4 @@
 
 **Cost.** A record has two new optional fields, and up to 800 kB of hashes, on that laptop alone. A plain import reads its changes once more, and more often after a correction. That was not timed. A list asks about any new value for a cell that was taken back. A row without a key is known by a digest of its content.
 
-**What is left.** The note is on one laptop, and the next import from the same path replaces it. So a list that leaves the row out for a night, and then has the slip again, goes through. So does a large load's list under another name, once another file has been imported. Imports by 0.5.0 have no such note.
+**What was left.** The note was on one laptop, and the next import from the same path replaced it. Imports by 0.5.0 had none. So this fix was replaced: [the commit now names the corrected cells](../corrected-imports.md).

@@ -18,13 +18,15 @@ const (
 	counts
 	// lasts marks a value that no edit changes.
 	lasts
+	// dates marks the second in which it arrived.
+	dates
 )
 
 // idHeadings are those of ODK, Kobo, Ona, SurveyCTO, Survey123, Survey Solutions and Epicollect, in lower case.
 var idHeadings = map[string]idKind{
 	"__id": names | lasts, "meta/rootuuid": names | lasts, "globalid": names | lasts, "interview__id": names | lasts, "ec5_uuid": names | lasts,
 	"_uuid": names, "instanceid": names, "meta/instanceid": names, "meta-instanceid": names, "meta/deprecatedid": names, "meta-deprecatedid": names,
-	"_id": counts | lasts, "_submission_time": lasts,
+	"_id": counts | lasts, "_submission_time": dates | lasts,
 }
 
 // IDs are the columns of a form's table that tell its submissions apart.
@@ -35,7 +37,7 @@ type IDs struct {
 	// Prefix is the column whose text begins the keys of the form's repeats, or -1 if it has none.
 	Prefix int
 
-	naming, counting, lasting []int
+	naming, counting, lasting, dating []int
 }
 
 // Add says which heading feeds a column.
@@ -47,7 +49,7 @@ func (ids *IDs) Add(heading string, column int) {
 	if ids.Columns[column].Type.Kind == value.KindPrivate {
 		return
 	}
-	for flag, columns := range map[idKind]*[]int{names: &ids.naming, counts: &ids.counting, lasts: &ids.lasting} {
+	for flag, columns := range map[idKind]*[]int{names: &ids.naming, counts: &ids.counting, lasts: &ids.lasting, dates: &ids.dating} {
 		if kind&flag != 0 {
 			*columns = append(*columns, column)
 		}

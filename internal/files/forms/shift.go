@@ -19,7 +19,8 @@ type Shift struct {
 	Moved, Displaced []string
 	// Lacked counts the earlier submissions that the download doesn't have, under any key.
 	Lacked int
-	// IsStuck says that a displaced submission can't make room, as one with a positive whole number does by taking its negative.
+	// IsStuck says that the rows can't follow. Either they are known only by their times, which two may share, or a displaced
+	// one can't make room, as one with a positive whole number does by taking its negative.
 	IsStuck bool
 
 	// cells has the new values of the rows that are to change, by their old keys and by column.
@@ -40,22 +41,21 @@ func (ids *IDs) Compare(ctx context.Context, d Downloads) (*Shift, error) {
 	if len(ids.naming)+len(ids.lasting) == 0 || d.Before.Root().IsZero() || d.Before.Root() == d.After.Root() {
 		return nil, nil
 	}
+	goesByTime := len(ids.naming) == 0 && !slices.ContainsFunc(ids.counting, func(i int) bool { return !ids.InKey(i) })
+	if goesByTime {
+		byTime := *ids
+		byTime.naming = ids.dating
+		ids = &byTime
+	}
 	c := &comparison{IDs: ids, Downloads: d, keysOf: map[string][]string{}, found: map[string]bool{}, taken: map[string]bool{}, newPrefixes: map[string]bool{},
 		Shift: Shift{cells: map[string]map[int]value.Value{}, prefixes: map[string]string{}}}
 	if err := eachRow(ctx, ids.Layout, d.Before, c.index); err != nil {
 		return nil, err
 	}
-	for change, err := range tree.Diff(d.Before, d.After) {
-		if err == nil && change.New != nil {
-			err = c.place(change)
-		}
-		if err = cmp.Or(err, ctx.Err()); err != nil {
-			return nil, err
-		}
+	if err := c.placeAll(ctx); err != nil || len(c.cells)+len(c.taken)+len(c.newPrefixes) == 0 {
+		return nil, err
 	}
-	if len(c.cells)+len(c.taken)+len(c.newPrefixes) == 0 {
-		return nil, nil
-	}
+	c.IsStuck = goesByTime && len(c.Moved) > 0
 	if err := eachRow(ctx, ids.Layout, d.Before, c.makeRoom); err != nil || len(c.Moved)+len(c.Displaced) == 0 {
 		return nil, err
 	}
@@ -77,6 +77,18 @@ type comparison struct {
 func (c *comparison) index(key, _ []byte, row []value.Value) error {
 	for _, id := range texts(row, slices.Concat(c.naming, c.counting)) {
 		c.keysOf[id] = append(c.keysOf[id], string(key))
+	}
+	return nil
+}
+
+func (c *comparison) placeAll(ctx context.Context) error {
+	for change, err := range tree.Diff(c.Before, c.After) {
+		if err == nil && change.New != nil {
+			err = c.place(change)
+		}
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
 	}
 	return nil
 }
