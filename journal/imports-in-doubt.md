@@ -17,6 +17,6 @@ Keeping a plain file's rows on the laptop would show just which cells were corre
 
 ## What is left
 
-That hash is on one laptop, and the next import from the same path replaces it. After that, the same person's correction before a commit is again unknown. Anybody else's cells are always asked about.
+That hash was on one laptop, and the next import from the same path replaced it. So [the commit now names the corrected cells](corrected-imports.md).
 
 Two crews' files at one path still pass for two saves of one file, if the second has all the edits of the first.
