@@ -38,6 +38,9 @@ func (r *rescue) withDeletedWork(ctx context.Context, l *table.Layout, row rowop
 	values, err := rowops.Decode(l, row.Key, row.Data)
 	kept := keptRow{Row: row, table: l, values: slices.Clone(values), clashes: map[int]*record.Conflict{}, merged: map[int][3][]ending{}}
 	if err == nil {
+		err = r.fillUnheardColumns(ctx, &kept, endings)
+	}
+	if err == nil {
 		endings, err = r.withEchoes(ctx, l, row, endings)
 	}
 	for n := 0; n < len(endings) && err == nil; n++ {
@@ -64,6 +67,36 @@ func (r *rescue) withDeletedWork(ctx context.Context, l *table.Layout, row rowop
 		kept.otherKey = key
 	}
 	return kept, err
+}
+
+// fillUnheardColumns gives theirs' row the cells that it last shared with a deletion, in the columns that theirs has dropped since.
+// An earlier answer has kept those against their drop, and theirs has written nothing there.
+func (r *rescue) fillUnheardColumns(ctx context.Context, kept *keptRow, endings []ending) error {
+	if r.deleter != Ours || len(endings) == 0 {
+		return nil
+	}
+	l := kept.table
+	keeper, err := r.reader(ctx, r.Sources[r.past.source].Theirs)
+	if err != nil {
+		return err
+	}
+	lacking := slices.DeleteFunc(rowops.CellColumns(l), func(i int) bool {
+		return keeper.column(l, i) != nil || endings[0].before.column(l, i) == nil || r.refers(l, i)
+	})
+	if len(lacking) == 0 {
+		return nil
+	}
+	met, err := r.meet(ctx, l, kept.Row, endings[0])
+	if err != nil {
+		return err
+	}
+	shared, err := r.rowThen(ctx, met.base, l, kept.Row)
+	for n := 0; n < len(lacking) && shared.Data != nil && err == nil; n++ {
+		if i := lacking[n]; met.base.column(l, i) != nil {
+			kept.values[i], err = met.base.cell(l, shared.Key, i)
+		}
+	}
+	return err
 }
 
 // leaveTargets gives a kept row the keeper's values again in the columns that children refer to.

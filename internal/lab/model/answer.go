@@ -48,6 +48,8 @@ type Answer struct {
 	Both bool
 	// TurnsDown says that it left some work out, without choosing anything in its place.
 	TurnsDown bool
+	// KeepsOurs says that it turned down a drop that waited for review. The table or the column then stays as ours has it.
+	KeepsOurs bool
 	// Accepts says that it let in work which a rule held. That may overrule a decision, but nobody's edit.
 	Accepts bool
 

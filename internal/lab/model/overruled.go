@@ -47,7 +47,7 @@ func (m *Model) unreturned(at Viewpoint, got Version, answers []Answer, says map
 			// A file may delete a row in which the value has been overwritten since.
 			return e.bit&latest.no != 0 && (m.Said(e.past, f, false) || slices.ContainsFunc(m.placesEnded(e, f), isLeft))
 		}
-		drops := func(a Answer) bool { return m.mayDrop(a, f) || m.dropsAsShown(a, f) }
+		drops := func(a Answer) bool { return m.mayDrop(a, f) || m.dropsAsShown(a, f) || m.neverLanded(a, f) }
 		if !slices.ContainsFunc(m.events, stands) && !slices.ContainsFunc(answers, drops) && !m.isGoneAnyway(at.Seen, got, f, latest.no) {
 			faults = append(faults, Fault{Harm: Unreturned, Fact: f, by: latest.no})
 		}
@@ -115,6 +115,13 @@ func (m *Model) mayDrop(a Answer, f Fact) bool {
 func (m *Model) dropsAsShown(a Answer, f Fact) bool {
 	showsRow := m.isOneOf(a.Rows, f.Row) && len(a.Chosen) > 0 && a.Only == "" && a.Column == ""
 	return showsRow && m.Has(a.Before, f) && !slices.Contains(a.Chosen, f.Value)
+}
+
+// neverLanded reports whether an answer turned down a drop that waited, and ours lacked a value that this had ended. Its own
+// author has then dropped that.
+func (m *Model) neverLanded(a Answer, f Fact) bool {
+	isDropped := a.KeepsOurs && m.isOneOf(a.Rows, f.Row) && (a.Only == "" || a.Only == f.Column)
+	return isDropped && !slices.ContainsFunc(a.Took, func(side Version) bool { return m.Has(side, f) })
 }
 
 // givesBack reports whether an answer has overruled the deletion that ended a fault's fact. That may be the deletion of a

@@ -27,6 +27,7 @@ func (d desk) meaning(c tabletrail.Conflict, take string) model.Answer {
 	switch take {
 	case "ours":
 		answer.Took = []model.Version{d.ours.Version, d.now.Version}
+		answer.KeepsOurs = c.Kind == "schema" && c.RowKey == "" && c.Absent[tabletrail.Theirs] && strings.Contains(c.Source, "review/")
 		answer.Declines = declined(c, tabletrail.Ours)
 		answer.OnlyInCopies = d.onlyInCopies(c, answer.Rows, d.ours)
 		answer.Removes = removed(c, tabletrail.Ours)
