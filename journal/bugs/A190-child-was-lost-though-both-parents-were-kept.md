@@ -5,4 +5,4 @@
 - **Cause.** A155's fix read the sample's parent from before Cy's commit. Cy had not deleted that one, so the cascade passed for a deletion of the sample itself.
 - **Fix.** A155's fix is undone.
 - **Test.** `sample-is-lost-though-both-its-sites-are-kept`.
-- **Cost.** A155 is open again.
+- **Cost.** A155 was open again, until [the decision](../answers-never-guess.md).

@@ -5,4 +5,4 @@
 - **Cause.** A154's fix took any move on the keeper's side to mean that an answer had let the child go.
 - **Fix.** That guess is deleted.
 - **Tests.** `kept-site-lacks-a-sample-whose-move-was-rejected`, `kept-site-lacks-a-sample-that-was-moved-and-moved-back` and `kept-site-lacks-a-jar-that-its-keeper-moved-within-it`.
-- **Cost.** A154 is open again where there are two reviews.
+- **Cost.** A154 was open again where there are two reviews, until [the decision](../answers-never-guess.md).

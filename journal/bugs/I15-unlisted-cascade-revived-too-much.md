@@ -11,3 +11,5 @@ It was known from the design of [the cascade's list](../cascades-in-a-hold.md).
 **Tests.** Four stories in `shown.story`.
 
 **The cost.** A hash and a look-up for each child that is deleted by hand, and at most 32 KB for a table in such a commit.
+
+**The cure.** The remainders above are mended too. A whole list survives one `undo`, and without a list each child is asked about. See [the decision](../answers-never-guess.md).

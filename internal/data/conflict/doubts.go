@@ -115,6 +115,11 @@ func (r *rescue) askAboutLoss(ctx context.Context, from *versionReader, p *place
 	if p.Was.Data != nil {
 		return r.askAboutEmptying(ctx, p, parent)
 	}
+	if elsewhere, err := r.keptElsewhere(ctx, from, p.table, child); err != nil {
+		return nil, err
+	} else if elsewhere.Data != nil {
+		from, parent, child, p.Now = r.sides[r.keeper], reference{}, elsewhere, elsewhere
+	}
 	if asked, err := r.isAskedAbout(p.table, child.Key, -1); asked || err != nil {
 		return nil, err
 	}
@@ -130,6 +135,20 @@ func (r *rescue) askAboutLoss(ctx context.Context, from *versionReader, p *place
 		return nil, err
 	}
 	return placed, r.inDoubt().askAboutRow(record.Member{Table: p.table, Sides: [3]rowops.Row{Base: back, Ours: back}}, back.Key)
+}
+
+// keptElsewhere returns the keeper's row for a version's child, if that has other parents. It is then the keeper's side.
+func (r *rescue) keptElsewhere(ctx context.Context, from *versionReader, l *table.Layout, child rowops.Row) (rowops.Row, error) {
+	keepers, err := r.rowThen(ctx, r.sides[r.keeper], l, child)
+	if keepers.Data == nil || r.keeper == Base || err != nil {
+		return rowops.Row{}, err
+	}
+	own, errOwn := r.parentsIn(ctx, r.sides[r.keeper], l, keepers)
+	others, err := r.parentsIn(ctx, from, l, child)
+	if err := errors.Join(errOwn, err); err != nil || slices.Equal(own, others) {
+		return rowops.Row{}, err
+	}
+	return keepers, nil
 }
 
 // askAboutEmptying is askAboutLoss for a child that has lost only its reference.

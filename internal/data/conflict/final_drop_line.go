@@ -121,30 +121,33 @@ func (l dropLine) lastStepsOf(ctx context.Context, d dropped) (accepting []histo
 	return merges, err
 }
 
-// revertsOf returns the reverts of those, for something and then the parents that it needs. Theirs come first.
+// revertsOf returns the reverts of those, for something and then the parents that it needs. The parents' come first, and
+// bring back with them all that left in the same step.
 func (l dropLine) revertsOf(ctx context.Context, needed []dropped) (reverts []Revert, _ error) {
-	for _, d := range slices.Backward(needed) {
-		steps, err := l.lastStepsOf(ctx, d)
-		for i := 0; i < len(steps) && err == nil; i++ {
-			var before *table.Catalog
-			if before, err = l.graph.Catalog(steps[i].Before); err == nil {
-				then, _ := d.in(before)
-				reverts = withRevert(reverts, revertOf(steps[i], then.Name))
-			}
+	isBack := make([]bool, len(needed))
+	for n, d := range slices.Backward(needed) {
+		if isBack[n] {
+			continue
 		}
+		steps, err := l.lastStepsOf(ctx, d)
 		if err != nil {
 			return nil, err
 		}
+		for _, step := range steps {
+			before, errBefore := l.graph.Catalog(step.Before)
+			after, err := l.graph.Catalog(step.After)
+			if err := errors.Join(errBefore, err); err != nil {
+				return nil, err
+			}
+			revert := revertOf(step)
+			for i, other := range needed {
+				if then, _ := other.in(before); then != nil && !other.isIn(after) {
+					revert.Tables = append(revert.Tables, then.Name)
+					isBack[i] = true
+				}
+			}
+			reverts = append(reverts, revert)
+		}
 	}
 	return reverts, nil
-}
-
-// withRevert appends one, or adds its tables to an earlier one of that commit.
-func withRevert(reverts []Revert, r Revert) []Revert {
-	at := slices.IndexFunc(reverts, func(own Revert) bool { return own.Commit == r.Commit && own.Parent == r.Parent })
-	if at < 0 {
-		return append(reverts, r)
-	}
-	reverts[at].Tables = append(reverts[at].Tables, r.Tables...)
-	return reverts
 }

@@ -51,18 +51,23 @@ answers() {
   done
   printf %s "$shown"; must on office sync -m review
 }
-# reverts_first: the office's answer for theirs is refused. It runs the reverts that the refusal names, and takes theirs then.
+# reverts_first [SQL]: the office's answer for theirs is refused. It takes each way on that is named, until theirs ends the review.
+# The SQL must settle any revert that clashes.
 reverts_first() {
-  hears office; exits 3 on office review; exits 1 on office resolve --theirs
-  local revert all; all=$(grep -oE 'revert [0-9a-f]{12}( -m [0-9])?' <<<"$said") || wrong "the refusal names no revert: $said"
-  must on office merge --abort
-  while read -r revert; do
-    run on office $revert
-    ((code == 0)) || { on office conflicts; right "the revert asks"; }
-  done <<<"$all"
-  hears office; run on office review
-  ((code == 0)) || on office resolve --theirs
-  [ "$(ask office "SELECT count(*) FROM trail_conflicts")" = 0 ] || return 0
+  local alone followed=
+  for _ in 1 2 3 4; do
+    hears office; step office review
+    for _ in 1 2 3; do ! asked office || run on office resolve --theirs; done
+    asked office || break
+    grep -q "can't take that back" <<<"$said" || wrong "theirs neither ends the review nor is refused: $said"
+    followed=yes
+    if alone=$(grep -oP 'review \K\S+(?= by itself first)' <<<"$said"); then
+      must on office merge --abort; step office review "$alone"; finish office theirs; must on office sync -m review
+    else
+      reverts_as_told office "$said" "${1:-}"
+    fi
+  done
+  [ -n "$followed" ] || wrong "theirs was not refused"
   must on office sync -m review
 }
 # keeps SIDE: is answers, for a case whose trigger needs a revert first.
@@ -91,12 +96,14 @@ kept_aside() {
   want "the branch before-upgrade" "$(on "$1" sql --at before-upgrade --format csv "$2" | tail -n +2 | tr -d '\r')" "$3"
   right "the edit is on a branch, and that is told"
 }
-# reverts_as_told NAME REFUSAL: aborts the open merge, and runs the reverts that a refusal names. None may clash.
+# reverts_as_told NAME REFUSAL [SQL]: aborts the open merge, and runs the reverts that a refusal names. The SQL must settle any that clashes.
 reverts_as_told() {
   local all revert
   all=$(grep -oE 'revert [0-9a-f]{12}( -m [0-9])?( --table [a-z_]+)+' <<<"$2" | awk '!seen[$0]++')
   [ -n "$all" ] && quiet "$1" merge --abort || wrong "the refusal names no revert: $2"
-  while read -r revert; do on "$1" $revert || wrong "$revert does not go through"; done <<<"$all"
+  while read -r revert; do
+    on "$1" $revert || { asked "$1" && on "$1" conflicts && [ -n "${3:-}" ] && on "$1" sql "$3" && on "$1" commit -m Revert; } || wrong "$revert does not go through"
+  done <<<"$all"
 }
 # drops_copy NAME COMMIT: that laptop's revert of its copy of a file is refused, so it pulls first and then drops the copy.
 drops_copy() {

@@ -7,5 +7,5 @@ start "CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT, n COUNTER); INSERT
 save cy "UPDATE sites SET n = n + 140 WHERE id = 1; UPDATE sites SET name = 'mill' WHERE id = 2"
 if triggered; then clash ann "DROP TABLE sites"; else hears ann; save ann "DROP TABLE sites"; fi
 clash bob "UPDATE sites SET name = 'dam' WHERE id = 2"
-answers theirs
+reverts_first
 want "the sites" "$(ask office "SELECT group_concat(name || ':' || n, '/') FROM sites")" weir:150/dam:0

@@ -1,0 +1,66 @@
+# An answer never guesses
+
+**An answer puts rows that a side has, or that a record names. Where it would have to guess, it asks, or it is refused and names the way on.**
+
+## The problem
+
+0.6.0 was released with ten known wrong answers about dropped tables and deleted parents: F209 to F212, A221, A154, A155, A159, I15 and A329. T149 was of their kind. In nearly all, an answer tried to rebuild from history what would have been, and history didn't say. Two rounds of fixes had each worked that out more finely, and each fix had lost a row somewhere else. All expected results here are model-labelled.
+
+## Dropped tables and columns
+
+A kept table was merged again with its dropped version, by private code that followed no foreign key.
+
+| option | result |
+| --- | --- |
+| Mend that code | Not tried again. A220's fix there had caused F209 to F212. |
+| Refuse to keep anything whose drop has landed ([the patch](answers-never-guess-every-drop-final.patch)) | It ends all five, and two more of the model's open stories. But it also refuses the plain case, in which one side drops a table and the other adds a row. |
+| Refuse if any commit of the dropping side wrote there | It counts work that was turned down, and the branches before this one in a review. So `theirs` was refused for the second of two people who had written in one dropped column. It also missed a parent that was renumbered after the drop. |
+| **Refuse if a version that was lost differs from what the keeper has heard of it, or a parent's key has changed** | Chosen. It compares tables, and not commits, so work that was turned down or taken back doesn't count. |
+
+The refusal names `revert COMMIT --table NAME`. The revert and the next review are ordinary merges, which follow keys and add up counts. It costs whatever else that commit did in that table. A drop that only waited is still turned down with `ours`, and what its own author had written there stays in the history. The model knows that last rule now: it had demanded those values.
+
+One loss was left that no refusal caught. A column was kept for one branch, and then a row for another, which had dropped the column. The row came back empty there. It now has the cell that it last shared with its deletion.
+
+## Children
+
+Which children went with a parent was inferred. Now a child comes back unasked only if every step that took it records that same loss. Any other is in doubt.
+
+| what a child in doubt gets | result |
+| --- | --- |
+| A plain conflict row | A second `resolve --theirs` brought false samples back, and counted 30 mayflies twice (A50). |
+| A guessed default side | A154 and A155 passed, but A100, A190, A193 and A196 lost rows. |
+| **A conflict row that no sweep settles** | Chosen. |
+
+The first version left such a child out of the tables even where it was ours. Its conflict row then showed no row on either side, and `ours` lost it. That showed only when the stories were played in both directions. The tables now hold ours meanwhile, as for any clash.
+
+A child under the key of the keeper's new row (A329) may be a second count or the same one. Only a merge that sees both inserts can ask that, so keeping the parent is refused.
+
+## A refusal in a bulk answer
+
+In sweeps of the model, refused answers of `theirs` rose from 1 in 53 to 47 in 323. So one refusal may no longer stop a statement. Most are known beforehand, and cost nothing. The rest come when an answer is half carried out.
+
+- A copy of the merge before each answer was not built, since each copy makes the next write copy its path in three trees. A statement keeps one for every 256 answers, and gives those again after a refusal.
+- In a review of several branches, a refusal need not say which answer caused it, as when the outcome meets an edit by hand. The answers are then halved until it is found. Each try plays all turns, so k such refusals among n answers take about 2k log n plays. That was not measured on a large review.
+
+## Answers that changed other rows
+
+Four scripts showed `resolve --ours` deleting a row that was just kept, or changing a cell that had no conflict row. Three had one root. Every answer in a review plays all turns again, and the second play differed from what had been shown.
+
+`TestNoAnswerChangesARowThatItsConflictRowDidNotShow` was written to find the rest. Five stale laptops clash over three sites, and a curator answers in any order. With just the four scripts mended, 46 of its first 400 histories changed a row outside the conflict row. It found these causes:
+
+| cause | cure |
+| --- | --- |
+| A preview kept a row without what an earlier turn had removed with it, or missed what a later turn brings back. | No preview in either case. |
+| A question that followed from an answer was taken for a change that had been turned down. That forced a clash, which voided the answer that had kept the row. | A conflict records that it follows an answer. |
+| If a turn's other questions had changed, all its answers that reach beyond one row were taken back. | They stand, unless they would settle a row that nobody has answered. |
+| Turns that share a commit shared their log. So `ours` for one branch's edit of a sample kept that from coming back with its site for the next. | A turn reads only its own answers. |
+| `ours` for a site gave a sample its reference back, and so let in a later deletion that had been turned down. | Such an answer counts as a change too. |
+| An orphan's conflict row stayed after a later answer had brought its parent back. | It goes. |
+
+As a net for causes that were not found, `ours` in a cell or a row is refused if it would end a row unasked.
+
+**A wrong guess.** Letting every answer stand broke a sweep: part of one raised a `unique` conflict that the rest would have mended, and the next round dropped the index. So part of a sweep stands only if it raises nothing.
+
+**What remains.** An answer for an earlier branch can change what a later one clashes with. That asks again, and the rows that its answer had changed go back meanwhile. The test allows this only while a conflict row is open about that family of rows.
+
+The fourth script was of another kind. A sample that a reload had put at another site was shown as deleted, and no side could bring it back. It is now no question if nothing else differs, and otherwise its conflict row shows both rows.
