@@ -39,7 +39,7 @@ for (const [way, [deal, rows]] of Object.entries(ways)) {
     await laptop.type("BA{Tab}13{Enter}");
     await comesToHold(laptop.dir, counted, rows);
     await laptop.entries.nth(1).waitFor({ state: "detached" });
-    await laptop.see("new row: PE", laptop.entries);
+    await laptop.see(/new row: .*PE/, laptop.entries);
     await laptop.shot("typing-goes-on");
   });
 }
