@@ -36,3 +36,7 @@ Half of the ten had their cause below the page, so the command line and the Go p
 ## What is known to be short
 
 An accepted hold of which some rows went with a site that was turned down now says so, but doesn't count them.
+
+## A test that failed by chance
+
+The new tests passed in both browsers with each call delayed by up to 200 ms. Three then failed in Firefox with no delay. They looked for a refused row by the name "PE", which is "code PE" if the list of parents answers before the next key. So a delay can hide a race as well as show one, and a new test is worth running both ways.
