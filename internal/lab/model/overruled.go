@@ -47,12 +47,17 @@ func (m *Model) unreturned(at Viewpoint, got Version, answers []Answer, says map
 			// A file may delete a row in which the value has been overwritten since.
 			return e.bit&latest.no != 0 && (m.Said(e.past, f, false) || slices.ContainsFunc(m.placesEnded(e, f), isLeft))
 		}
-		drops := func(a Answer) bool { return m.mayDrop(a, f) || m.dropsAsShown(a, f) || m.neverLanded(a, f) }
+		drops := func(a Answer) bool { return m.endsValue(a, f) }
 		if !slices.ContainsFunc(m.events, stands) && !slices.ContainsFunc(answers, drops) && !m.isGoneAnyway(at.Seen, got, f, latest.no) {
 			faults = append(faults, Fault{Harm: Unreturned, Fact: f, by: latest.no})
 		}
 	}
 	return faults
+}
+
+// endsValue reports whether an answer may leave a value gone.
+func (m *Model) endsValue(a Answer, f Fact) bool {
+	return m.mayDrop(a, f) || m.dropsAsShown(a, f) || m.neverLanded(a, f)
 }
 
 // isGoneAnyway reports whether something besides some deletions has ended a value.

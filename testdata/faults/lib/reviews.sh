@@ -105,6 +105,15 @@ reverts_as_told() {
     on "$1" $revert || { asked "$1" && on "$1" conflicts && [ -n "${3:-}" ] && on "$1" sql "$3" && on "$1" commit -m Revert; } || wrong "$revert does not go through"
   done <<<"$all"
 }
+# refused_then_reverts NAME ARGS...: that resolve must leave a row open which only a revert can settle. The office follows the way
+# on, and syncs. If it was a pull, NAME syncs first.
+refused_then_reverts() {
+  run on "$1" resolve "${@:2}"
+  local refusal=$said
+  asked "$1" && grep -q "can't take that back" <<<"$refusal" || wrong "the answer is not refused"
+  if [ "$1" != office ]; then must on "$1" merge --abort; exits 3 on "$1" sync; must on office sync; exits 3 on office review; fi
+  reverts_as_told office "$refusal"; must on office sync
+}
 # drops_copy NAME COMMIT: that laptop's revert of its copy of a file is refused, so it pulls first and then drops the copy.
 drops_copy() {
   exits 1 on "$1" revert "$2"; grep -q "run pull" <<<"$said" || wrong "the refusal names no way on: $said"

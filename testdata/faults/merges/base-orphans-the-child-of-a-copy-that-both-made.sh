@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Ana and Ben each renumber the sites by a query, and both make the weir site 2. The office takes the base.
-# Expected: that ends the review, and the sample is at the weir. Control: Ben makes it site 5.
+# Expected: that ends the review, and the sample is at the weir. Control: Ben makes it site 5, and Ana's must be reverted first.
 . "$(dirname "$0")/../lib.sh"
 columns="id INTEGER PRIMARY KEY, name TEXT"
 renumber() {
@@ -12,5 +12,8 @@ start "CREATE TABLE sites ($columns); CREATE TABLE samples (id INTEGER PRIMARY K
 send ana "$(renumber 2 3)"
 edit ben "$(renumber "$(pick 2 5)" 4)"
 clashing ben sync; must on office sync; clashing office review
-quiet office sql "UPDATE trail_conflicts SET take = 'base'"
+if ! triggered; then # the base would delete Ana's landed copies
+  exits 1 on office resolve --base; reverts_as_told office "$said"; must on office sync; clashing office review
+fi
+must on office sql "UPDATE trail_conflicts SET take = 'base'"
 gives office "SELECT site, name, (SELECT count(*) FROM trail_conflicts) FROM samples JOIN sites ON site = sites.id" 1,weir,0

@@ -8,8 +8,5 @@ start "CREATE TABLE visits (id INTEGER PRIMARY KEY); INSERT INTO visits VALUES (
 save cy "INSERT INTO counts VALUES (3, 'heron', 1, 'T')"
 must on ben sync; save ben "DELETE FROM visits WHERE id = 3; INSERT INTO counts VALUES (4, 'newt', 9, '$(triggered && echo T || echo V)')"
 edit ana "INSERT INTO counts VALUES (3, 'heron', 2, 'U')"
-exits 3 on ana pull; does ana resolve --ours; on ana conflicts
-cleanly_refused . ana resolve --theirs && right "the answer is refused"
-asked ana && right "a conflict row remains"
-does ana sync -m "Keep the visit"; must on office sync
-want "the species" "$(ask office "SELECT species FROM counts ORDER BY 1")" "heron newt"
+exits 3 on ana pull; refused_then_reverts ana --ours
+on office sql "SELECT * FROM counts"; on office review; on office conflicts

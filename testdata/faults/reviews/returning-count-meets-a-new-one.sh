@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A329. Cy's herons land in a visit, which Ben then deletes. Ana, who has heard of neither, enters herons there too. The visit is kept.
-# Right (model-labelled): the two counts clash in one conflict row that names both, whatever was answered first, and each answer gives
-# what it shows. Control: Ana counts newts, and both rows stay.
+# Right (model-labelled): that is refused, whatever is answered first. After the revert, the two counts clash in one conflict row,
+# and each answer gives what it shows. Control: Ana counts newts, and both rows stay.
 . "$(dirname "$0")/../lib.sh"
 # story NAME TYPE HERS ANSWER SUM
 story() {
@@ -12,20 +12,20 @@ story() {
   must on ben sync; save ben "DELETE FROM visits; UPDATE other SET v = 1"
   [ "$1" != visit-first ] || edit ana "UPDATE visits SET note = 'dry'"
   edit ana "INSERT INTO counts VALUES (3, '$(triggered && echo heron || echo newt)', $3)"
-  local curator=office
+  local curator=office answer=--theirs
   case $1 in
-  pull) curator=ana; exits 3 on ana pull; does ana resolve --ours ;;
-  two-branches)
-    exits 3 on ana sync; clash dee "UPDATE other SET v = 2"; must on office sync; exits 3 on office review; does office resolve --theirs ;;
-  visit-first)
-    exits 3 on ana sync; must on office sync; exits 3 on office review; does office resolve --theirs --table visits
-    ! asked office "kind <> 'cell'" || does office resolve --theirs --where "kind <> 'cell'" ;;
-  *) exits 3 on ana sync; must on office sync; exits 3 on office review; does office resolve --theirs ;;
+  pull) curator=ana answer=--ours; exits 3 on ana pull ;;
+  two-branches) exits 3 on ana sync; clash dee "UPDATE other SET v = 2"; must on office sync; exits 3 on office review ;;
+  *) exits 3 on ana sync; must on office sync; exits 3 on office review ;;
   esac
+  [ "$1" != visit-first ] || answer+=" --table visits"
   if triggered; then
-    want "the question" "$(ask $curator "SELECT kind, ours + theirs, min(our_author, their_author), max(our_author, their_author) FROM trail_conflicts")" \
-      "cell,$((1 + $3)),ana <ana@example.org>,cy <cy@example.org>"
-    does $curator resolve "--$4"
+    refused_then_reverts $curator $answer; curator=office; exits 3 on office review
+    [ "$1" != two-branches ] || does office resolve --theirs --table other
+    want "the question" "$(ask office "SELECT kind, ours, theirs, their_author FROM trail_conflicts")" "cell,1,$3,ana <ana@example.org>"
+    does office resolve "--$4"
+  else
+    does $curator resolve $answer
   fi
   must on $curator sync -m "Keep the visit"; everyone; everyone
   for name in office ana cy; do

@@ -27,7 +27,7 @@ func (d desk) meaning(c tabletrail.Conflict, take string) model.Answer {
 	switch take {
 	case "ours":
 		answer.Took = []model.Version{d.ours.Version, d.now.Version}
-		answer.KeepsOurs = c.Kind == "schema" && c.RowKey == "" && c.Absent[tabletrail.Theirs] && strings.Contains(c.Source, "review/")
+		answer.KeepsOurs = isHeldDrop(c)
 		answer.Declines = declined(c, tabletrail.Ours)
 		answer.OnlyInCopies = d.onlyInCopies(c, answer.Rows, d.ours)
 		answer.Removes = removed(c, tabletrail.Ours)
@@ -55,6 +55,11 @@ func (d desk) meaning(c tabletrail.Conflict, take string) model.Answer {
 		d.takeBack(^model.Events(0))
 	}
 	return answer
+}
+
+// isHeldDrop reports whether a conflict is over a table or a column that a review branch has dropped.
+func isHeldDrop(c tabletrail.Conflict) bool {
+	return c.Kind == "schema" && c.RowKey == "" && c.Absent[tabletrail.Theirs] && strings.Contains(c.Source, "review/")
 }
 
 // copies returns those of a conflict's rows of which each side may have its own.

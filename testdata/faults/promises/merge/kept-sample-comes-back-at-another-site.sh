@@ -10,8 +10,10 @@ edit ann "INSERT INTO samples VALUES (1, 1, 'ann', 3)"
 edit ann "DELETE FROM samples WHERE site = 1; DELETE FROM sites WHERE id = 1; UPDATE sites SET id = 1"
 save bob "INSERT INTO samples VALUES (1, $(pick 1 2), 'bob', 5)"
 exits 3 on ann pull
-for _ in 1 2 3 4; do [ "$(ask ann "SELECT count(*) FROM trail_conflicts")" = 0 ] || run on ann resolve --theirs; done
-[ "$(ask ann "SELECT count(*) FROM trail_conflicts")" = 0 ] || must on ann resolve --ours # his sample has its key
+if triggered; then # his sample has the key of hers
+  exits 1 on ann resolve --theirs; reverts_as_told ann "$said"; exits 3 on ann pull
+fi
+finish ann theirs
 must on ann commit -m answers
 want "the samples at the ford" "$(ask ann "SELECT who FROM samples JOIN sites ON site = sites.id WHERE name = 'ford'")" ""
 want "his sample" "$(ask ann "SELECT name, n FROM samples JOIN sites ON site = sites.id WHERE who = 'bob'")" weir,5

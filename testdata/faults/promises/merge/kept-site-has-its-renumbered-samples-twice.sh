@@ -11,8 +11,8 @@ edit ben "UPDATE sites SET name = 'Weir'"; exits 3 on ben sync
 hears office; exits 3 on office review
 must on office resolve --theirs
 if triggered; then
-  given "the conflict rows" "$(ask office "SELECT count(*) FROM trail_conflicts")" 1
-  must on office resolve --theirs
+  given "the conflict rows" "$(ask office "SELECT row_key FROM trail_conflicts")" "[1] [101]"
+  must on office resolve --theirs --table samples
 fi
 must on office sync -m review
 want "the samples and their herons" "$(ask office "SELECT count(*), sum(n) FROM samples")" 1,16

@@ -11,9 +11,9 @@ save cy "DELETE FROM samples; UPDATE jars SET site = NULL"
 clash bob "UPDATE sites SET depth = 3 WHERE code = 'A'"
 hears office; exits 3 on office review
 run on office resolve --theirs --table sites
-want "the questions" "$(ask office "SELECT count(*) FROM trail_conflicts")" 2
+want "the questions" "$(ask office "SELECT table_name FROM trail_conflicts")" "jars samples samples"
 run on office resolve --ours --table samples --where "label = 'S1'"
-must on office resolve --theirs
+must on office resolve --theirs --table samples; must on office resolve --theirs --table jars
 must on office sync -m review
 want "the samples" "$(ask office "SELECT group_concat(label) FROM samples")" S2
 want "the jar's site" "$(ask office "SELECT site FROM jars")" A
