@@ -7,6 +7,7 @@ import (
 
 	"tabletrail/internal/base/seq"
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 )
@@ -14,8 +15,11 @@ import (
 // requireNoTwin refuses to keep a parent if one of its landed children was entered under the key of the keeper's new row.
 // Those may be two counts, or one, and only a merge that sees both inserts can ask that.
 func (r *rescue) requireNoTwin(ctx context.Context, p *placement) error {
-	there, err := r.rowAt(p.table, p.Now.Key)
-	if p.Was.Data != nil || there.Data == nil || !r.isLanded(r.deleter) || there.ID().First != p.Now.ID().First || err != nil {
+	if p.Was.Data != nil || !r.isLanded(r.deleter) {
+		return nil
+	}
+	there, err := r.claimant(p.table, p.Now.Key)
+	if there.Data == nil || there.Is(p.Now.ID()) || there.ID().First != p.Now.ID().First || err != nil {
 		return err
 	}
 	for _, row := range [...]rowops.Row{there, p.Now} {
@@ -33,6 +37,19 @@ func (r *rescue) requireNoTwin(ctx context.Context, p *placement) error {
 	refusal := r.refuseAsFinal("in "+p.table.Name+", "+p.table.DescribeKey(p.Now.Key), r.deleter, way)
 	refusal.landsWith = e.effective()
 	return refusal
+}
+
+// claimant returns the row that has a key, or the keeper's that still waits for it in a conflict row.
+func (r *rescue) claimant(l *table.Layout, key []byte) (rowops.Row, error) {
+	there, err := r.rowAt(l, key)
+	if there.Data != nil || err != nil {
+		return there, err
+	}
+	deletion := &record.Conflict{Kind: record.Delete, Table: l, Key: key, Column: -1}
+	if waits, err := hasPrefix(r.conflicts.IDs(), deletion.Place()); !waits || err != nil {
+		return rowops.Row{}, err
+	}
+	return r.sides[r.keeper].row(l, key)
 }
 
 // familyIn names a table as a catalog does, and all that foreign keys join to it there.

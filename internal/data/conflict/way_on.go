@@ -86,6 +86,9 @@ func (e *finalError) Error() string {
 	default:
 		steps = "run " + reverts + ", and try again"
 	}
+	if e.Alone == "" && reverts != "" {
+		steps += ". A revert also takes back all else that its commit did in those tables"
+	}
 	take := e.Take
 	if e.Redo {
 		take += " and make the other side's changes again with SQL"

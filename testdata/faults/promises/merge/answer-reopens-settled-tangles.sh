@@ -15,4 +15,4 @@ settles() { for _ in 1 2 3 4 5; do [ "$(open "$1")" = 0 ] || run on office resol
 hears office; exits 3 on office review
 settles plots; settles quadrats; settles sites
 want "conflict rows of the plots and the quadrats" "$(open plots) $(open quadrats)" "0 0"
-want "the notes" "$(ask office "SELECT name, note FROM plots UNION ALL SELECT name, note FROM quadrats")" "north,cy south, east,di west,"
+want "the notes" "$(ask office "SELECT name, note FROM plots UNION ALL SELECT name, note FROM quadrats")" 'north,cy south,"" east,di west,""'
