@@ -22,7 +22,7 @@ const (
 func TestFormats5And6(t *testing.T) {
 	for _, archive := range []string{"5.zip", "6.zip"} {
 		t.Run(archive+" opens whole", func(t *testing.T) { wantSealedSurveyWhole(t, apitest.UnpackReleased(t, archive)) })
-		t.Run(archive+" is finished rightly", func(t *testing.T) { wantSealedSurveyFinished(t, apitest.UnpackReleased(t, archive)) })
+		t.Run(archive+" is finished rightly", func(t *testing.T) { wantSealedSurveyFinished(t, archive) })
 		t.Run(archive+" has a stick that gives its work", func(t *testing.T) { wantSticksWork(t, apitest.UnpackReleased(t, archive)) })
 		t.Run(archive+" has holds that can be written again", func(t *testing.T) {
 			ana := openAsOwner(t, apitest.UnpackReleased(t, archive), "ana")
@@ -58,7 +58,8 @@ func wantSealedSurveyWhole(t *testing.T, dir string) {
 	}
 }
 
-func wantSealedSurveyFinished(t *testing.T, dir string) {
+func wantSealedSurveyFinished(t *testing.T, archive string) {
+	dir := apitest.UnpackReleased(t, archive)
 	ana := openAsOwner(t, dir, "ana")
 	ben := openAsOwner(t, dir, "ben")
 	caz := openAsOwner(t, dir, "caz")
@@ -69,6 +70,12 @@ func wantSealedSurveyFinished(t *testing.T, dir string) {
 	// The export and the source's last download were made on other laptops.
 	must.Get(caz.DB.Import(t.Context(), "samples", filepath.Join(dir, "files", "samples.csv"), tabletrail.ImportOptions{Mode: tabletrail.Update}))
 	must.Get(caz.DB.Import(t.Context(), "", filepath.Join(dir, "files", "forms.csv"), tabletrail.ImportOptions{Source: "forms"}))
+	if archive == "5.zip" { // it didn't record which cells of Ben's linked file a refresh had replaced, so his edit there is asked about
+		_, err := ben.DB.Commit(t.Context(), "Work")
+		apitest.WantError(t, err, "the file's edits clash")
+		ben.WantAnswer("SELECT group_concat(ours || ' ' || theirs, ', ') FROM trail_conflicts", "Lake Tarn, 0 0")
+		ben.Exec("UPDATE trail_conflicts SET take = 'theirs'")
+	}
 	for _, l := range []apitest.Laptop{caz, openAsOwner(t, dir, "ida"), ben, ana} {
 		l.Lands("")
 	}

@@ -372,6 +372,7 @@ func TestAUsedSpareOpensTheHostUntilItIsRevoked(t *testing.T) {
 	second.Lands(apitest.Note("second laptop"))
 	must.Get(second.DB.Revoke(t.Context(), "carla@example.org", must.Get(g.Carla.DB.LaptopKey())))
 	second.Share()
+	must.Get(second.DB.AddReader(t.Context(), "office", "carla@example.org", path)) // no reader's laptop is left to make the next key
 	second.Lands("INSERT INTO nests VALUES (1, 'later')")
 	wantNoKey(t, trySync(g.Carla, ""))
 	_, err := g.TryJoin(ordinary)
