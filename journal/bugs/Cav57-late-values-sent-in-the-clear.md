@@ -1,6 +1,6 @@
 # Cav57 and G129: values were sent in the clear after their column had become private
 
-**Cav57 is open.** G129 has [a later fix](G129-older-branch-uploads-what-it-knows-to-be-private.md). The fix below, 165064d0 with a219e719, was taken out again, for the reasons in the last part.
+[A later fix](../late-values.md) has ended Cav57. The first one, 165064d0 with a219e719, is below. It was taken out again, for the reasons in the last parts.
 
 - **Found by** the testers of the guards and of their fixes, both models.
 - **How it showed.** A laptop committed a value, and a curator had made its column private meanwhile. The sync uploaded it, even from a side branch of a laptop that knew.
@@ -31,7 +31,7 @@ A tester of the fixes, a model, found eight bugs that it had bred, and six gave 
 
 Their scripts pass now, and stay as guards. The fix also missed a commit whose upload had begun before its column was private, which is G141.
 
-G140, G141 and a deleted submission in an unsent download (G130's remainder) were gaps of that fix, and without it are only cases of Cav57. Their controls need the fix, so their scripts are kept in d7fbef89 for the next try: `restored-folder-sends-a-late-value`, `retry-of-a-begun-upload-sends-a-late-value` and `deleted-submission-leaks-in-an-unsent-download`.
+G140, G141 and a deleted submission in an unsent download (G130's remainder) were gaps of that fix, and without it are only cases of Cav57. Their scripts are `restored-folder-sends-a-late-value`, `retry-of-a-begun-upload-sends-a-late-value` and `deleted-submission-leaks-in-an-unsent-download`.
 
 ## A smaller try
 

@@ -8,6 +8,6 @@
 - **Cost.** That branch is not saved until somebody has taken the way on. Both branches have then sealed the older cells, so those clash when they are merged. So does an undone addition with another's.
 - **What failed.** Exporting the undone rows, merging `main` and importing them would have avoided those clashes. But an import takes only what was edited since the export, so it brought nothing.
 
-## What is left: G161
+## G161
 
-A commit that can't be taken back is still sent, since a refusal would leave no way to save the branch. `copied-folder-sends-what-it-knows-to-be-private` and `plain-value-under-a-new-key-is-sent` show it, and are expected to fail. The developer of this fix, a model, found both.
+A commit that couldn't be taken back was still sent, since a refusal would have left no way to save the branch. The developer of this fix, a model, showed that with `copied-folder-sends-what-it-knows-to-be-private` and `plain-value-under-a-new-key-is-sent`. [Sealing late values](../late-values.md) has ended it, and replaced this refusal.

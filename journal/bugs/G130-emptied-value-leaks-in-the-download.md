@@ -1,6 +1,6 @@
 # G130: a value that was taken out leaked in its download
 
-**A deleted submission in an unsent download still leaks, as a case of [Cav57](Cav57-late-values-sent-in-the-clear.md).**
+A deleted submission in an unsent download still leaked, until [late values were sealed](../late-values.md).
 
 **Found by** the tester of the clients, a model. A commit was refused for a column that had been sealed elsewhere. The user emptied the cell as advised, and the download's record still sent it.
 

@@ -1,6 +1,6 @@
 # G140: a copied folder still sent a late value in the clear
 
-**It is open, as a case of Cav57.** This fix was taken out with Cav57's.
+This fix was taken out with the first of Cav57, and came back with [the second](../late-values.md).
 
 - **Found by** the developer of [Cav57's fix](Cav57-late-values-sent-in-the-clear.md), a model.
 - **How it showed.** A folder with an unsent plain value was moved to a new disk, got another commit, and synced.

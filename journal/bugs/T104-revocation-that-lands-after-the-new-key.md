@@ -1,4 +1,4 @@
-# T104: a revocation that landed after the new key made no other (T105 is open)
+# T104: a revocation that landed after the new key made no other, and T105
 
 **Found by** the tester of upgrades, a model.
 
@@ -6,7 +6,7 @@
 
 **Cause.** A key of the new program was trusted to end at any later revocation, but only the commit that revokes made another.
 
-**Fix.** A curator's sync replaces a key if some commit has it without a revocation that has since landed (`internal/laptop/readers/revoked.go`). That also covers two curators' revocations that cross.
+**Fix.** A curator's sync replaces a key if some commit has it without a revocation that has since landed. That also covers two curators' revocations that cross.
 
 **Test.** `unsent-revocation-of-the-old-release-makes-no-key`.
 
@@ -14,9 +14,9 @@
 
 ## T105
 
-Values that are written before a curator's first sync still have the old key. A fix was built that refused to seal to such a key, and was taken out again.
+Values that are written before a curator's first sync still had the old key. A fix was built that refused to seal to such a key, and was taken out again.
 
 - On every laptop, it would stop an offline crew from entering private values, in any survey that has ever revoked anything.
 - On curators' laptops alone, as it was built, it refused the script's ordinary insert, and left the leak for everybody else.
 
-A cure must seal unsent values again, which failed for [Cav57](Cav57-late-values-sent-in-the-clear.md).
+[The refusal has since been taken](../trust-by-a-word.md), with a count in each key that also replaces the fix above.
