@@ -49,7 +49,7 @@ A merge can't leave out part of a side branch. So late work that `main` has too 
 
 Each step is one durable save: the fetch, the merge, its answers, its commit and the replacement. `TestLateWorkLandsOnceFromEveryStep` starts from before the first, and from each of the next four states, with a backup taken there.
 
-A throwaway program played random histories on real processes: two members with up to three copies of their folders, two columns made private at random times, syncs killed at random moments, and deletions by the office. Each addition was another power of two, so a lost or doubled one shows. In 220 histories no count was wrong and no late value leaked, but two brought a deleted row back.
+A throwaway program played random histories on real processes: two members with up to three copies of their folders, two columns made private at random times, syncs killed at random moments, and deletions by the office. Each addition was another power of two, so a lost or doubled one shows. Of 220 histories, 218 were right and leaked nothing. Two brought a deleted row back, and none had a wrong count.
 
 The one that was traced to its end had two copies of a folder each replace one commit. One sync was killed just after that, and sent its replacement only after the office had deleted a row of the other's. That case had been foreseen, and wrongly judged too rare to mend. Now a laptop with an unsent replacement fetches first, and keeps the old commit from cleanup. If the home has another replacement, both sides get the merge that names the old commit. `TestTheSecondOfTwoReplacementsUndoesNoCorrection` holds that, and 120 further histories with more deletions were all right. The kills are by the clock, so no history can be played again exactly.
 

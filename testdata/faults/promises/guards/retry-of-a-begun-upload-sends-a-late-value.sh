@@ -5,7 +5,7 @@
 own_settings
 on_bucket "CREATE TABLE nests (id INTEGER PRIMARY KEY, phone TEXT, eggs COUNTER)" ana
 save ana "INSERT INTO nests VALUES (1, NULL, 2)"; syncs office
-must on office readers add office office@example.org --spare "$W/safe.invitation"; must on office members admit ana@example.org; syncs office ana
+must on office readers add office office@example.org --spare "$W/safe.invitation"; quiet office members admit ana@example.org; syncs office ana
 edit ana "UPDATE nests SET phone = '$SECRET', eggs = eggs + 3"
 if triggered; then rule ana hold 'PUT '; begin ana sync; caught ana; stop $pid; fi
 save office "ALTER TABLE nests ALTER COLUMN phone TYPE PRIVATE(office)"; lift ana
