@@ -54,7 +54,7 @@ Four scripts showed `resolve --ours` deleting a row that was just kept, or chang
 | A question that followed from an answer was taken for a change that had been turned down. That forced a clash, which voided the answer that had kept the row. | A conflict records that it follows an answer. |
 | If a turn's other questions had changed, all its answers that reach beyond one row were taken back. | They stand, unless they would settle a row that nobody has answered. |
 | Turns that share a commit shared their log. So `ours` for one branch's edit of a sample kept that from coming back with its site for the next. | A turn reads only its own answers. |
-| `ours` for a site gave a sample its reference back, and so let in a later deletion that had been turned down. | Such an answer counts as a change too. |
+| `ours` for a site gave a sample its reference back, and so let in a later deletion that had been turned down. | That deletion clashes again. Doing so for edits too turned down work that merges one at a time, so those still merge. |
 | An orphan's conflict row stayed after a later answer had brought its parent back. | It goes. |
 
 As a net for causes that were not found, `ours` in a cell or a row is refused if it would end a row unasked.

@@ -95,10 +95,17 @@ var anywhere = location{column: "anywhere"}
 // inConstraint is a location of every answer about a constraint. Those change rows even if they keep ours.
 var inConstraint = location{column: "constraint"}
 
+// inRescue is a location of every answer that has given back rows or cells, also if it kept ours. A later branch's edits may
+// then merge, as they would one at a time. But its deletion must not, once ours has been shown with the row, and kept.
+var inRescue = location{column: "rescue"}
+
 // mayHaveVoided reports whether an answer so far may have taken away the conflict that a later turn's was to.
 func (s effects) mayHaveVoided(a storedAnswer) bool {
 	isMisfit := a.kind == record.Schema && a.key != nil
 	if isMisfit && s.locations[s.first.at(location{table: a.table, column: a.column})] {
+		return true
+	}
+	if a.overDeletion && s.locations[inRescue] {
 		return true
 	}
 	return s.locations[s.first.at(a.cause())] || a.cause() == anywhere && !a.takes(Ours) && s.locations[inConstraint]
@@ -112,8 +119,8 @@ func (s effects) add(r *round) {
 		s.rows[row] = max(s.rows[row], round)
 	}
 	s.addEffect(round, r.effect)
-	if r.outcome != nil && r.outcome.rescued { // even ours has then changed rows
-		s.locations[anywhere] = true
+	if r.outcome != nil && r.outcome.rescued {
+		s.locations[inRescue] = true
 	}
 	for _, f := range r.fits {
 		if f.kind.IsConstraint() {

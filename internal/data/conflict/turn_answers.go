@@ -103,12 +103,15 @@ type storedAnswer struct {
 	column        table.ID
 	authors       [3]string
 	followsAnswer bool
+	// overDeletion says that theirs had deleted the row.
+	overDeletion bool
 }
 
 // The flags of a stored answer.
 const (
 	sweeping = 1 << iota
 	followsAnswer
+	overDeletion
 )
 
 func flagIf(is bool, flag uint64) uint64 {
@@ -144,7 +147,8 @@ func (o *Open) remember(ctx context.Context, c *record.Conflict, answer Answer) 
 		w.Text(text)
 	}
 	record.WriteOptional(&w, rowops.EncodeCell(answer.Value))
-	w.Uint(flagIf(answer.Sweeping, sweeping) | flagIf(c.FollowsAnswer, followsAnswer))
+	isDeletion := c.Kind == record.Delete && c.Sides[Theirs].Data == nil
+	w.Uint(flagIf(answer.Sweeping, sweeping) | flagIf(c.FollowsAnswer, followsAnswer) | flagIf(isDeletion, overDeletion))
 	w.Uint(uint64(o.Sources[c.Source].Unanswered))
 	var previewed uint64
 	if o.Previewed && standsAlone(c) {
@@ -254,7 +258,7 @@ func (o *Open) answersOf(source int) (answers []storedAnswer, err error) {
 		in := wire.NewReader(bytes.Clone(cursor.Value()))
 		a := readAnswerHeading(in, o.Rounds)
 		flags := in.Uint()
-		a.Sweeping, a.followsAnswer = flags&sweeping != 0, flags&followsAnswer != 0
+		a.Sweeping, a.followsAnswer, a.overDeletion = flags&sweeping != 0, flags&followsAnswer != 0, flags&overDeletion != 0
 		a.asked = questions(in.Uint())
 		a.previewed = in.Uint()
 		a.readAsShown(in)

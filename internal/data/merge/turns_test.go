@@ -147,7 +147,9 @@ func resolveAll(l *lab, side merge.Side) bool {
 			l.edit(func(w *repo.Work) error { return w.AbortMerge(l.Context()) })
 			return false
 		}
-		l.ok(err)
+		if len(result.Refused) == 0 { // finishWith takes the side that a refusal names
+			l.ok(err)
+		}
 	}
 	finishWith(l, side)
 	return true

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"tabletrail/internal/data/conflict"
 	"tabletrail/internal/data/merge"
 	"tabletrail/internal/lab/long"
 	"tabletrail/internal/repo"
@@ -50,7 +51,9 @@ func TestRandomMigrationsDecidedOrUndoneTwice(t *testing.T) {
 			for _, take := range []string{"ours", "theirs", "base"} {
 				doTwice(l, "ana", "taking "+take+" against "+strings.Join(sources, " and "), false, func() {
 					l.merge(sources...)
-					l.exec("UPDATE trail_conflicts SET take = '" + take + "'")
+					if err := l.try("UPDATE trail_conflicts SET take = '" + take + "'"); !errors.Is(err, conflict.ErrFinal) {
+						l.ok(err)
+					}
 					finishWith(l, merge.Ours)
 				})
 			}

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # An export comes back without the weir. Meanwhile the weir or its sample has got another key.
-# Expected: theirs is refused, the foreign key stays, and the advice works. Control: the file lacks the marsh, which has no sample.
+# Expected: theirs is refused for the sample, the foreign key stays, and the advice works. Control: the file lacks the marsh, which has no sample.
 . "$(dirname "$0")/../lib.sh"
 for since in "UPDATE sites SET id = 5 WHERE id = 1" "UPDATE samples SET jar = 3; INSERT INTO sites VALUES (3, 'ford')"; do
   afresh
@@ -12,8 +12,8 @@ for since in "UPDATE sites SET id = 5 WHERE id = 1" "UPDATE samples SET jar = 3;
   edit office "$since"
   if [ "$CONTROL" != 1 ]; then
     clashing office import sites "$PWD/sites.csv" --replace
-    attempt "import the file again" office resolve --theirs
-    [ $ended = refused ] || wrong "theirs was taken, and samples has $(ask office "SELECT * FROM samples")"
+    run on office resolve --theirs
+    asked office && grep -q "import the file again" <<<"$said" || wrong "theirs was taken, and samples has $(ask office "SELECT * FROM samples")"
     must on office merge --abort
     enter office "DELETE FROM samples"
   fi
