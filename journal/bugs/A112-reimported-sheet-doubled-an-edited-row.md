@@ -8,6 +8,6 @@ The tester of field stories, a model, found it.
 
 **A try that failed.** Where a deleted row with a made-up key clashed anyway, a row of a later commit was shown as that side. It had to have equal cells, or to differ in one if the deletion took an import back. But another day's sighting is just as alike, so keeping the edited row deleted a third person's ([A170](A170-kept-row-deleted-a-later-sighting.md)). A deleted row is worse than a doubled one, and the pairing was undone.
 
-**What is left.** The bug is open. Nothing records that one file corrects another, or which of their rows belong together.
+**The fix.** Nothing records that one file corrects another, so [the second import counts as a refill](../landed-copies.md). That also ends A183, in which the old row had got a child.
 
-**Tests.** `reverted-and-reimported-sheet-doubles-an-edited-row` shows it.
+**Tests.** `reverted-and-reimported-sheet-doubles-an-edited-row` and `reimported-sheet-doubles-a-row-that-got-a-child`.

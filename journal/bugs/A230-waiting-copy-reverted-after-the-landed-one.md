@@ -1,4 +1,4 @@
-# A230: a waiting copy is reverted after the landed one (open)
+# A230: a waiting copy is reverted after the landed one
 
 The developer who mended [A177](A177-two-reverted-copies-left-no-sheet.md), a model, found it by playing that story in every order.
 
@@ -6,6 +6,6 @@ The developer who mended [A177](A177-two-reverted-copies-left-no-sheet.md), a mo
 
 **The cause.** When her revert lands, his copy still waits, so nothing is lost yet. When his comes, neither the base nor either side has any of the rows.
 
-**Why it is open.** The fix of A177 makes rows of the base unknown, and sides that are equal never clash. To ask, a conflict would have to offer rows that neither side has, or her sync would have to wait for a branch with which it doesn't clash. Neither was built. Reverting either revert brings the sheet back.
+**The fix.** To ask in the merge, a conflict would have to offer rows that neither side has. So [Bob's revert is refused](../landed-copies.md), and he drops his copy by an answer in a pull. That is recorded, and meets her revert in either order.
 
 **Test.** `waiting-copy-is-reverted-after-the-landed-one`.

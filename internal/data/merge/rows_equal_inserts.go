@@ -25,6 +25,12 @@ func (r *rowMerger) isCorrected(i int, base, now []byte) bool {
 		r.plan.Columns[i].Sides[Base] != nil
 }
 
+// correctsInsert reports whether, in a cell of the row that is being merged, only the side that has not inserted it has done so.
+func (r *rowMerger) correctsInsert(i int, sides [3]rowops.Row) bool {
+	base := sides[Base].Data
+	return r.inserter != Base && bytes.Equal(sides[r.inserter].Data, base) && r.isCorrected(i, base, sides[r.inserter.Other()].Data)
+}
+
 // findUnheardInsert returns the side that has such an insert in a row which the other has corrected, or Base.
 func (r *rowMerger) findUnheardInsert(key, ours, old, theirs []byte) (Side, error) {
 	sides := [3][]byte{old, ours, theirs}

@@ -43,7 +43,16 @@ judge() {
   quiet office review --accept $(waiting)
   judge_review
 }
-# finish is judge for a review that is open.
+# keeps_landed_copies NAME: takes ours in the conflict rows that are left. Each must refuse theirs, since that would delete landed copies.
+keeps_landed_copies() {
+  local table
+  for table in $(ask "$1" "SELECT DISTINCT table_name FROM trail_conflicts"); do
+    exits 1 on "$1" resolve --theirs --table "$table"
+    grep -q "may be copies or new work" <<<"$said" || wrong "theirs leaves $table open: $said"
+    must on "$1" resolve --ours --table "$table"
+  done
+}
+# judge_review is judge for a review that is open.
 judge_review() {
   local side clashing
   clashing=$(ask office "SELECT DISTINCT table_name FROM trail_conflicts")
@@ -51,9 +60,15 @@ judge_review() {
   for side in ours theirs; do
     cp -r office $side
     for _ in 1 2 3; do WHO=office quiet $side resolve --$side; done
+    [ $side = ours ] || WHO=office keeps_landed_copies $side
     echo "with $side:"; tables_of $side
     cases whole $side.sqlite wanted.sqlite seen.sqlite $clashing || wrong=1
     want "conflict rows that are left" "$(ask $side "SELECT count(*) FROM trail_conflicts")" 0
   done
   exit ${wrong:-0}
+}
+
+# keeps_both_edits NAME: says of each row that both sides changed before rows had IDs that it is one row, as the manual does.
+keeps_both_edits() {
+  must on "$1" sql "UPDATE trail_conflicts SET take = iif(ours IS base, 'theirs', 'ours') WHERE kind = 'cell' AND (ours IS base OR theirs IS base)"
 }

@@ -1,0 +1,32 @@
+# Work from before rows had IDs
+
+Commits of formats 1 to 4 left no mark in the rows that they moved or replaced. The merge traced them by their trees of moves and their lists of deleted keys, and tied those keys into groups. That still missed [Cav7](bugs/Cav7-stale-edit-lands-on-a-row-that-an-old-release-retyped.md): in 0.3.0 a retyped row and an edited row have the same bytes. Such work may still be unsent on a laptop, and must land.
+
+## Options
+
+| option | outcome |
+| --- | --- |
+| Merge only work of format 6, and have a curator with 0.6.0 take the rest | It would delete about 1,500 lines, but unsent work would be stranded. Not built. |
+| Take every old edit for a retyped row | Cav7 passed. But two edits of one row became a tangle, whose answers dropped the other side's additions. Three scripts and two tests failed, and it was undone. |
+| A conflict row only for the stale side's cells | Not built. The old side's name would merge unasked, so to keep the depth would still put it on the ford. |
+| One blunt rule | Chosen. |
+
+## The rule
+
+- A table whose keys old work changed is not matched at all. The merge already knew how to take such a table whole, with the children whose references could mean two things.
+- In any other table, a row that old work and the other side both changed clashes in every cell that differs. So `ours` and `theirs` each give one side's row, and one statement keeps both sides' edits. Counts to which both sides only added still add up, if nothing else in the row was changed.
+- A parent that old work may have replaced is in a tangle with the other side's children. Format 4 records that. Before it, any edit but of a count may be one.
+
+## What it took
+
+- **Parents that trade places unseen.** If two sites have no cell but their key, a swap changes nothing in their table, so nothing clashed. The family now clashes if the old side also changed a reference. Going by the swap alone would never let a hold of it land cleanly, since the hold puts the rows back and keeps the commit.
+- **Only the rows that old work changed.** At first any old edit in a table was enough, so one old insertion made two later edits of another row clash. The model's calm stories showed that. They now start with an older release only for new rows and additions to a tally, since its other edits may clash by this rule.
+- **One restart.** At first the step started afresh for each such table. The scripts in `unmarked` have 200 tables, so all are now given up at once. One of them takes 35 CPU seconds, as on 0.6.0.
+- **A revert of an old deletion** used to mark its table as refilled, which would now clash whole. So did every table on the branch `before-upgrade`. Both now name only the tables whose keys changed.
+- **Uncommitted old edits** first made all changed rows one tangle, so an import's answer dropped an addition. That is now so only in a table with children.
+
+## What it costs
+
+Of the 200 tables in `landed-shuffle-meets-stale-edits`, 105 have conflict rows, against 95 before. Of 98 other scripts that use an old release, four met a new question. A laptop that only adds a row, to a table whose keys an old commit has changed since its last sync, now waits as a whole table. So does one whose base is older than the hold of such a commit. An open merge of an old release may ask again about a tangle that it had settled.
+
+The code is no shorter: about 450 lines of tracing went, and as many came for the cells, the parents and the families. The trees of moves are still read, by `moves.Ties`, to tell which old answer or hold was about which row.
