@@ -134,6 +134,8 @@ type Ledger struct {
 	splits      []*split
 	rejections  []rejection
 	acceptances []acceptance
+	// deleting are the stories in which a write deletes rows.
+	deleting []*story
 	// laymenOnKeys are the nodes in which somebody who is no curator answered a conflict row in Keys.
 	laymenOnKeys set
 	// joins has, for a backlog, the commits that take rows that wait into it.
@@ -212,6 +214,9 @@ func (l *Ledger) write(n *node, p Place, deed Deed) {
 		l.rows[p.row()] = append(l.rows[p.row()], l.stories[p])
 	}
 	s := l.stories[p]
+	if w.Deletes > 0 && !slices.ContainsFunc(s.events, (*event).deletes) {
+		l.deleting = append(l.deleting, s)
+	}
 	before := s.at(n.history)
 	if w.Kind != Adds {
 		was := before.value()

@@ -1,6 +1,9 @@
 package ledger
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
 // Keys is the table of members' laptops. The ledger follows none of its rows, but only curators may decide about them.
 const Keys = "trail_keys"
@@ -85,24 +88,53 @@ func (m meeting) heldByRules(inReview bool) map[*story]Clash {
 	return held
 }
 
-// holdNewRows adds the new rows of each table in which deletions are held. They must wait if those must.
+// holdNewRows adds the new rows of each table in which deletions are held. They must wait if those must. They may if decisions
+// differ about such deletions, and one that has been held may wait on once its deletions are turned down.
 func (m meeting) holdNewRows(held map[*story]Clash) {
 	deletions := map[string]Clash{}
 	for s, clash := range held {
 		deletions[s.Table] = max(deletions[s.Table], min(clash, m.rules.NewRows))
 	}
+	for table, n := range m.disputedDeletions() {
+		if m.rules.isExceededBy(n) {
+			deletions[table] = max(deletions[table], May)
+		}
+	}
 	for _, s := range m.brought() {
 		_, theirs := m.sides(s)
-		fresh := theirs.standing().minus(s.at(m.base).in)
 		switch {
-		case s.Table == m.rules.Locked || deletions[s.Table] == Never || held[s] != Never:
-		case s.Column != "" || fresh.isEmpty():
-		case fresh.minus(s.at(m.ours).in).isEmpty(): // it has landed by another way
+		case held[s] != Never || !m.isNewRow(s) || deletions[s.Table] == Never && !s.heldAsNew:
+		case deletions[s.Table] == Never || theirs.standing().minus(s.at(m.base).in).minus(s.at(m.ours).in).isEmpty(): // or it has landed by another way
 			held[s] = May
 		default:
 			held[s] = deletions[s.Table]
 		}
 	}
+}
+
+// disputedDeletions counts the rows that theirs has deleted from each table, if any of those may clash with no known base.
+func (m meeting) disputedDeletions() map[string]int {
+	counts, disputed := map[string]int{}, map[string]bool{}
+	for _, s := range m.deleting {
+		_, theirs := m.sides(s)
+		standing := s.among(theirs.standing())
+		if !slices.ContainsFunc(standing, (*event).deletes) {
+			continue
+		}
+		clashes := m.clashAt(s) != Never && m.staysWhole(s)
+		disputed[s.Table] = disputed[s.Table] || clashes
+		if clashes || !theirs.standing().minus(s.at(m.base).in).isEmpty() {
+			counts[s.Table] += standing[slices.IndexFunc(standing, (*event).deletes)].write.Deletes
+		}
+	}
+	maps.DeleteFunc(counts, func(table string, _ int) bool { return !disputed[table] })
+	return counts
+}
+
+// isNewRow reports whether theirs brings a row that the base lacks, and that only most-rows can hold.
+func (m meeting) isNewRow(s *story) bool {
+	_, theirs := m.sides(s)
+	return s.Table != m.rules.Locked && s.Column == "" && !theirs.standing().minus(s.at(m.base).in).isEmpty()
 }
 
 // countFor adds to a tally what theirs does at a place, and says whether that waits if a rule holds the table.

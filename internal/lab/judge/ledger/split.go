@@ -49,6 +49,7 @@ func (l *Ledger) hold(hash string, c Commit) *node {
 		l.want(OnlyClashesWait, waits[s.row()] != Never, "%.12s holds %v, whose row clashes with nothing", hash, s.Place)
 		l.want(DecisionsStay, !m.isDecided(s), "%.12s puts back %v, which a decision touched", hash, s.Place)
 		l.want(DecisionsStay, !m.hasRivalBase(s), "%.12s puts back %v, whose base is unknown", hash, s.Place)
+		s.heldAsNew = s.heldAsNew || byRules[s] != Never && m.isNewRow(s) && !s.events[0].deletes()
 		tip, base := s.at(m.theirs).in, s.at(m.base).in
 		s.add(n, &event{off: tip.minus(base), on: base.minus(tip)})
 	}

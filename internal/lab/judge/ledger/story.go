@@ -11,7 +11,9 @@ import (
 type story struct {
 	Place
 	isCount bool
-	events  []*event
+	// heldAsNew says that it is a new row which a split has held along with deletions.
+	heldAsNew bool
+	events    []*event
 	// These sort the events.
 	writes, additions, decisions, switches set
 	// unknownBases remembers, for a set of nodes, whether it is an unknown base.
