@@ -76,7 +76,8 @@ func (s *Search) Sweep(ctx context.Context, first uint64, seeds int, invent func
 
 // Play plays one story, and counts it.
 func (s *Search) Play(ctx context.Context, name string, story Story) Result {
-	if story.Release = s.Release; s.Release != "" {
+	story.Release = s.Release
+	if s.Release != "" {
 		story = story.upgradedInTime()
 	}
 	result := Play(ctx, s.Dir, story, false)
