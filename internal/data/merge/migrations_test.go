@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"tabletrail/internal/data/conflict"
 	"tabletrail/internal/data/merge"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/lab/long"
@@ -91,7 +92,7 @@ func TestRandomMigrationsAlwaysEndValid(t *testing.T) {
 			finishWith(l, merge.Ours)
 			l.Log("back to the base")
 			l.fork("curator", "ana").merge("ben")
-			if err := l.try("UPDATE trail_conflicts SET take = 'base'"); err != nil && !strings.Contains(err.Error(), "no one base") {
+			if err := l.try("UPDATE trail_conflicts SET take = 'base'"); err != nil && !strings.Contains(err.Error(), "no one base") && !errors.Is(err, conflict.ErrFinal) {
 				l.Fatal(err)
 			}
 			finishWith(l, merge.Theirs)
@@ -100,7 +101,7 @@ func TestRandomMigrationsAlwaysEndValid(t *testing.T) {
 				l.Logf("%s merges %s", pair[0], pair[1])
 				l.on(pair[0]).merge(pair[1])
 				for round := 0; round < 3 && !l.view().Merge.IsZero(); round++ {
-					l.exec(fmt.Sprintf("UPDATE trail_conflicts SET take = iif(length(table_name || ifnull(row_key, '') || kind) %% 2 = %d, 'ours', 'theirs')", random.IntN(2)))
+					l.execUnlessRefused(fmt.Sprintf("UPDATE trail_conflicts SET take = iif(length(table_name || ifnull(row_key, '') || kind) %% 2 = %d, 'ours', 'theirs')", random.IntN(2)))
 				}
 				finishWith(l, merge.Ours)
 			}

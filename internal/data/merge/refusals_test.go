@@ -16,36 +16,40 @@ import (
 // revert could give that side, it takes the one that the refusal names.
 func (l *lab) resolve(side merge.Side) int {
 	l.Helper()
-	return l.resolveOnly(query.ConflictFilter{}, side).Remaining
-}
-
-// resolveOnly is resolve for some conflict rows. It returns all that the answers did.
-func (l *lab) resolveOnly(filter query.ConflictFilter, side merge.Side) (all query.Resolved) {
-	l.Helper()
-	queue := []query.Resolution{{Take: side.String(), Filter: filter}}
-	for ; len(queue) > 0; queue = queue[1:] {
-		done, err := l.session.Resolve(l.Context(), queue[0])
-		if refusal := new(conflict.Refusal); errors.As(err, &refusal) && refusal.Take != "" && queue[0].ID == nil {
-			queue = append(queue, query.Resolution{ID: refusal.ID, Take: refusal.Take}, queue[0])
-			continue
+	for range 20 {
+		done, err := l.session.Resolve(l.Context(), query.Resolution{Take: side.String()})
+		if refusal, ok := errors.AsType[*conflict.Refusal](err); ok {
+			done.Refused, err = []*conflict.Refusal{refusal}, nil
 		}
 		l.ok(err)
-		all.Add(done.Fates)
-		all.Remaining = done.Remaining
-		if done.Settled > 0 { // a sweep doesn't come to the rows that it has caused
-			done.Unnamed = l.tablesInDoubt()
+		if len(done.Refused) == 0 {
+			return l.resolveDoubts(side, done.Remaining)
 		}
-		for _, refusal := range done.Refused {
-			if refusal.Take == "" {
-				l.Fatal(refusal)
-			}
-			queue = append(queue, query.Resolution{ID: refusal.ID, Take: refusal.Take})
+		if done.Refused[0].Take == "" {
+			l.Fatal(done.Refused[0])
 		}
-		for _, name := range done.Unnamed {
-			queue = append(queue, query.Resolution{Take: side.String(), Filter: query.ConflictFilter{Table: name, Where: filter.Where}})
-		}
+		_, err = l.session.Resolve(l.Context(), query.Resolution{ID: done.Refused[0].ID, Take: done.Refused[0].Take})
+		l.ok(err)
 	}
-	return all
+	l.Fatal("the refusals never end")
+	return 0
+}
+
+func (l *lab) resolveDoubts(side merge.Side, remaining int) int {
+	for names := l.tablesInDoubt(); len(names) > 0; names = l.tablesInDoubt() {
+		done, err := l.session.Resolve(l.Context(), query.Resolution{Take: side.String(), Filter: query.ConflictFilter{Table: names[0]}})
+		l.ok(err)
+		remaining = done.Remaining
+	}
+	return remaining
+}
+
+// execUnlessRefused is exec for answers, which a later one must stand in for if they are refused.
+func (l *lab) execUnlessRefused(sql string) {
+	l.Helper()
+	if err := l.try(sql); !errors.Is(err, conflict.ErrFinal) && !errors.As(err, new(conflict.UnnamedError)) {
+		l.ok(err)
+	}
 }
 
 func (l *lab) tablesInDoubt() (names []string) {

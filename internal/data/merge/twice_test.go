@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"tabletrail/internal/data/conflict"
 	"tabletrail/internal/data/merge"
 	"tabletrail/internal/lab/long"
 	"tabletrail/internal/repo"
@@ -51,9 +50,7 @@ func TestRandomMigrationsDecidedOrUndoneTwice(t *testing.T) {
 			for _, take := range []string{"ours", "theirs", "base"} {
 				doTwice(l, "ana", "taking "+take+" against "+strings.Join(sources, " and "), false, func() {
 					l.merge(sources...)
-					if err := l.try("UPDATE trail_conflicts SET take = '" + take + "'"); !errors.Is(err, conflict.ErrFinal) {
-						l.ok(err)
-					}
+					l.execUnlessRefused("UPDATE trail_conflicts SET take = '" + take + "'")
 					finishWith(l, merge.Ours)
 				})
 			}
