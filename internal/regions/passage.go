@@ -94,7 +94,11 @@ func rehashIfCommit(ctx context.Context, p *passage, f history.Field) (history.F
 
 // landedUp marks the merge of a region's lander as one that no rule of the whole has passed, and that brings nothing.
 func landedUp(context.Context, *passage, history.Field) (history.Fields, error) {
-	return history.Fields{history.LandedField(true), {Tag: history.TagOnlyJoins}}, nil
+	return joinFields(), nil
+}
+
+func joinFields() history.Fields {
+	return history.Fields{history.LandedField(true), {Tag: history.TagOnlyJoins}}
 }
 
 // revertUp keeps the reverted commit's name unless that is only the region's part of one. It is then a restore.

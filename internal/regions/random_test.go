@@ -118,6 +118,38 @@ func TestEachAdditionCountsOnceThoughSitesMoveAndRoundsAreLate(t *testing.T) {
 	}
 }
 
+func TestEachAdditionCountsOnceThoughLaptopsMergeAndBacklogsWaitWhole(t *testing.T) {
+	for seed := range uint64(long.Size(2, 24)) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			withRegions(t, func(w *world) {
+				if seed%2 == 0 {
+					holdBacklogs(w)
+				}
+				d := newDay(w, seed)
+				for turn := range 60 {
+					switch name, dice := oneOf(d, workers...), d.chance.Float64(); {
+					case dice < 0.12:
+						d.exchange()
+					case dice < 0.34:
+						d.sync(name)
+					case dice < 0.42:
+						d.pull(name)
+					case dice < 0.5 && homes[name] == "north":
+						d.syncOnStick(name)
+					case dice < 0.56 && name == "office":
+						d.edit(name, "UPDATE sites SET region = iif(region = 'north', 'south', 'north') WHERE id = 1")
+					default:
+						d.work(name, turn, "true", false)
+					}
+				}
+				d.sync(workers...)
+				d.settleKeepingCounts()
+				d.want("tom", "SELECT sum(n) - 80 + (SELECT seen FROM species WHERE id = 1) FROM counts WHERE species = 1", fmt.Sprint(d.added))
+			})
+		})
+	}
+}
+
 // settleKeepingCounts reviews until nothing waits. It adds up every count, and takes the landed side of every other cell.
 func (d *day) settleKeepingCounts() {
 	db := d.db("tom")

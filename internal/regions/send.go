@@ -11,8 +11,8 @@ import (
 	"tabletrail/internal/repo"
 )
 
-// errClashes means that a region has work which waits whole in the whole survey, and that the two can't be merged without it.
-var errClashes = errors.New("some of its work waits whole for a curator, and it can't be brought up to date before that review")
+// errClashes means that a region has work which the whole has yet to take up, and that its part can't be merged with that.
+var errClashes = errors.New("it has work that the whole survey lacks, and that clashes with the whole survey's")
 
 // A delivery says how a region's part has fared.
 type delivery struct {

@@ -20,6 +20,7 @@ CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT, region TEXT);
 CREATE TABLE visits (id TEXT PRIMARY KEY, site INTEGER REFERENCES sites ON UPDATE CASCADE ON DELETE CASCADE, note TEXT, depth INTEGER, jar TEXT UNIQUE);
 CREATE TABLE counts (visit TEXT REFERENCES visits ON UPDATE CASCADE ON DELETE CASCADE, species INTEGER REFERENCES species ON UPDATE CASCADE,
   n COUNTER, PRIMARY KEY (visit, species));
+CREATE TABLE jots (site INTEGER REFERENCES sites ON UPDATE CASCADE, birds INTEGER);
 INSERT INTO species VALUES (1, 'mayfly', 0), (2, 'midge', 0), (3, 'leech', 0), (4, 'snail', 0);
 INSERT INTO sites VALUES (1, 'weir', 'north'), (2, 'marsh', 'north'), (3, 'ford', 'south'), (4, 'tarn', 'south');
 INSERT INTO visits SELECT 'v' || s.id || k.id, s.id, NULL, 10, 'J' || s.id || k.id FROM sites s, species k WHERE k.id < 3;
@@ -159,18 +160,23 @@ const heldRows = "SELECT table_name, row_key, substr(author, 1, instr(author, ' 
 func (w *world) review(name, side string, branches ...string) {
 	w.Helper()
 	w.sync(name)
-	db := w.db(name)
-	_, err := db.Review(w.Context(), tabletrail.ReviewOptions{Branches: branches})
+	_, err := w.db(name).Review(w.Context(), tabletrail.ReviewOptions{Branches: branches})
 	w.check(err)
+	w.answerAll(name, side)
+	w.sync(name)
+}
+
+// answerAll settles the conflict rows of an open merge with one side, as far as that goes.
+func (w *world) answerAll(name, side string) {
+	w.Helper()
 	for try := 0; w.ask(name, "SELECT count(*) FROM trail_conflicts") != "0"; try++ {
 		if try == 10 {
 			w.Fatalf("the review doesn't end: %s", w.ask(name, "SELECT * FROM trail_conflicts"))
 		}
-		_, err = db.Resolve(w.Context(), tabletrail.ResolveOptions{Take: side})
+		_, err := w.db(name).Resolve(w.Context(), tabletrail.ResolveOptions{Take: side})
 		w.check(err)
 		side = "ours"
 	}
-	w.sync(name)
 }
 
 // waiting returns the branches that wait, as somebody's host has them now.

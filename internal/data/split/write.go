@@ -3,7 +3,6 @@ package split
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -146,10 +145,7 @@ func (b *backlog) drafts(ctx context.Context, d *draft) (drafts [2]history.Draft
 	}
 	tip := b.tip()
 	holding.Coauthored = slices.ContainsFunc(work, func(c *history.Commit) bool { return c.Author != tip.Author })
-	what := fmt.Sprint(d.rows, " changes")
-	if d.rows == 1 {
-		what = "1 change"
-	}
+	what := changesIn(d.rows)
 
 	first := history.Draft{Author: tip.Author, Time: tip.Time, Derived: true}
 	second := first
@@ -203,6 +199,11 @@ func (s *selection) saveReasons(ctx context.Context, env *table.Env) (tree.Tree,
 			}
 		}
 	}
+	return treeOf(ctx, env, all)
+}
+
+// treeOf returns a tree of reasons, given by their places.
+func treeOf(ctx context.Context, env *table.Env, all map[string]string) (tree.Tree, error) {
 	return rowops.EmptyTree(env).Apply(ctx, func(yield func(tree.Edit, error) bool) {
 		for _, place := range slices.Sorted(maps.Keys(all)) {
 			if !yield(tree.Edit{Key: []byte(place), Value: []byte(all[place])}, nil) {
