@@ -28,7 +28,7 @@ Ben's work went by stick to Ana, and to the home. The home was emptied, and Ana'
 
 Keeping quiet would mend only that order. If the stick was told before the loss, its copy stays. Deleting the copy is no good either, since a crew puts a lost `main` back from it, and any laptop with an older sight would write it again.
 
-So a carrier has a word beside the copy: a rank, and whether the home has lost work. A laptop that knows of a loss gives it a rank above any that it knows, and at least the Unix time. Only a laptop that has that word ends it, one rank higher, by a whole sync with the home. So a laptop that has heard nothing can't end it, and a wrong clock can't either. A home's empty folder counts as a loss, though its drive may only be absent: the crew then sees what its finder sees.
+So a carrier has a word beside the copy: a rank, and whether the home has lost work. A laptop that knows of a loss gives it a rank above any that it knows, and at least the Unix time. Only a laptop that has that word ends it, one rank higher, by a whole sync with the home. So a laptop that has heard nothing can't end it, and a wrong clock can't either. With two sticks, the end of one's loss could outrank the other's, whose work was not back yet. So a laptop that meets an earlier loss beside a `main` that it has not known at the home begins that loss anew. A home's empty folder counts as a loss, though its drive may only be absent: the crew then sees what its finder sees.
 
 ## Two smaller false reports
 

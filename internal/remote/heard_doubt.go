@@ -3,6 +3,7 @@ package remote
 import (
 	"time"
 
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
 )
@@ -32,12 +33,27 @@ func HeardOfLoss(n *repo.Metadata) bool {
 	return kept.Lost && kept.Heard
 }
 
-// hearWord keeps the word of the carrier that has been read, if that is later than the laptop's.
-func (client *Client) hearWord(n *repo.Metadata) error {
-	if v := client.Current(); v != nil && v.Word.Outranks(wordIn(n).Word) {
+// hearWord keeps the word of the carrier that has been read, if that is later than the laptop's. The end of a loss says
+// nothing of work that only this carrier tells of, so an earlier loss then begins anew. told is its copy of the home's
+// branches, which the laptop must not have noted yet.
+func (client *Client) hearWord(n *repo.Metadata, told history.Refs) error {
+	v, own, main := client.Current(), wordIn(n).Word, told[repo.MainBranch]
+	switch {
+	case v == nil:
+		return nil
+	case v.Word.Outranks(own):
 		return n.Remember(wordNote, keptWord{v.Word, true})
+	case !v.Word.Lost || own.Lost || main.IsZero():
+		return nil
 	}
-	return nil
+	known, err := n.HeardOfHome()
+	if err != nil {
+		return err
+	}
+	if isBack, err := client.Reaches(known, main); isBack || err != nil {
+		return err
+	}
+	return n.Remember(wordNote, keptWord{format.Word{Rank: own.Rank + 1, Lost: true}, true})
 }
 
 // trustOwnSight is for a laptop that has read the home, and so goes by what it found there.
