@@ -38,4 +38,4 @@ That account held for a *nearly* full disk. With no byte free, 0.6.0 saved none 
 
 A sync writes before it sends: the commit, the check of names, a new host key, the note of its request. Making each of these optional would be a rule in many places, and the commit can't be. And temporary files are no ballast when another program has filled the disk.
 
-So `.tabletrail/spare-room` keeps 1 MB of noise, from the first clone, remote or sync on. A sync or push that fails on a full disk before it has saved deletes that, and starts again. It ends by taking back what room there is. No other command may spend it, or an import would leave none for the sync. Uncommitted work whose commit needs more than that still fails, with nothing lost. `full-disk-stops-a-sync-from-saving` is the test.
+So `.tabletrail/spare-room` keeps 1 MB of noise, from the first clone, remote or sync on. A sync or push that fails on a full disk before it has saved deletes that, and starts again. So does the sending of its photos: with 4 or 8 kB free, the rows were saved and every sync then stopped at those. It ends by taking back what room there is. No other command may spend it, or an import would leave none for the sync. Uncommitted work whose commit needs more than that still fails, with nothing lost. `full-disk-stops-a-sync-from-saving` is the test.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 
+	"tabletrail/internal/base/disk"
 	"tabletrail/internal/base/progress"
 	"tabletrail/internal/data/filestore"
 	"tabletrail/internal/data/value"
@@ -62,7 +63,12 @@ func Send(ctx context.Context, client *remote.Client, tip chunk.Hash, left func(
 		return s.Sent, err
 	}
 	defer unlock()
-	if err = s.sendDue(ctx, tip, left); err == nil {
+	err = s.sendDue(ctx, tip, left)
+	if disk.IsFull(err) && r.FreeSpareRoom() { // the rows may have taken the last of the disk
+		s = &sender{client: client, repo: r, Sent: s.Sent}
+		err = s.sendDue(ctx, tip, nil)
+	}
+	if err == nil {
 		err = s.unreadable
 	}
 	if failure := settle(context.WithoutCancel(ctx), r); failure != nil {
