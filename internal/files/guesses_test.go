@@ -76,6 +76,7 @@ func TestRowsThatARespellingMakesAlikeAreRefused(t *testing.T) {
 }
 
 func TestAColumnThatWasCutShortIsAskedAbout(t *testing.T) {
+	shown := strings.NewReplacer("|", "' '", "3.19E+01", "31.9", "3.29E+01", "32.9")
 	const rows = "; INSERT INTO t VALUES (1, 31.938182, -109.08288, '2026-05-04 09:30'), (2, 32.938596, -108.08311, '2026-05-05 10:30')"
 	for _, key := range []string{"", " PRIMARY KEY"} {
 		for file, column := range map[string]string{
@@ -84,7 +85,11 @@ func TestAColumnThatWasCutShortIsAskedAbout(t *testing.T) {
 			"1,31.938182,-109.08288,2026-05-04|2,32.938596,-108.08311,2026-05-05":           "at",
 		} {
 			d := exported(t, "CREATE TABLE t (id INTEGER"+key+", lat REAL, lon REAL, at TIMESTAMP)"+rows)
-			d.ask("t", d.rewrite("t.csv", lines("id,lat,lon,at|"+file)), replace, AskRespelled, "--ignore "+column)
+			before := d.sql("SELECT * FROM t")
+			choices := d.ask("t", d.rewrite("t.csv", lines("id,lat,lon,at|"+file)), replace, AskRespelled, "--ignore "+column)
+			d.expect("SELECT * FROM t", before)
+			d.load("t", "t.csv", d.choose(choices, replace, "as it stands"))
+			d.expect("SELECT concat_ws(',', id, lat, lon, replace(substr(at, 1, 16), ' 00:00', '')) FROM t ORDER BY id", "'"+shown.Replace(file)+"'")
 		}
 	}
 	d := exported(t, "CREATE TABLE t (id INTEGER PRIMARY KEY, x REAL, n INTEGER); INSERT INTO t VALUES (1, 1.26, 100000), (2, 2.34, 123456), (3, 3.45, 7)")

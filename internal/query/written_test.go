@@ -45,5 +45,10 @@ func TestARealThatIsWrittenToATextIsFoundOrRefused(t *testing.T) {
 			}
 		}
 		expect(t, s, "SELECT count(*) FROM t WHERE CAST(mesh AS REAL) = ?", "1", f)
+		expect(t, s, "SELECT count(*) FROM t WHERE mesh = "+stored[0], "1")
+		expect(t, s, "UPDATE t SET mesh = CAST(? AS TEXT)", "", f)
+		if got, err := lines(t, s, "SELECT count(*) FROM t WHERE mesh = ?", f); err == nil && got[0] != "1" || err != nil && spelled[0] == stored[0] {
+			t.Fatalf("%v, written with a CAST, is found in %s rows (%v)", f, got, err)
+		}
 	}
 }
