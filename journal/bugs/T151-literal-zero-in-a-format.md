@@ -10,4 +10,4 @@
 
 **Cost.** A `TEXT` that came in without its zero gains it if its workbook is imported again, and in a key that is another row. A column whose type was guessed asks, as it does about 007.
 
-[A refusal of every format with text of its own](../rewritten-columns.md#lost-digits) has since replaced this fix.
+[A refusal of every format with text of its own](../rewritten-columns.md#lost-digits) replaced this fix for a while. It stopped ordinary lists of phone numbers, so first zeros are read again. A `#` after a `0` is padding too, as in `0#" "##" "##" "##" "##`, which had lost its zero.

@@ -93,6 +93,14 @@ func TestACodeIsReadAsItIsShown(t *testing.T) {
 		{`00-00`, value.Real(1.5), "1.5"},
 		{`0000`, value.Int(102), "'0102'"},
 		{`0000`, value.Int(1234), "1234"},
+		{`\0000000000`, value.Int(712345678), "'0712345678'"},
+		{`\0000`, value.Int(7), "'0007'"},
+		{`\0000`, value.Int(12345), "'012345'"},
+		{`"0"#########`, value.Int(7123), "'07123'"},
+		{`"00"General`, value.Real(44), "'0044'"},
+		{`\0###\ ###\-##0`, value.Int(712345678), "'0712 345-678'"},
+		{`0000#`, value.Int(2134), "'02134'"},
+		{`0#" "##" "##" "##" "##`, value.Int(612345678), "'0612345678'"},
 		{`\0000`, value.Real(1.5), "1.5"},
 		{`\0\.00`, value.Int(110), "110"},
 	} {
@@ -108,7 +116,7 @@ func TestACodeIsReadAsItIsShown(t *testing.T) {
 
 func TestAFormatWithTextOfItsOwnIsPassedOn(t *testing.T) {
 	for format, hasText := range map[string]bool{
-		`\0000000000`: true, `\0000`: true, `"0"#########`: true, `"00"General`: true, `\0###\ ###\-##0`: true, `"A-"000`: true, `0 "kg"`: true,
+		`\1000`: true, `"0A"000`: true, `\(0##\)\ ###`: true, `"A-"000`: true, `0 "kg"`: true,
 		`000`: false, `General`: false, `#,##0`: false, `0_)`: false, `# ##0`: false,
 	} {
 		if cell := styleOf(format).cell(value.Int(7), false); (cell.Format == format) != hasText {
