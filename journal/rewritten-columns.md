@@ -20,6 +20,12 @@ If most of a column's filled cells differ, and more than three do, the import sh
 
 The filled cells are counted only if over three differ, and the count stops at twice that number.
 
+## Values that have moved
+
+That rule let three things through. A column that is mostly zeros, or has two values, is sorted alone with at most half of its cells changed. A cell that is deleted with "shift up" moves only those below it. And a key that was sorted alone changed no *other* cell of a row, so its rows were never compared, and all 40 of a test took each other's keys.
+
+So keys now count, and the import also asks if more than three lost values, and three in four, turn up in other edited cells (`files/rewritten_moves.go`). That alone would stop a few corrections of a `BOOLEAN`, which always trade values. So the edited cells must also outnumber half of those that held the same values, apart from the commonest.
+
 ## Damage to a few cells
 
 - **A text that is cut short.** To ask about every prefix would stop `dry pool` from becoming `dry`. So it asks if 32 bytes are left, or the cut is at a line break or in a word. The first version then had a hole: `--respelled keep` kept `Perca fluv`, and took `Brown moth` from the same limit of ten as an edit. So any prefix is asked about beside a cut text, as are two in one column, unless a longer text has survived.
@@ -31,7 +37,7 @@ The filled cells are counted only if over three differ, and the count stops at t
 
 Cav27 and F90 were guesses about who had rounded a real, by whether other cells had kept their digits. The guesses are gone, and any such cell asks. In `.ci/round-trips`, only JSON from pandas and jsonlite newly asks. Excel's CSV will too, which was not tried.
 
-M229 was a guess at what a number's format shows. A format with text of its own is now refused for a `TEXT`, and needs `--type` in a new table, unless it is money. That gives up reading a literal zero ([T151](bugs/T151-literal-zero-in-a-format.md)). Saving the sheet as CSV gives what it shows.
+M229 was a guess at what a number's format shows. A format with text of its own is now refused for a `TEXT`, and needs `--type` in a new table, unless it is money. Zeros before the digits are still read as they are shown ([T151](bugs/T151-literal-zero-in-a-format.md)).
 
 ## What was deleted, and what could not be
 
@@ -41,4 +47,4 @@ The rest of `reshaped.go` and `respell` stays, since that damage seldom reaches 
 
 ## What is left
 
-A column that is mostly one value can be sorted alone with under half of its cells changed. A rewritten key in a file without labels makes new rows, and so does any rewritten column of a table without a key.
+A rewritten key in a file without labels makes new rows, and so does any rewritten column of a table without a key.

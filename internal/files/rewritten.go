@@ -25,24 +25,32 @@ const fewEdits = 3
 type columnEdits []struct {
 	count    int
 	examples []string
+	trades   trades
 }
 
 // note counts a cell that held was. It calls describe only for the first few.
-func (all columnEdits) note(column int, was value.Value, describe func() string) {
+func (all columnEdits) note(column int, was, is value.Value, describe func() string) {
+	c := &all[column]
+	if c.trades == nil {
+		c.trades = trades{}
+	}
+	c.trades.of(is).gained++
 	if isEmpty(was) {
 		return
 	}
-	c := &all[column]
+	c.trades.of(was).lost++
 	if c.count++; c.count <= mostShown {
 		c.examples = append(c.examples, describe())
 	}
 }
 
 // rewritten returns the first column, of those that are not answered for, in which most of the filled cells of some
-// exported rows are edited. It returns -1 if there is none.
+// exported rows are edited, or their values have moved between rows. It returns -1 if there is none.
 func (all columnEdits) rewritten(exported iter.Seq2[*table.Row, error], isAnswered func(column int) bool) (int, error) {
 	var suspects []int
+	hasMoved := make([]bool, len(all))
 	for i, c := range all {
+		hasMoved[i] = c.trades.haveMoved()
 		if c.count > fewEdits && !isAnswered(i) {
 			suspects = append(suspects, i)
 		}
@@ -59,22 +67,33 @@ func (all columnEdits) rewritten(exported iter.Seq2[*table.Row, error], isAnswer
 			if !isEmpty(row.Column(i)) {
 				filled[i]++
 			}
-			return filled[i] >= 2*all[i].count
+			if hasMoved[i] {
+				all[i].trades.noteHeld(row.Column(i))
+			}
+			return filled[i] >= 2*all[i].count && !hasMoved[i]
 		})
 		if len(suspects) == 0 {
 			return -1, nil
 		}
 	}
-	return suspects[0], nil
+	for _, i := range suspects {
+		if filled[i] < 2*all[i].count || all[i].trades.areMost() {
+			return i, nil
+		}
+	}
+	return -1, nil
 }
 
 // question asks about a rewritten column. Its one choice takes the edits.
 func (all columnEdits) question(o *ImportOptions, l *table.Layout, column int) *Question {
 	name := l.Columns[column].Name
+	sign := "most of its cells (%d) differ from the export. A program does that when it converts units, dates or time zones"
+	if all[column].trades.haveMoved() {
+		sign = "its changed cells (%d) mostly have each other's values. A program does that when it sorts or shifts one column alone"
+	}
 	return &Question{
-		Kind: AskRespelled,
-		Why: fmt.Sprintf("the whole column %s of %s may have been rewritten, since most of its cells (%d) differ from the export. "+
-			"A program does that when it converts units, dates or time zones, or sorts one column alone", name, l.Name, all[column].count),
+		Kind:    AskRespelled,
+		Why:     fmt.Sprintf("the whole column %s of %s may have been rewritten, since "+sign, name, l.Name, all[column].count),
 		Rows:    all[column].examples,
 		Choices: []Choice{o.takeEditsIn(name)},
 	}
@@ -128,7 +147,7 @@ func askAboutTable(o *ImportOptions, exported table.Table, rows tree.Tree) error
 				why := describe() + ", as when a program has cut a text short or saved an error: if so, mend it in the file"
 				return &Question{Kind: AskRespelled, Why: why, Choices: []Choice{o.takeEditsIn(l.Columns[i].Name)}}
 			}
-			edits.note(i, was[i], describe)
+			edits.note(i, was[i], is, describe)
 		}
 	}
 	column, err := edits.rewritten(rowsOf(l, exported.Rows), isAnswered)
@@ -136,7 +155,7 @@ func askAboutTable(o *ImportOptions, exported table.Table, rows tree.Tree) error
 		return err
 	}
 	q := edits.question(o, l, column)
-	q.Why += ": if so, drop that column from the file"
+	q.Why += ": if so, put its values back in the file, or make the edits in a new export"
 	return q
 }
 

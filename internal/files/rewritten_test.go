@@ -151,3 +151,35 @@ func TestADownloadIsAskedAboutOnceItLacksItsLineEnd(t *testing.T) {
 	d.load("", d.write("next.csv", "KEY,goats\na,12\nb,3\nc,45"), fromServer)
 	d.expect("SELECT goats FROM people", "12 3 45")
 }
+
+func TestValuesThatHaveMovedBetweenRowsAreAskedAbout(t *testing.T) {
+	for name, c := range map[string]struct {
+		column, was, is string
+		isAsked         bool
+	}{
+		"mostly zeros, sorted":    {"n", "iif(id % 10 = 1, id, 0)", "iif(id > 36, (id - 37) * 10 + 1, 0)", true},
+		"sorted, and then edited": {"n", "iif(id % 10 = 1, id, 0)", "iif(id > 36, (id - 37) * 10 + 1, id = 2)", true},
+		"two values, sorted":      {"n", "id % 2", "id > 20", true},
+		"shifted up":              {"n", "id * 7", "iif(id < 33, id, nullif(id, 40) + 1) * 7", true},
+		"the key, sorted":         {"id", "id * 7", "41 - id", true},
+		"the key, renumbered":     {"id", "id * 7", "100 + id", true},
+		"two values, corrected":   {"n", "id % 2", "(id + (id <= 4)) % 2", false},
+		"zeros, counted again":    {"n", "iif(id % 10 = 1, id, 0)", "iif(id % 10 < 3, id + 50, 0)", false},
+		"two cells, swapped":      {"n", "id * 7", "iif(id < 3, 3 - id, id) * 7", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := exported(t, "CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER); INSERT INTO t SELECT id, "+c.was+" FROM (SELECT value AS id FROM generate_series(1, 40))")
+			other := newDB(t, "CREATE TABLE x (id INTEGER, n INTEGER, trail_row TEXT)")
+			other.load("x", d.path("t.csv"), ImportOptions{Hints: grid.Hints{Verbatim: true}})
+			other.sql("UPDATE x SET " + c.column + " = " + c.is)
+			_, err := ExportFile(t.Context(), other.repo, "x", d.path("back.csv"), ExportOptions{Plain: true})
+			d.ok(err)
+			o := update
+			if c.isAsked {
+				o = d.choose(d.ask("t", "back.csv", update, AskRespelled, "whole column "+c.column), update, "those edits")
+			}
+			d.load("t", "back.csv", o)
+			d.expect("SELECT id, n FROM t", other.sql("SELECT id, n FROM x ORDER BY id"))
+		})
+	}
+}

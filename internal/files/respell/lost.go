@@ -40,7 +40,7 @@ func withoutMarkOfCut(text []byte) []byte {
 func isOfWord(r rune) bool { return unicode.IsLetter(r) || unicode.IsDigit(r) }
 
 // sheetError matches #REF!, #N/A and their like in any language, LibreOffice's Err:502, and the #### of a narrow column.
-var sheetError = regexp.MustCompile(`^(#[¡¿]?\p{Lu}[\p{Lu}\d/._ ]*[!?]|#\p{Lu}/\p{Lu}|#NV|#{3,}|Err:\d{3})$`)
+var sheetError = regexp.MustCompile(`^(#[¡¿]?[\p{Lu}\p{Lo}][\p{Lu}\p{Lo}\p{Lm}\d/._ ]*[!?]|#\p{Lu}/\p{Lu}|#(NV|YOK|HIÁNYZIK|NENÍ_K_DISPOZICI|GETTING_DATA)|#{3,}|Err:\d{3})$`)
 
 // IsSheetError reports whether a text is what a spreadsheet saves for a cell that has no result.
 func IsSheetError(text []byte) bool {

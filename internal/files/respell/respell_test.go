@@ -149,7 +149,8 @@ func TestATextThatIsCutShort(t *testing.T) {
 
 func TestASpreadsheetsErrors(t *testing.T) {
 	for want, texts := range map[bool][]string{
-		true:  {"#N/A", "#REF!", "#DIV/0!", "#NAME?", "#SPILL!", "#NV", "#BEZUG!", "#¡VALOR!", "#Н/Д", "#ЗНАЧ!", "Err:502", "########"},
+		true: {"#N/A", "#REF!", "#DIV/0!", "#NAME?", "#SPILL!", "#NV", "#BEZUG!", "#¡VALOR!", "#Н/Д", "#ЗНАЧ!", "Err:502", "########",
+			"#YOK", "#HIÁNYZIK", "#NENÍ_K_DISPOZICI", "#GETTING_DATA", "#名前?"},
 		false: {"#1", "#12!", "#FF0000", "#tag", "N/A", "##", "Error", "#A", "#N/A or not"},
 	} {
 		for _, text := range texts {
