@@ -47,4 +47,4 @@ The rest of `reshaped.go` and `respell` stays, since that damage seldom reaches 
 
 ## What is left
 
-A rewritten key in a file without labels makes new rows, and so does any rewritten column of a table without a key.
+A rewritten key in a file without labels makes new rows. In a table without a key, one rewritten column is asked about (`files/rewritten_keyless.go`), and two make new rows.

@@ -169,7 +169,7 @@ func TestPairingChangesNoCell(t *testing.T) {
 		for range 3 {
 			file := rows()
 			for range 2 {
-				o := ImportOptions{Mode: Replace, Base: "HEAD", Respelled: "edited:n"}
+				o := ImportOptions{Mode: Replace, Base: "HEAD", Respelled: "edited:a,edited:b,edited:n"}
 				_, err := ImportFile(t.Context(), d.repo, "t", d.path(d.write("t.csv", "a,b,n\n"+file)), o)
 				if q, ok := errors.AsType[*Question](err); ok {
 					d.load("t", "t.csv", d.choose(q.Choices, o, "later save"))

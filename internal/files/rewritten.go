@@ -58,6 +58,11 @@ func (all columnEdits) rewritten(exported iter.Seq2[*table.Row, error], isAnswer
 	if suspects == nil {
 		return -1, nil
 	}
+	return all.firstRewritten(exported, suspects, hasMoved)
+}
+
+// firstRewritten judges some columns by the exported rows. It reads no more of them than it must.
+func (all columnEdits) firstRewritten(exported iter.Seq2[*table.Row, error], suspects []int, hasMoved []bool) (int, error) {
 	filled := make([]int, len(all))
 	for row, err := range exported {
 		if err != nil {
@@ -76,10 +81,9 @@ func (all columnEdits) rewritten(exported iter.Seq2[*table.Row, error], isAnswer
 			return -1, nil
 		}
 	}
-	for _, i := range suspects {
-		if filled[i] < 2*all[i].count || all[i].trades.areMost() {
-			return i, nil
-		}
+	isRewritten := func(i int) bool { return filled[i] < 2*all[i].count || all[i].trades.areMost() }
+	if at := slices.IndexFunc(suspects, isRewritten); at >= 0 {
+		return suspects[at], nil
 	}
 	return -1, nil
 }
@@ -103,6 +107,9 @@ func (all columnEdits) question(o *ImportOptions, l *table.Layout, column int) *
 func (im *importer) askRewritten(_ context.Context, d *draft) error {
 	if im.Verbatim || !im.isReturning() {
 		return nil
+	}
+	if err := d.askRewrittenRows(&im.ImportOptions); err != nil {
+		return err
 	}
 	exported := d.matchedRows()
 	if im.base.export == "" { // it may be a short list, which has just the cells that are to change

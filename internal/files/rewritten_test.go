@@ -183,3 +183,20 @@ func TestValuesThatHaveMovedBetweenRowsAreAskedAbout(t *testing.T) {
 		})
 	}
 }
+
+func TestARewrittenColumnIsAskedAboutWithoutKeysOrLabels(t *testing.T) {
+	const keyless = "CREATE TABLE t (id INTEGER, n INTEGER, note TEXT); INSERT INTO t SELECT value, value, 'a' FROM generate_series(1, 10)"
+	for edits, isAsked := range map[int]bool{5: false, 6: true, 10: true} {
+		d := exported(t, keyless)
+		d.write("t.csv", shifted(10, edits))
+		o := replace
+		if isAsked {
+			o = d.choose(d.ask("t", "t.csv", o, AskRespelled, "whole column n"), o, "those edits")
+		}
+		d.load("t", "t.csv", o)
+		d.expect("SELECT count(*), sum(n) FROM t", fmt.Sprint("10,", 55+100*edits))
+	}
+	d := exported(t, keyless)
+	d.load("t", d.write("t.csv", lines("id,n,note|11,21,b|12,22,b|13,23,b|14,24,b|15,25,b")), replace)
+	d.expect("SELECT count(*), sum(n) FROM t", "5,115")
+}
