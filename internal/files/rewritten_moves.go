@@ -58,7 +58,7 @@ func (all trades) noteHeld(v value.Value) {
 // areMost reports whether the edited cells outnumber half of those that held their values, apart from the commonest.
 // A few edits of a column with few values trade those too.
 func (all trades) areMost() bool {
-	lost, held, commonest := 0, 0, 0
+	var lost, held, commonest int
 	for _, t := range all {
 		lost += t.lost
 		held += t.held

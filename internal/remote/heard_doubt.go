@@ -37,7 +37,9 @@ func HeardOfLoss(n *repo.Metadata) bool {
 // nothing of work that only this carrier tells of, so an earlier loss then begins anew. told is its copy of the home's
 // branches, which the laptop must not have noted yet.
 func (client *Client) hearWord(n *repo.Metadata, told history.Refs) error {
-	v, own, main := client.Current(), wordIn(n).Word, told[repo.MainBranch]
+	v := client.Current()
+	own := wordIn(n).Word
+	main := told[repo.MainBranch]
 	switch {
 	case v == nil:
 		return nil
