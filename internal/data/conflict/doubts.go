@@ -118,7 +118,8 @@ func (r *rescue) askAboutLoss(ctx context.Context, from *versionReader, p *place
 	if elsewhere, err := r.keptElsewhere(ctx, from, p.table, child); err != nil {
 		return nil, err
 	} else if elsewhere.Data != nil {
-		from, parent, child, p.Now = r.sides[r.keeper], reference{}, elsewhere, elsewhere
+		from, parent = r.sides[r.keeper], reference{}
+		child, p.Now = elsewhere, elsewhere
 	}
 	if asked, err := r.isAskedAbout(p.table, child.Key, -1); asked || err != nil {
 		return nil, err

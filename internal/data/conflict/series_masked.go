@@ -26,7 +26,8 @@ func (o *Open) markMasked(ctx context.Context, answers effects) error {
 			continue
 		}
 		isBack, err := o.hasParentBack(ctx, c, answers)
-		if stored.Masked = true; isBack {
+		stored.Masked = true
+		if isBack {
 			err = o.conflicts.Remove(stored)
 		} else if err == nil {
 			err = o.conflicts.Update(stored)

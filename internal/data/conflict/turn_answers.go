@@ -258,7 +258,9 @@ func (o *Open) answersOf(source int) (answers []storedAnswer, err error) {
 		in := wire.NewReader(bytes.Clone(cursor.Value()))
 		a := readAnswerHeading(in, o.Rounds)
 		flags := in.Uint()
-		a.Sweeping, a.followsAnswer, a.overDeletion = flags&sweeping != 0, flags&followsAnswer != 0, flags&overDeletion != 0
+		a.Sweeping = flags&sweeping != 0
+		a.followsAnswer = flags&followsAnswer != 0
+		a.overDeletion = flags&overDeletion != 0
 		a.asked = questions(in.Uint())
 		a.previewed = in.Uint()
 		a.readAsShown(in)

@@ -191,13 +191,15 @@ func (s *taggedSurvey) shownBy(rows []conflict.Row) map[string][]string {
 	shown := map[string][]string{}
 	for _, row := range rows {
 		text := func(i int) string { return string(row.Values[i].AppendText(nil)) }
-		name, id, column, kind := text(1), strings.Trim(text(2), "[]"), text(3), text(4)
+		name, id := text(1), strings.Trim(text(2), "[]")
+		column, kind := text(3), text(4)
 		tags := tagPattern.FindAllString(text(5)+text(6)+text(7), -1)
 		if len(tags) == 0 {
 			tags = s.keys[name+id]
 		}
 		for _, tag := range tags {
-			if shown[tag] = append(shown[tag], kind); kind != "cell" || column == "site" {
+			shown[tag] = append(shown[tag], kind)
+			if kind != "cell" || column == "site" {
 				shown[tag] = append(shown[tag], "row")
 			}
 		}
