@@ -19,8 +19,10 @@ import (
 // isInDoubt reports whether a child may have been lost for another reason than the deletion that is overruled. With the columns of
 // a reference, that is about their emptying.
 func (r *rescue) isInDoubt(ctx context.Context, e ending, link *table.Link, child rowops.Row, columns []int) (bool, error) {
-	if e.after == nil || e.cleared {
-		return e.cleared, nil
+	if e.cleared {
+		return true, nil
+	} else if e.after == nil {
+		return r.isUntold(e, link)
 	}
 	l := r.currentTable(link.Child)
 	if rows, _ := e.before.table(l); link.ActsOnDelete() && e.After != nil && !e.accepted && !e.After.TellsCascade(rows.ID) {
@@ -32,6 +34,15 @@ func (r *rescue) isInDoubt(ctx context.Context, e ending, link *table.Link, chil
 		same, err = r.isSameLoss(ctx, e, steps[i], l, child)
 	}
 	return !same, err
+}
+
+// isUntold reports whether a parent's children had to be deleted by hand, and work from before rows had IDs hides which went
+// with it. All that the keeper has are then in doubt.
+func (r *rescue) isUntold(e ending, link *table.Link) (bool, error) {
+	if e.after != nil || len(e.beside) > 0 || link.ActsOnDelete() || len(r.Parents) == 0 {
+		return false, nil
+	}
+	return r.past.hasOldWork()
 }
 
 // otherTakers returns the steps besides an ending that have deleted a child, or have emptied those columns.
