@@ -1,0 +1,86 @@
+# A quicker CI, which doesn't fail by chance
+
+A full run took 31 minutes on 32 cores, and it sometimes failed by chance. The aim is 15 minutes with no check lost. That allows 28,800 seconds of CPU, if no core ever idles.
+
+The figures here are seconds of CPU, user and system together, on 32 cores at a load of 60 to 180. Each is from one run, and two runs of the same thing differed by a tenth. Wall times on that machine mean little.
+
+## Where the time went, at 10e8e05e
+
+| step | CPU | its longest chain in one process |
+| --- | --- | --- |
+| `mutations` | about 11,000: 95 builds of 117 s, by arithmetic | |
+| `race` | over 7,000; stopped before its end | the simulation's seeds, over 670 s |
+| `faults` | about 8,000, from the triggers alone | 40 s, apart from the metered scripts |
+| `tests` | 2,030 | |
+| `simulate` | 1,390 | |
+| `merge-model` | 1,360 | |
+| `stale-storm`, `arm64`, `folder-size`, `cross`, `lint`, `vet`, `model` | 340, 330, 240, 200, 180, 140, 110 | |
+| `browser`, `wine` | not measured whole | |
+
+The fault scripts began only when all else had ended. Their timed ones then ran nine at once, though they mostly wait.
+
+## What each change gained
+
+| change | before | after |
+| --- | --- | --- |
+| Build the mutants once, with a switch for each rule | about 11,000 | 407 s for 93 rules whose witnesses were fresh, with the builds. With 17 stale ones it took 2,540 s. |
+| Start the untimed scripts first, beside the tests | a phase of their own | No CPU is saved, but they fill idle cores. |
+| Run 42 timed scripts at once, slowest first | 4,235 s of waiting, nine at once, so 470 s at least | 153 s of wall time, 48 at once, and 1,570 s of CPU. None failed at a load of 60. |
+| Give an untimed script's commands four threads | 38 and 41 s for 30 scripts | 31 s |
+| Let the race detector clear its notes in place | 41 s for one test with large rows | 20 s. Two tests with small rows gained nothing. |
+| Run the race detector's tests in parts | chains of 500 to 700 s | No CPU is saved. The seeds are ten parts, and a package is cut after every 40 tests. |
+| `GOGC=400` for the merge's model | 15.0 s for 80 stories | 12.7 s, which is near the noise |
+| Run both browsers at once | one after the other | No CPU is saved. |
+| Link each program once, and leave vet to its own step | 20 links, and vet three times | not measured apart |
+
+Three things cost time. The storm with pushers is played twice (115 s). The README's command is a step. And `go test` now has `-count=1`, since with `-trimpath` a second run could pass from the cache.
+
+**The race detector** spent over half of its time on large rows in the kernel. It maps the shadow of any allocation over 64 KB anew, and each page then faults, with an interrupt to every core. `clear_shadow_mmap_threshold` ends that. We had guessed at the instrumented SQLite. Leaving libraries uninstrumented would lose their reads of our buffers, so it was not tried.
+
+**Priorities.** Background steps had the lowest. With the machine full throughout, a thread of theirs would get about 1% of a core, and a seed's guard against spinning is five minutes of real time. So they now have niceness 10. Builds and Go's tests have 5, and the fault scripts and browsers, whose limits are tight, have 0. This is arithmetic, and no failure was seen.
+
+| not taken | why |
+| --- | --- |
+| Scratch folders in memory | It saved a tenth of the scripts' time, and 28% of the model's in one run but nothing with `GOGC` in the next. Scripts depend on a real disk's ways. |
+| `GOGC=400` for the scripts | It saved a quarter, but some measure memory. |
+| Two threads for a command | It was no better than four. |
+| Computing in the background while the timed scripts run | It would use about 2,500 idle seconds, but brings chance back. |
+
+A command takes 26 ms of CPU just to start, which is likely about half of the scripts' time. That is the product's to mend.
+
+## Chance
+
+- **`TestManyPushersBesideAStorm`** made 162,442 to 171,950 requests in five plain runs. It now runs under the steady scheduler, with its seed and limit unchanged, and two plays must have the same trace. The other storms in `internal/remote` still run under the plain scheduler.
+- **Browser tests.** `.ci/browser --slow` delays each call in the page itself, so that it works beside a test's own routes. Its first test was itself wrong: it took the first call that went out for the first that was made.
+- **Ports.** A script chose a free port, and bound it later. A link now claims it first.
+- **Releases.** Two steps could build the same one at once, and one could run a file that was half written. A lock and a rename end that.
+
+## The README's test command
+
+These ran from an empty build cache with two threads, and with the modules downloaded.
+
+| command | CPU | wall |
+| --- | --- | --- |
+| `go test . ./internal/cli ./internal/data/merge ./internal/remote` | 602 s | |
+| `go test -vet=off ./internal/cli ./internal/data/merge` | 488 s | 261 s, at a load of 60 to 80 |
+
+The second was taken. It has the merge's stories, and 52 scripts of the command line, of which 29 sync.
+
+## One library for the fault scripts
+
+27 files gave `must` six meanings, `edit` five and `survey` five. Keeping them as dialects of one file would have changed no script, and mended nothing. So each name got one meaning, and a shell parser renamed the commands of 2,133 scripts. It listed every place where a name might be run through a variable, and five scripts needed a change for that.
+
+Each trigger then ran with its old library and the new one, on a program that logged its arguments, author and settings.
+
+| program | scripts | the same exit code | show their bug, with both | the same calls |
+| --- | --- | --- | --- | --- |
+| 0.6.0 | 2,233 | 2,232 | 114 | 2,197 |
+| 0.5.0 | 140 | 140 | 109 | 139 |
+| 0.3.0 | 260 | 259 | 179 | 255 |
+| 0.6.0, controls | 202 | 202 | | 202 |
+
+Where calls differed, the first differences that we read were random names and bytes, a renamed folder, or loops that race. The comparison passes over a commit's message, `start` for `work`, and a `WHERE 1`. The 54 runs in `unmarked` and `promises/stress` ran only with the new library, and ended as they should on 0.6.0.
+
+Both differences in exit code were mended. One script replaces a mock through a variable, which the new library had dropped. The other called `broke`, which its old library lacked, so that a check of its set-up had never worked.
+
+The runner had guessed from the word `CONTROL` whether a script has a control, and so never ran those of 34 scripts. Two of them failed. It had guessed which are timed too. Now 237 say so, where the guess found 189, and waiting without saying so is an error.
