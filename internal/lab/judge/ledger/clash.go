@@ -129,9 +129,12 @@ func (a side) isIdle(base state, other side) bool {
 
 func (a side) onlyDecides() bool { return a.own.within(a.decisions) }
 
-// repeats reports whether the side only decided what the other had decided too, before that went on.
+// repeats reports whether the side only decided what the other had decided too, before that went on. Two decisions that
+// leave a count at one number are alike, whichever additions make it up.
 func (a side) repeats(other side) bool {
-	isAlike := func(d *event) bool { return d.result.equals(a.live) }
+	isAlike := func(d *event) bool {
+		return d.result.equals(a.live) || d.result.or(a.live).within(a.additions) && a.valueOf(d.result) == a.value()
+	}
 	return !a.own.isEmpty() && a.onlyDecides() && slices.ContainsFunc(other.among(other.own.and(other.decisions)), isAlike)
 }
 

@@ -134,8 +134,8 @@ type Ledger struct {
 	splits      []*split
 	rejections  []rejection
 	acceptances []acceptance
-	// deleting are the stories in which a write deletes rows.
-	deleting []*story
+	// deletions are the stories of rows that somebody deletes.
+	deletions []*story
 	// laymenOnKeys are the nodes in which somebody who is no curator answered a conflict row in Keys.
 	laymenOnKeys set
 	// joins has, for a backlog, the commits that take rows that wait into it.
@@ -214,8 +214,8 @@ func (l *Ledger) write(n *node, p Place, deed Deed) {
 		l.rows[p.row()] = append(l.rows[p.row()], l.stories[p])
 	}
 	s := l.stories[p]
-	if w.Deletes > 0 && !slices.ContainsFunc(s.events, (*event).deletes) {
-		l.deleting = append(l.deleting, s)
+	if w.Deletes > 0 && !slices.Contains(l.deletions, s) {
+		l.deletions = append(l.deletions, s)
 	}
 	before := s.at(n.history)
 	if w.Kind != Adds {

@@ -98,6 +98,34 @@ func (s tale) breach() {
 	s.split("main", "base", "cy", species, block, fresh)
 }
 
+// opposite has a count meet again after two curators took opposite sides of it, where Ann had added 2 and Bob some other amount.
+func (s tale) opposite(bobs string) {
+	s.add("start", "base", "7")
+	s.add("ann", "start", "2")
+	s.add("bob", "start", bobs)
+	s.reject("without ann", "bob", "ann")
+	s.reject("without bob", "ann", "bob")
+	s.join("all", "ann", "bob")
+	s.review("ines", "all", "without ann", Theirs, count)
+	s.review("tom", "all", "without bob", Theirs, count)
+	s.add("later", "ines", "5")
+}
+
+// undone has a curator accept Cy's species into "main", while another turns it down. Eve, who is no curator, sides with that.
+func (s tale) undone() {
+	s.set("cy", "base", species)
+	s.review("main", "base", "cy", Theirs, Place{Table: "species"})
+	s.reject("tom", "base", "cy")
+	s.Add("eve", Commit{Parents: []string{"main", "tom"}, Deed: Deed{Answers: []Answer{{Source: "tom", Place: species, Take: Theirs}}}})
+}
+
+// builtOn has Ed add to the stock on top of Cy's deletion, which "main" has turned down.
+func (s tale) builtOn(deletes int) {
+	s.work("cy", "base", writes{block: {Value: "gone", Deletes: deletes}})
+	s.reject("main", "base", "cy")
+	s.set("ed", "cy", fresh)
+}
+
 func (s tale) wantValues(commit string, want Values) {
 	s.t.Helper()
 	if wrong := s.ValuesAt(commit).Differences(want); wrong != "" {
@@ -210,6 +238,48 @@ var trueTales = map[string]func(tale){
 		s.CheckGuarded("main", "base", "done")
 		s.CheckKept("main", "done")
 	},
+	"curators who take opposite sides of a count agree, if both show one number": func(s tale) {
+		s.opposite("2")
+		s.wantClash("later", "tom", count, May)
+		s.join("one way", "later", "tom")
+		s.join("the other", "tom", "later")
+		s.wantValues("one way", Values{count: "14"})
+		s.wantValues("the other", Values{count: "14"})
+	},
+	"an answer for a count that is asked about again leaves out what its side had turned down": func(s tale) {
+		s.add("ann", "base", "3")
+		s.typeIn("bob", "base", "100")
+		s.split("held", "ann", "bob", count)
+		s.typeIn("cy", "held", "200")
+		s.review("ines", "held", "R bob", Theirs, count)
+		s.review("tom", "cy", "R bob", Ours, count)
+		s.typeIn("main", "held", "300")
+		answers := []Answer{{Source: "ines", Place: count, Take: Theirs, Theirs: "100"}, {Source: "tom", Place: count, Take: Theirs, Theirs: "200"}}
+		s.Add("office", Commit{Parents: []string{"main", "ines", "tom"}, Deed: Deed{Curator: true, Reviews: true, Answers: answers}})
+		s.wantValues("office", Values{count: "200"})
+	},
+	"a curator takes a locked row from main, as a member has done too": func(s tale) {
+		s.undone()
+		s.review("office", "main", "tom", Theirs, species)
+		s.join("landed", "office", "eve")
+		s.CheckGuarded("main", "main", "landed")
+	},
+	"new rows may wait beside a mass delete that main has turned down": func(s tale) {
+		s.builtOn(6)
+		answers := []Answer{{Source: "ed", Place: Place{Table: "stock"}, Take: Ours}, {Source: "ed", Place: block, Take: Theirs}}
+		s.Add("done", Commit{Parents: []string{"main", "ed"}, Deed: Deed{Curator: true, Reviews: true, Answers: answers}})
+		s.wantValues("done", Values{block: "gone"})
+	},
+	"new rows go on waiting once their mass delete is turned down": func(s tale) {
+		s.work("cy", "base", writes{block: {Value: "gone", Deletes: 6}})
+		s.set("more", "cy", fresh)
+		s.split("main", "base", "more", block, fresh)
+		s.reject("office", "base", "cy")
+		s.join("both", "office", "R more")
+		s.split("landed", "main", "both", fresh)
+		s.review("done", "landed", "R both", Theirs, Place{Table: "stock"})
+		s.wantValues("done", Values{fresh: "more"})
+	},
 	"a carrier applies no rule": func(s tale) {
 		s.set("cy", "base", species)
 		s.wantWhole("cy", stick, "base", false)
@@ -295,6 +365,30 @@ var wrongTales = []struct {
 		s.review("ines", "three", "typed", Add, count)
 		s.review("tom", "three", "typed", Ours, count)
 		s.join("landed", "ines", "tom")
+	}},
+	{"opposite sides of a count merge cleanly, though they show two numbers", "picked a side", func(s tale) {
+		s.opposite("3")
+		s.join("landed", "later", "tom")
+	}},
+	{"a member's answer takes a locked row from main", "no curator saw", func(s tale) {
+		s.undone()
+		s.CheckGuarded("main", "main", "eve")
+	}},
+	{"a member's answer takes a locked row from main, which a curator has kept in the end", "no curator saw", func(s tale) {
+		s.undone()
+		s.review("office", "main", "tom", Theirs, species)
+		s.review("ines", "main", "tom", Ours, species)
+		s.review("kept", "office", "ines", Theirs, species)
+		s.Add("landed", Commit{Parents: []string{"kept", "eve"}, Deed: Deed{Answers: []Answer{{Source: "eve", Place: species, Take: Theirs}}}})
+		s.CheckGuarded("main", "main", "landed")
+	}},
+	{"new rows wait beside a small deletion that main has turned down", "holds nothing of stock", func(s tale) {
+		s.builtOn(5)
+		s.review("done", "main", "ed", Ours, Place{Table: "stock"})
+	}},
+	{"a rule is asked about for a row that only clashed", "holds nothing of t", func(s tale) {
+		s.clash()
+		s.review("done", "main", "R bob", Theirs, Place{Table: "t"}, note)
 	}},
 	{"add joins two typed counts", "two values", func(s tale) {
 		s.typeIn("one", "base", "15")

@@ -1,9 +1,6 @@
 package ledger
 
-import (
-	"maps"
-	"slices"
-)
+import "slices"
 
 // Keys is the table of members' laptops. The ledger follows none of its rows, but only curators may decide about them.
 const Keys = "trail_keys"
@@ -84,27 +81,45 @@ func (m meeting) heldByRules(inReview bool) map[*story]Clash {
 			delete(held, s)
 		}
 	}
-	m.holdNewRows(held)
+	m.holdNewRows(held, tables)
+	m.holdStill(held)
 	return held
 }
 
-// holdNewRows adds the new rows of each table in which deletions are held. They must wait if those must. They may if decisions
-// differ about such deletions, and one that has been held may wait on once its deletions are turned down.
-func (m meeting) holdNewRows(held map[*story]Clash) {
+// holdStill adds the writes that a rule has held in a split, and that still wait. What they were held with may have been
+// accepted or turned down since.
+func (m meeting) holdStill(held map[*story]Clash) {
+	for _, s := range m.brought() {
+		if held[s] != Never || s.switches.isEmpty() {
+			continue
+		}
+		ours, theirs := m.sides(s)
+		waiting := theirs.standing().minus(ours.in)
+		if slices.ContainsFunc(s.among(theirs.own), func(e *event) bool { return e.byRule && e.on.meets(waiting) }) {
+			held[s] = May
+		}
+	}
+}
+
+// holdNewRows adds the new rows of each table in which deletions are held. They must wait if those must. They may also
+// wait beside too many deletions that are in dispute, which clash by themselves.
+func (m meeting) holdNewRows(held map[*story]Clash, tables map[string]*tally) {
 	deletions := map[string]Clash{}
+	for name, t := range tables {
+		if disputed := m.disputedDeletes(name); t.isSuspect && disputed > 0 && m.rules.isExceededBy(t.deletes+disputed) {
+			deletions[name] = min(May, m.rules.NewRows)
+		}
+	}
 	for s, clash := range held {
 		deletions[s.Table] = max(deletions[s.Table], min(clash, m.rules.NewRows))
 	}
-	for table, n := range m.disputedDeletions() {
-		if m.rules.isExceededBy(n) {
-			deletions[table] = max(deletions[table], May)
-		}
-	}
 	for _, s := range m.brought() {
 		_, theirs := m.sides(s)
+		fresh := theirs.standing().minus(s.at(m.base).in)
 		switch {
-		case held[s] != Never || !m.isNewRow(s) || deletions[s.Table] == Never && !s.heldAsNew:
-		case deletions[s.Table] == Never || theirs.standing().minus(s.at(m.base).in).minus(s.at(m.ours).in).isEmpty(): // or it has landed by another way
+		case s.Table == m.rules.Locked || deletions[s.Table] == Never || held[s] != Never:
+		case s.Column != "" || fresh.isEmpty() || slices.Contains(m.deletions, s):
+		case fresh.minus(s.at(m.ours).in).isEmpty(): // it has landed by another way
 			held[s] = May
 		default:
 			held[s] = deletions[s.Table]
@@ -112,29 +127,18 @@ func (m meeting) holdNewRows(held map[*story]Clash) {
 	}
 }
 
-// disputedDeletions counts the rows that theirs has deleted from each table, if any of those may clash with no known base.
-func (m meeting) disputedDeletions() map[string]int {
-	counts, disputed := map[string]int{}, map[string]bool{}
-	for _, s := range m.deleting {
-		_, theirs := m.sides(s)
-		standing := s.among(theirs.standing())
-		if !slices.ContainsFunc(standing, (*event).deletes) {
+// disputedDeletes counts the rows of a table that ours has, and that theirs and the base both lack, where that may clash.
+func (m meeting) disputedDeletes(table string) (rows int) {
+	for _, s := range m.deletions {
+		disputed := s.at(m.theirs).standing().and(s.at(m.base).in).minus(s.at(m.ours).in)
+		if s.Table != table || disputed.isEmpty() || m.clashAt(s) == Never {
 			continue
 		}
-		clashes := m.clashAt(s) != Never && m.staysWhole(s)
-		disputed[s.Table] = disputed[s.Table] || clashes
-		if clashes || !theirs.standing().minus(s.at(m.base).in).isEmpty() {
-			counts[s.Table] += standing[slices.IndexFunc(standing, (*event).deletes)].write.Deletes
+		for _, e := range s.among(disputed) {
+			rows += e.write.Deletes
 		}
 	}
-	maps.DeleteFunc(counts, func(table string, _ int) bool { return !disputed[table] })
-	return counts
-}
-
-// isNewRow reports whether theirs brings a row that the base lacks, and that only most-rows can hold.
-func (m meeting) isNewRow(s *story) bool {
-	_, theirs := m.sides(s)
-	return s.Table != m.rules.Locked && s.Column == "" && !theirs.standing().minus(s.at(m.base).in).isEmpty()
+	return rows
 }
 
 // countFor adds to a tally what theirs does at a place, and says whether that waits if a rule holds the table.
@@ -193,10 +197,21 @@ func (l *Ledger) CheckGuarded(branch, from, to string) {
 }
 
 // losesToLayman reports whether a write was taken out between two states by the answer of somebody who is no curator, with
-// nothing of a curator's to follow.
+// nothing of a curator's to follow. It was not, if a curator's last word is an answer that took it out of the first state.
 func (s *story) losesToLayman(before, after state) bool {
 	lost := before.standing().minus(after.in)
 	since := s.among(after.seen.minus(before.seen))
+	var byCurators set
+	for _, e := range since {
+		if e.trusted {
+			byCurators = byCurators.with(e.number)
+		}
+	}
+	for _, d := range s.latest(byCurators) {
+		if (d.take == Ours || d.take == Theirs) && before.seen.within(d.seen) {
+			lost = lost.minus(d.off)
+		}
+	}
 	return slices.ContainsFunc(since, func(d *event) bool {
 		follows := func(e *event) bool { return e.trusted && e.seen.has(d.number) }
 		return d.isLayDecision() && d.off.meets(lost) && !slices.ContainsFunc(since, follows)

@@ -49,9 +49,8 @@ func (l *Ledger) hold(hash string, c Commit) *node {
 		l.want(OnlyClashesWait, waits[s.row()] != Never, "%.12s holds %v, whose row clashes with nothing", hash, s.Place)
 		l.want(DecisionsStay, !m.isDecided(s), "%.12s puts back %v, which a decision touched", hash, s.Place)
 		l.want(DecisionsStay, !m.hasRivalBase(s), "%.12s puts back %v, whose base is unknown", hash, s.Place)
-		s.heldAsNew = s.heldAsNew || byRules[s] != Never && m.isNewRow(s) && !s.events[0].deletes()
 		tip, base := s.at(m.theirs).in, s.at(m.base).in
-		s.add(n, &event{off: tip.minus(base), on: base.minus(tip)})
+		s.add(n, &event{off: tip.minus(base), on: base.minus(tip), byRule: byRules[s] != Never})
 	}
 	l.splits = append(l.splits, sp)
 	return n
@@ -68,7 +67,7 @@ func (l *Ledger) writeAgain(hash string, c Commit) *node {
 	sp.second = n
 	for _, s := range sp.first.stories {
 		held := s.events[s.seenIn(sp.first.history).last()]
-		s.add(n, &event{off: held.on, on: held.off})
+		s.add(n, &event{off: held.on, on: held.off, byRule: held.byRule})
 	}
 	return n
 }

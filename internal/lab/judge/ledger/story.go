@@ -11,9 +11,7 @@ import (
 type story struct {
 	Place
 	isCount bool
-	// heldAsNew says that it is a new row which a split has held along with deletions.
-	heldAsNew bool
-	events    []*event
+	events  []*event
 	// These sort the events.
 	writes, additions, decisions, switches set
 	// unknownBases remembers, for a set of nodes, whether it is an unknown base.
@@ -32,6 +30,8 @@ type event struct {
 	trusted bool
 	// off is what it leaves out, and on what it brings back.
 	off, on set
+	// byRule says, in either commit of a split, that a rule may have held the place.
+	byRule bool
 	// stillHeld is what of off the side that it took was only holding back. That may yet come from another review branch.
 	stillHeld set
 	// left is, if it takes a side, the nodes that only the other had.
@@ -135,15 +135,18 @@ func (s *story) leftOut(switches set) set {
 // standing is the writes that are not left out.
 func (s state) standing() set { return s.in.and(s.writes) }
 
-func (s state) value() string {
-	if s.live.isEmpty() {
+func (s state) value() string { return s.valueOf(s.live) }
+
+// valueOf returns what some writes make up.
+func (s *story) valueOf(writes set) string {
+	if writes.isEmpty() {
 		return ""
 	}
 	if !s.isCount {
-		return s.events[s.live.last()].write.Value
+		return s.events[writes.last()].write.Value
 	}
 	var sum int64
-	for _, e := range s.among(s.live) {
+	for _, e := range s.among(writes) {
 		sum += must.Get(strconv.ParseInt(e.write.Value, 10, 64))
 	}
 	return strconv.FormatInt(sum, 10)
