@@ -2,6 +2,7 @@ package judge
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 )
@@ -103,6 +104,16 @@ func (c *Call) String() string {
 	}
 	return fmt.Sprintf("%s's `%s` (%v to %v, exit %d)", c.Laptop, strings.Join(c.Args, " "),
 		c.Start.Round(time.Millisecond), c.End.Round(time.Millisecond), c.Exit)
+}
+
+// RanOutOfTime reports whether the call had a --timeout, and lasted as long.
+func (c *Call) RanOutOfTime() bool {
+	at := slices.Index(c.Args, "--timeout")
+	if at < 0 {
+		return false
+	}
+	limit, err := time.ParseDuration(c.Args[at+1])
+	return err == nil && c.End-c.Start >= limit
 }
 
 // Answered reports whether the call did its job, with or without a conflict.

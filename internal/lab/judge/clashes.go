@@ -116,7 +116,7 @@ func (j *judge) wasSettledMeanwhile(c *Call) bool {
 }
 
 // tipsOf returns the commits that a sync may mean when it says that its work waits. Beside its own, those are the
-// earlier ones that its laptop had synced to a carrier, and that the lane lacked.
+// earlier ones that its user had synced to a carrier, and that the lane lacked.
 func (j *judge) tipsOf(c *Call) []string {
 	tips := []string{c.offered()}
 	if c.Exit < 0 && c.Meanwhile != "" {
@@ -125,7 +125,9 @@ func (j *judge) tipsOf(c *Call) []string {
 	before := j.headBefore(c)
 	for _, early := range j.Calls {
 		onCarrier := early.Verb == "sync" && early.Remote != c.Remote && early.Remote != ""
-		if onCarrier && j.isOwn(c.Laptop, early) && early.End <= c.Start && !j.has(before, early.offered()) {
+		person := j.People[c.Laptop]
+		isHers := j.isOwn(c.Laptop, early) || person != "" && j.People[early.Laptop] == person
+		if onCarrier && isHers && early.End <= c.Start && !j.has(before, early.offered()) {
 			tips = append(tips, early.offered())
 		}
 	}

@@ -48,6 +48,8 @@ type Record struct {
 	Warnings map[string][]string `json:",omitempty"`
 	// Copies has each laptop whose user copied another's folder. The work that this had by then is theirs too.
 	Copies map[string]Copy `json:",omitempty"`
+	// People has the user of each laptop. One who has lost a laptop may go on with another.
+	People map[string]string `json:",omitempty"`
 	// Told has the rejections of which each laptop has printed news, by their messages.
 	Told map[string][]string `json:",omitempty"`
 	// Linked are the files in which some laptops worked.

@@ -46,6 +46,8 @@ type plan struct {
 	asLander mishap // counted from when it says that it lands others' work
 	// onceMerged is counted from when it says that its own work is merged.
 	onceMerged mishap
+	// leftFileBehind is set once it has said that it had no time to refresh a linked file.
+	leftFileBehind bool
 }
 
 // draw gives a mishap with the given chance, which strikes within the given time.
@@ -111,6 +113,7 @@ func (l *laptop) execute(p *plan) []byte {
 			if strings.Contains(line, "now landing others' work") {
 				mishaps.Go(func() { l.strike(running, p, process, p.asLander, "lander") })
 			}
+			p.leftFileBehind = p.leftFileBehind || strings.Contains(line, "not refreshed: the time ran out")
 			if strings.HasPrefix(line, "merged") {
 				mishaps.Go(func() { l.strike(running, p, process, p.onceMerged, "merged sync") })
 			}

@@ -75,9 +75,13 @@ func (l *laptop) syncFile(d *draft) {
 		p.Exit = judge.Done // as far as the other work goes
 	}
 	l.file(p.Call)
-	if p.Exit >= 0 && d.Commit != "" {
-		l.viewFile()
+	if p.Exit < 0 || d.Commit == "" {
+		return
 	}
+	if p.leftFileBehind && p.RanOutOfTime() {
+		l.ask(nil, "link", l.linked.name())
+	}
+	l.viewFile()
 }
 
 // commitFile commits until the edits are in, or the program finds none. The judge then misses them.

@@ -24,6 +24,7 @@ func (r *run) invitation(person string) string {
 // logIn puts a laptop that has no database yet in a user's home folder, and gives it a person's name.
 func (l *laptop) logIn(login, person string) {
 	l.login, l.person = login, person
+	l.note(func(r *judge.Record) { r.People[l.machine.Name] = person })
 	home := filepath.Join(l.Dir, "homes", login)
 	l.must(os.MkdirAll(home, 0o777))
 	l.machine.Dir = filepath.Join(home, l.machine.Name)

@@ -106,6 +106,7 @@ func Run(ctx context.Context, s Settings) (*judge.Record, error) {
 	r.record.Warnings = map[string][]string{}
 	r.record.Told = map[string][]string{}
 	r.record.Copies = map[string]judge.Copy{}
+	r.record.People = map[string]string{}
 	r.record.Faults = map[string]int{}
 	r.record.HoldsRows = !s.HoldBacklog
 	if s.Throttled {

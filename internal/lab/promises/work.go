@@ -111,7 +111,7 @@ func (l *laptop) drawEdit(clash float64) *draft {
 func (l *laptop) drawSamples(d *draft) {
 	rows, photoBytes := l.drawSize()
 	tally := d.insertSamples(rows, photoBytes, l.rng)
-	d.addTo("tallies", tally, 1+l.rng.Int64N(2))
+	d.addTo("tallies", tally, l.amount())
 }
 
 // insertSamples returns the tally that they refer to.
