@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote"
@@ -98,7 +99,7 @@ func (c carrying) isQueuedInAnswer(a *auditor, work queued) bool {
 // Everybody signs a bump alike.
 func (c carrying) goesOnFrom(work queued, tip chunk.Hash) bool {
 	early, err := c.repo.Graph.Load(work.tip)
-	if err != nil || work.branch != c.laptop.branch || early.Author != c.sign().Author && early.Message != bumpMessage {
+	if err != nil || work.branch != c.laptop.branch || early.Author != c.sign().Author && !strings.HasPrefix(early.Message, bumpPrefix) {
 		return false
 	}
 	own, err := c.repo.Graph.Load(tip)

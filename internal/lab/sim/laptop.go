@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -204,15 +205,18 @@ func (l *Laptop) work(visits []Visit, commit bool) error {
 	return err
 }
 
-// bump commits one more on the tally. With nothing uncommitted it does so just as any other laptop would at any time.
+// bump commits an addition to the tally. With nothing uncommitted it does so just as any other laptop would on the same
+// head, at any time. On another head the amount differs, so that no lost addition hides behind an equal one.
 func (l *Laptop) bump() error {
 	return l.edit("edit", func(ctx context.Context, p *process, w *repo.Work, uncommitted writes) (err error) {
 		who := repo.Authorship{Author: "field", Time: time.Unix(0, 0).UTC()}
-		message := bumpMessage
-		written, err := change(ctx, w, func(e *edit) { e.write(tallyTable, 0, "n", ledger.Adds, 1) })
+		n := 1 + int64(binary.BigEndian.Uint32(w.Head.Hash[:])>>8)
+		message := bumpPrefix + number(n)
+		written, err := change(ctx, w, func(e *edit) { e.write(tallyTable, 0, "n", ledger.Adds, n) })
 		if err != nil {
 			return err
 		}
+		l.world.locked(func() { l.world.deeds[message] = ledger.Deed{Writes: written} })
 		if len(uncommitted) > 0 || l.world.Proved {
 			uncommitted.join(written)
 			who, message = p.sign(), p.describe("Visits", ledger.Deed{Writes: uncommitted})

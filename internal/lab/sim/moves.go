@@ -209,12 +209,13 @@ func (a *auditor) isOutOfItsAuthorsHands(work queued, head *history.Commit) bool
 
 // mergesWaitingWorkFromNorth excuses G60, which is open: a sync waits if it merges by name, or answers for, a commit on
 // north whose author has it in a sync that waits whole. merge-of-side-branch-waits-beside-a-colleagues always shows that.
+// An author is known by her address, which the curators here share.
 func (a *auditor) mergesWaitingWorkFromNorth(work queued) bool {
 	found := a.graph.Ancestry(must.Get(a.graph.Load(work.found)))
 	commits := must.Get(found.Missing(must.Get(a.graph.Load(work.tip))))
 	return slices.ContainsFunc(commits, func(c *history.Commit) bool {
 		waitsIn := func(head *history.Commit) bool {
-			return head.Author == c.Author && !head.WaitsForReview() && a.descends(head.Hash, c.Hash)
+			return history.AddressOf(head.Author) == history.AddressOf(c.Author) && !head.WaitsForReview() && a.descends(head.Hash, c.Hash)
 		}
 		isMergedBy := func(merge *history.Commit) bool {
 			return merge.Author != c.Author && (merge.IsChosen() || !merge.Resolutions.IsZero()) && a.descends(merge.Hash, c.Hash)

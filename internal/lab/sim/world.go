@@ -119,7 +119,7 @@ func Run(t *testing.T, c Config, script func(*World)) (result Result) {
 	w := &World{
 		Config:  c,
 		ledger:  ledger.New(c.rules()),
-		deeds:   map[string]ledger.Deed{bumpMessage: bumpDeed},
+		deeds:   map[string]ledger.Deed{},
 		visits:  map[int64]writes{},
 		photos:  map[int64]value.File{},
 		names:   map[string]bool{},
