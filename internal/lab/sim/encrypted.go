@@ -203,7 +203,7 @@ func (c *chaos) revokeThief(l *Laptop, r *rand.Rand) {
 			return err
 		}
 		revoke := func(data table.Snapshot) (table.Snapshot, error) { return members.Put(ctx, data, row) }
-		return w.CommitApart(ctx, p.sign(), "Revoke "+row.Address, revoke, history.Field{Tag: history.TagMembers})
+		return w.CommitApart(ctx, p.sign(), revokePrefix+row.Address, revoke, history.Field{Tag: history.TagMembers})
 	})
 	_, _ = l.Sync()
 	_ = l.renewKey()

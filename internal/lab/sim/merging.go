@@ -27,7 +27,7 @@ func (l *Laptop) mergeFrom(host string, wanted func(branch string) bool) error {
 		if err != nil || len(sources) == 0 {
 			return err
 		}
-		deed := ledger.Deed{Pulls: len(sources) == 1 && sources[0].Name == host+"/"+l.branch}
+		deed := ledger.Deed{Pulls: len(sources) == 1 && sources[0].Name == host+"/"+l.branch, OnSide: l.branch != repo.MainBranch}
 		outcome, err := w.MergeShared(ctx, sources, branches, p.sign(), p.describe("Merge by hand", deed))
 		if err != nil || outcome.Conflicts == 0 {
 			return err

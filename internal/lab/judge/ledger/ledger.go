@@ -99,6 +99,10 @@ type Deed struct {
 	Pulls bool `json:",omitempty"`
 	// Adopts says that a member merged another branch by name. All that this brings counts as hers, even a curator's work.
 	Adopts bool `json:",omitempty"`
+	// OnSide says that it is a merge into a side branch, which asks about no rule and so lets nothing through.
+	OnSide bool `json:",omitempty"`
+	// Revokes says that a curator revokes a laptop in it.
+	Revokes bool `json:",omitempty"`
 	// Accepts says that it lets through all that rules hold of its later parents, and Rejects that it turns down all
 	// that those bring.
 	Accepts bool `json:",omitempty"`
@@ -138,6 +142,8 @@ type Ledger struct {
 	deletions []*story
 	// laymenOnKeys are the nodes in which somebody who is no curator answered a conflict row in Keys.
 	laymenOnKeys set
+	// revocations are those in which a curator changed that table.
+	revocations set
 	// joins has, for a backlog, the commits that take rows that wait into it.
 	joins    map[string][]string
 	takesAll map[string]bool
@@ -200,6 +206,9 @@ func (l *Ledger) Add(hash string, c Commit) {
 	if len(c.Writes) > 0 {
 		n.author = c.Author
 		n.deed = c.Deed
+	}
+	if c.Revokes {
+		l.revocations = l.revocations.with(n.number)
 	}
 	if c.Joins {
 		l.joins[c.Parents[0]] = append(l.joins[c.Parents[0]], hash)

@@ -126,6 +126,21 @@ func (s tale) builtOn(deletes int) {
 	s.set("ed", "cy", fresh)
 }
 
+// mergedOnSide has a curator merge Cy's new species into "north".
+func (s tale) mergedOnSide() {
+	s.set("cy", "base", species)
+	s.set("side", "base", far)
+	s.Add("north", Commit{Parents: []string{"side", "cy"}, Deed: Deed{Curator: true, OnSide: true}})
+}
+
+// revoked has "north" get a curator's revocation by this merge, and a curator be asked about it.
+func (s tale) revoked(merge Deed) {
+	s.Add("revoke", Commit{Parents: []string{"base"}, Deed: Deed{Curator: true, Revokes: true}})
+	s.set("bob", "base", far)
+	s.Add("north", Commit{Parents: []string{"bob", "revoke"}, Deed: merge})
+	s.review("done", "base", "north", Theirs, Place{Table: Keys})
+}
+
 func (s tale) wantValues(commit string, want Values) {
 	s.t.Helper()
 	if wrong := s.ValuesAt(commit).Differences(want); wrong != "" {
@@ -280,6 +295,12 @@ var trueTales = map[string]func(tale){
 		s.review("done", "landed", "R both", Theirs, Place{Table: "stock"})
 		s.wantValues("done", Values{fresh: "more"})
 	},
+	"a curator is asked about what another has merged into a side branch": func(s tale) {
+		s.mergedOnSide()
+		s.review("done", "base", "north", Theirs, Place{Table: "species"})
+		s.CheckGuarded("main", "base", "done")
+	},
+	"a revocation that a member merges by name counts as hers": func(s tale) { s.revoked(Deed{Adopts: true}) },
 	"a carrier applies no rule": func(s tale) {
 		s.set("cy", "base", species)
 		s.wantWhole("cy", stick, "base", false)
@@ -390,6 +411,11 @@ var wrongTales = []struct {
 		s.clash()
 		s.review("done", "main", "R bob", Theirs, Place{Table: "t"}, note)
 	}},
+	{"a curator's merge into a side branch is taken for her consent", "no curator let through", func(s tale) {
+		s.mergedOnSide()
+		s.CheckGuarded("main", "base", "north")
+	}},
+	{"a rule holds a revocation that a member has only pulled", "holds nothing of trail_keys", func(s tale) { s.revoked(Deed{Pulls: true}) }},
 	{"add joins two typed counts", "two values", func(s tale) {
 		s.typeIn("one", "base", "15")
 		s.typeIn("two", "base", "16")
