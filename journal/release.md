@@ -16,7 +16,7 @@ All four storms with dropping links passed, three of them with linked files and 
 - **9306.** A `sync --timeout 243ms` on an encrypted host exited 1 with "context deadline exceeded".
 - **9324.** In an upgrade from 0.5.0, a sync that exited 3 reported another head than its host had.
 
-The model's stories are [M240](bugs/M240-stories-of-a-long-sweep.md). The simulation's seeds are 950001864, 950002135 and 950002970. Each has a conflict row for a rule that holds nothing, as B141 and B144 do, and their traces were not read.
+The model's stories are [M240](bugs/M240-stories-of-a-long-sweep.md). The simulation's seeds are 950001864, 950002135 and 950002970. Each has a conflict row for a rule that holds nothing, as B141 and B144 do. They and storm 9307 were [traced later](suspects.md).
 
 # The outside check before 0.5.0
 

@@ -5,7 +5,7 @@
 | how | why | fix | test |
 | --- | --- | --- | --- |
 | Two syncs wait whole, and each deletes the rows again by an answer | After the first is turned down, the rows' base is unknown, and `knownChanges` leaves them out | Hold just the new rows, if the shared branch has too many of the deleted ones (`rules/disputed.go`) | `new-rows-land-beside-a-deletion-turned-down-twice`, and `-earlier` |
-| A split holds both, and an earlier turn of the review turns the deletion down | `StillHolding` dropped the recorded breach | It keeps that for the new rows | Seed 930005508, before format 7 shifted its schedule |
+| A split holds both, and an earlier turn of the review turns the deletion down | `StillHolding` dropped the recorded breach | It keeps that for the new rows | `new-rows-land-after-an-earlier-turn-turns-their-deletion-down` |
 | A split holds both, and a curator's sync turns the deletion down | The same. The lander then joined the branch with her sync, and landed it | The same | `held-new-rows-land-once-their-deletion-is-turned-down` |
 
 ## Tried
