@@ -47,6 +47,27 @@ func TestARepeatThatHasMovedKeepsItsRowsWithoutAMark(t *testing.T) {
 	d.expect(allMembers, "'Ada',40 'Bo',8 'Di',7")
 }
 
+func TestTheOnlyRowOfARepeatGoesUnaskedOnlyWithAnEdit(t *testing.T) {
+	for _, c := range []struct{ before, after, answer, rows string }{
+		{"KEY a", "KEY a", "its rows stay", "1"},
+		{"KEY a", "KEY a", "were deleted", "0"},
+		{"KEY,village a,Oak", "KEY,village a,Elm", "", "0"},
+		{"KEY,Edits a,0", "KEY,Edits a,1", "", "0"},
+		{"KEY,Edits a,0", "KEY,Edits a,0", "", "1"},
+	} {
+		d := newDB(t, "SELECT 1")
+		d.load("", d.zipped(map[string]string{"h.csv": c.before, "h-member.csv": memberHeadings + ada}), fromServer)
+		d.commit()
+		name := d.zipped(map[string]string{"h.csv": c.after, "h-member.csv": memberHeadings})
+		if c.answer != "" {
+			d.answer("", name, fromServer, AskRepeat, c.answer)
+			d.commit()
+		}
+		d.load("", name, fromServer)
+		d.expect("SELECT count(*) FROM people_member", c.rows)
+	}
+}
+
 func TestAnEditThatCameWithoutItsRepeatsStillRemovesARow(t *testing.T) {
 	d := withMembers(t, "KEY,Edits a,0")
 	d.download("KEY,Edits a,1", fromServer)

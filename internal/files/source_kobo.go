@@ -156,13 +156,13 @@ func (j *sourceImport) missingRepeats(sheets []string) (parts []*part) {
 }
 
 // askMissingRepeat returns a Question if a repeat has no rows any more, since it may have left the form or the export. If its
-// file is still there, it may lose a single row, or those of edited submissions. If not, only a single one of those.
+// file is still there, it may lose the rows of submissions that were edited. If not, only a single one of those.
 func (im *importer) askMissingRepeat(_ context.Context, d *draft) error {
 	f := im.feed
 	if f == nil || f.name == "" || !f.isEmpty || d.Deleted == 0 || f.source.hasAnswer(answerEmptied(f.name)) {
 		return nil
 	}
-	if isOne := d.Deleted == 1; isOne && !f.isFirstSign || !f.isMissing && (isOne || !f.isFirstSign) {
+	if !f.isFirstSign && (!f.isMissing || d.Deleted == 1) {
 		return nil
 	}
 	rows := fmt.Sprintf("%d rows", d.Deleted)

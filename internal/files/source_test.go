@@ -155,7 +155,7 @@ func TestODKsZip(t *testing.T) {
 	files["media/2.jpg"] = "two"
 	files["visit-animal.csv"] += " goat,uuid:1,uuid:1/animal[1]"
 	files["visit-dose.csv"] = "ml,PARENT_KEY,KEY"
-	d.load("", d.zipped(files), o)
+	d.answer("", d.zipped(files), o, AskRepeat, "were deleted") // no mark shows the edit
 	d.commit()
 	d.expect("SELECT count(photo), (SELECT kind FROM visit_animal), (SELECT count(*) FROM visit_dose) FROM visit", "2,'goat',0")
 
