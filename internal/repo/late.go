@@ -10,7 +10,6 @@ import (
 	"tabletrail/internal/base/remedy"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
-	"tabletrail/internal/data/value"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -48,6 +47,9 @@ type lateValue struct {
 	commit *history.Commit
 	column string
 	main   Source
+	// private is the newest catalog of that main's which has the column. isDropped says that main has dropped it since.
+	private   *table.Catalog
+	isDropped bool
 }
 
 func (v lateValue) refusal(rest string, args ...any) error {
@@ -105,7 +107,8 @@ func (w *Work) FindLateWork(ctx context.Context, s Sending) (late LateWork, err 
 			first = append(first, v.commit)
 			late.values = append(late.values, v)
 		case late.Unsealable == nil:
-			why := v.refusal(". They can't be sealed, since %s", cmp.Or(bars[v.commit.Hash], "that was shared through a carrier"))
+			const carried = "that was shared through a carrier. To sync without that work, remove the carrier's remote by force"
+			why := v.refusal(". They can't be sealed, since %s", cmp.Or(bars[v.commit.Hash], carried))
 			late.Unsealable = remedy.SendPlain.For(why, ". If they may stay readable in the history, have a sync send them as they are")
 		}
 	}
@@ -113,7 +116,7 @@ func (w *Work) FindLateWork(ctx context.Context, s Sending) (late LateWork, err 
 	return late, nil
 }
 
-// lateValues returns those that are new to some main in which their column is private.
+// lateValues returns those that are new to some main in which their column is private, or was until it was dropped.
 func (w *Work) lateValues(ctx context.Context, s Sending) (values []lateValue, err error) {
 	g := w.Repo.Graph
 	mains, err := w.namedMains()
@@ -125,7 +128,7 @@ func (w *Work) lateValues(ctx context.Context, s Sending) (values []lateValue, e
 		if err != nil {
 			return nil, err
 		}
-		if !catalog.Uses(value.KindPrivate) {
+		if catalog.Table(table.RulesTable) == nil { // and so no group of readers
 			continue
 		}
 		commits, err := g.Ancestry(mains[0].Commit, main.Commit).Missing(append([]*history.Commit{s.Tip}, s.Carried...)...)
@@ -133,11 +136,15 @@ func (w *Work) lateValues(ctx context.Context, s Sending) (values []lateValue, e
 			return nil, err
 		}
 		for _, c := range commits {
-			if column, err := w.lateColumn(ctx, c, main.Commit, catalog); err != nil {
+			column, errColumn := w.lateColumn(ctx, c, main.Commit, catalog)
+			dropped, errDropped := w.lateInDropped(ctx, c, main, catalog)
+			if err := errors.Join(errColumn, errDropped); err != nil {
 				return nil, err
-			} else if column != "" {
-				values = append(values, lateValue{commit: c, column: column, main: main})
 			}
+			if column != "" {
+				values = append(values, lateValue{commit: c, column: column, main: main, private: catalog})
+			}
+			values = append(values, dropped...)
 		}
 	}
 	return values, nil
@@ -170,15 +177,25 @@ func (w *Work) lateColumn(ctx context.Context, c, main *history.Commit, private 
 	if catalog, err := g.Catalog(c); err != nil || len(table.MadePublic(private, catalog)) == 0 {
 		return "", err
 	}
-	data, errData := g.Snapshot(ctx, c)
-	parents, errParents := g.LoadAll(c.Parents)
-	if err := errors.Join(errData, errParents); err != nil {
+	then, parents, err := w.asIfCommitting(ctx, c)
+	if err != nil {
 		return "", err
 	}
+	return baredBy(then.requirePrivateAsIn(ctx, main.Hash, false, parents))
+}
+
+// asIfCommitting returns a commit's parents, and a working set that has its tables and its facts.
+func (w *Work) asIfCommitting(ctx context.Context, c *history.Commit) (*Work, []*history.Commit, error) {
+	data, errData := w.Repo.Graph.Snapshot(ctx, c)
+	parents, errParents := w.Repo.Graph.LoadAll(c.Parents)
 	then := *w
 	then.Data = data
 	then.Facts = c.Fields
-	err := then.requirePrivateAsIn(ctx, main.Hash, false, parents)
+	return &then, parents, errors.Join(errData, errParents)
+}
+
+// baredBy returns the column that a baredError names, and any other error as it is.
+func baredBy(err error) (column string, _ error) {
 	if bared, is := errors.AsType[baredError](err); is {
 		return bared.column, nil
 	}

@@ -14,19 +14,27 @@ import (
 	"tabletrail/internal/storage/tree"
 )
 
-// withoutPlainDownloads returns some fields, in whose downloads each column is empty that the working set has made private. The
-// next download then brings those values as edits.
-func (w *Work) withoutPlainDownloads(ctx context.Context, fields history.Fields) (_ history.Fields, err error) {
+// withoutPlainDownloads returns some fields, in whose downloads each column is empty that is private in the working set, or was so
+// for a late value. The next download then brings those values as edits.
+func (w *Work) withoutPlainDownloads(ctx context.Context, fields history.Fields, late []lateValue) (_ history.Fields, err error) {
+	catalogs := []*table.Catalog{w.Data.Catalog}
+	for _, v := range late {
+		if v.isDropped {
+			catalogs = append(catalogs, v.private)
+		}
+	}
 	fields = slices.Clone(fields)
-	for i, f := range fields {
-		if at := w.Data.Catalog.PositionOf(f.Table); f.Tag == history.TagDownload && at >= 0 && err == nil {
-			fields[i], err = w.withoutPlainDownload(ctx, f, w.Data.Catalog.Tables[at])
+	for _, private := range catalogs {
+		for i, f := range fields {
+			if f.Tag == history.TagDownload && err == nil {
+				fields[i], err = w.withoutPlainDownload(ctx, f, private)
+			}
 		}
 	}
 	return fields, err
 }
 
-func (w *Work) withoutPlainDownload(ctx context.Context, f history.Field, now *table.Layout) (history.Field, error) {
+func (w *Work) withoutPlainDownload(ctx context.Context, f history.Field, private *table.Catalog) (history.Field, error) {
 	download, err := decodeDownload(f)
 	if err != nil {
 		return f, err
@@ -34,6 +42,12 @@ func (w *Work) withoutPlainDownload(ctx context.Context, f history.Field, now *t
 	then, err := table.Compile(download.Schema)
 	if err != nil {
 		return f, err
+	}
+	now := private.Table(then.Name)
+	if at := private.PositionOf(f.Table); at >= 0 {
+		now = private.Tables[at]
+	} else if now == nil {
+		return f, nil
 	}
 	var plain []int
 	for i, from := range table.MatchColumns(then, now) {

@@ -3,7 +3,6 @@ package repo
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,6 +10,7 @@ import (
 	"tabletrail/internal/data/conflict"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/counts"
+	"tabletrail/internal/data/table"
 )
 
 // Late values are sealed by an ordinary merge with the main that has made their column private. One new commit, the
@@ -31,7 +31,7 @@ func (w *Work) SealLate(ctx context.Context, late LateWork, who Authorship) (Mer
 	case err != nil:
 		return MergeOutcome{}, err
 	case source.Commit == nil:
-		return MergeOutcome{Kind: UpToDate}, w.replace(ctx, late.commits, who)
+		return MergeOutcome{Kind: UpToDate}, w.replace(ctx, late, who)
 	case !isUnasked:
 		return MergeOutcome{}, fmt.Errorf("%w. Merge %s into this branch, and sync again, which seals them", late.cause(), source.Name)
 	}
@@ -76,17 +76,20 @@ func (w *Work) nextToMerge(late LateWork) (_ Source, isUnasked bool, _ error) {
 		return source, isUnasked, err
 	}
 	for _, v := range late.values {
-		bared, errBared := w.baredSince(v.main.Commit)
 		has, err := w.Repo.Graph.IsAncestor(v.main.Commit, w.Head)
-		if err := errors.Join(errBared, err); err != nil || len(bared) > 0 && !has {
+		if err != nil || !has && len(table.MadePublic(v.private, w.Data.Catalog)) > 0 {
 			return v.main, w.Branch == MainBranch, err
 		}
 	}
 	return Source{}, false, nil
 }
 
-// replace puts one commit in place of some, which are given oldest first and end with the head.
-func (w *Work) replace(ctx context.Context, commits []*history.Commit, who Authorship) error {
+// replace puts one commit in place of those of the late work.
+func (w *Work) replace(ctx context.Context, late LateWork, who Authorship) error {
+	if err := w.requireDroppedGone(late.values); err != nil {
+		return err
+	}
+	commits := late.commits
 	w.requireNoRelease()
 	w.ChangeMetadata(func(n *Metadata) error { return n.rememberTakenBack(commits) })
 	parents, marks, err := w.parentsOfReplacement(ctx, commits, who)
@@ -104,7 +107,7 @@ func (w *Work) replace(ctx context.Context, commits []*history.Commit, who Autho
 		return w.MoveTo(ctx, parents[0])
 	}
 	isOfMerge := func(f history.Field) bool { return slices.Contains(tagsOfMerges, f.Tag) }
-	if w.Facts, err = w.withoutPlainDownloads(ctx, w.Facts.Without(isOfMerge)); err != nil {
+	if w.Facts, err = w.withoutPlainDownloads(ctx, w.Facts.Without(isOfMerge), late.values); err != nil {
 		return err
 	}
 	w.Facts = w.Facts.With(marks...).With(replacing(commits)...)
