@@ -116,12 +116,32 @@ func Remove(ctx context.Context, l *laptop.Laptop, group, person string) error {
 		if err := c.requireMerged(ctx, g.Name, address); err != nil {
 			return err
 		}
+		if err := c.requireSuccessor(ctx, g, address); err != nil {
+			return err
+		}
 		g.RemoveReader(address)
 		if err := g.Renew(c.own); err != nil {
 			return err
 		}
 		return c.commit(ctx, fmt.Sprintf("Remove %s from the readers of %s", address, g.Name))
 	})
+}
+
+// requireSuccessor refuses the removal of this laptop's own user, unless another curator reads the group. She may not make
+// its next key, and without one nobody could write to it.
+func (c *change) requireSuccessor(ctx context.Context, g *sealed.Group, address string) error {
+	if address != members.Address(c.who.Author) {
+		return nil
+	}
+	vouched, err := versionOf(roster.Vouched(ctx, c.work))
+	isSuccessor := func(h sealed.Holder) bool {
+		return !h.IsSpare && h.Address != address && vouched.rules.Trusts(h.Address)
+	}
+	if err != nil || slices.ContainsFunc(g.Holders(), isSuccessor) {
+		return err
+	}
+	return fmt.Errorf("nothing was changed: no other curator reads %s, so nobody could make its next key, and it would take no new values: "+
+		"first add another curator as a reader, and sync", g.Name)
 }
 
 // requireReaderAtHome is for somebody who is no reader here. If only that removal has yet to be sent, repeating it is no mistake.

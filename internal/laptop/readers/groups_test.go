@@ -291,3 +291,45 @@ func TestANewSpareLandsAheadOfOtherWork(t *testing.T) {
 	o.Carla.Lands("")
 	o.Carla.WantNoWarningsAtAll()
 }
+
+func TestTheLastCuratorWhoReadsCannotRemoveHerself(t *testing.T) {
+	o := newOffice(t)
+	o.reader(benName)
+	apitest.WantError(t, o.Carla.DB.RemoveReader(t.Context(), "office", "carla@example.org"), "first add another curator")
+	o.ana.Lands("INSERT INTO nests (id, phone) VALUES (2, 'two')")
+	dev := o.reader(devName)
+	o.remove("carla@example.org")
+	dev.Lands("")
+	o.ana.Lands("")
+	o.ana.Lands("INSERT INTO nests (id, phone) VALUES (3, 'three')")
+	dev.Lands("")
+	dev.WantAnswer(phones, "SECRET-one two three")
+	o.Carla.Lands("")
+	o.Carla.WantAnswer(phones, "SECRET-one two -")
+}
+
+func TestWorkGoesOnBesideAColumnThatNobodyReads(t *testing.T) {
+	o := newOffice(t)
+	dev := o.Member(devName)
+	o.Carla.Lands("")
+	o.Carla.Lands("ALTER TABLE nests ALTER COLUMN phone SET NOT NULL")
+	dev.Lands("")
+	must.Get(dev.DB.Revoke(t.Context(), "carla@example.org", ""))
+	fails(dev, "ALTER TABLE nests DROP COLUMN phone", "add a column for a new group")
+	must.Get(dev.DB.AddReader(t.Context(), "staff", devName, o.spare+"2"))
+	dev.Lands("ALTER TABLE nests ALTER COLUMN phone DROP NOT NULL; UPDATE nests SET phone = NULL; ALTER TABLE nests ADD COLUMN mobile PRIVATE(staff)")
+	o.ana.Lands("")
+	o.ana.Lands("INSERT INTO nests (id, mobile) VALUES (2, 'new')")
+	dev.Lands("")
+	dev.WantAnswer("SELECT count(phone) || max(reveal(mobile)) FROM nests", "0new")
+}
+
+func TestASpareLetsACuratorDropAColumnWhoseReadersHaveGone(t *testing.T) {
+	o := newOffice(t)
+	dev := o.Member(devName)
+	must.Get(dev.DB.Revoke(t.Context(), "carla@example.org", ""))
+	must.Get(dev.DB.RecoverKeys(t.Context(), must.Get(tabletrail.ReadInvitation(o.spare))))
+	dev.Lands("ALTER TABLE nests DROP COLUMN phone")
+	o.ana.Lands("")
+	fails(o.ana, "SELECT phone FROM nests", "no such column")
+}
