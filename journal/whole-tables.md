@@ -40,7 +40,7 @@ The model's people never use SQL in an open merge. `TestOursEndsAMergeWhateverWa
 After the rules were in place, about 70,000 more such variations found more than a dozen smaller faults, each a rule that had not been carried into another part. A split left the moves under a held key in force. A tangle went with the
 dropped table under which it was listed. An accepted definition did not meet one that was turned down. A column came back to the wrong row when a key was both used again and moved. Their stories are in `found.txt`.
 
-The search was not clean when it ended: the last run over all those stories gave three failures in about 6,000 variations. They were mended, and only variations of the stories about reused keys were played after that. Two others were left, and [the README](../README.md#known-issues) lists what is still open.
+The search was not clean when it ended: the last run over all those stories gave three failures in about 6,000 variations. They were mended, and only variations of the stories about reused keys were played after that. Two others were left, and the README then listed what is still open.
 
 In one of them a curator rejected a deletion, while another took a table whole that lacked the row. A rejection met only a side that had merged the rejected work, and this side had never seen it.
 Taking a table whole now counts as a decision about every place in it, so whatever the rejected work wrote there is in dispute. Such a merge does not record that it asked about the rejection, since it asks about only part of it.

@@ -12,7 +12,7 @@
 
 The tester of the fixes, a model, found that any change of a curator's to the table hid the breach. Now only the rows that a curator changed in that move are left out, and the rest must still be a breach. `breach-beside-curators-change-goes-unseen` shows it. Ignoring a curator's commit that is below the member's was considered first. It would accuse a member who had undone her own change within one sync.
 
-`breach-of-most-rows-over-commits-goes-unseen` shows the first case that is left, and is expected to fail.
+`breach-of-most-rows-is-found-only-within-a-commit` shows the first case that is left, and is expected to fail.
 
 ## Why that case stays
 
