@@ -15,7 +15,8 @@ The figures here are seconds of CPU, user and system together, on 32 cores at a 
 | `simulate` | 1,390 | |
 | `merge-model` | 1,360 | |
 | `stale-storm`, `arm64`, `folder-size`, `cross`, `lint`, `vet`, `model` | 340, 330, 240, 200, 180, 140, 110 | |
-| `browser`, `wine` | not measured whole | |
+| `browser` | 3,580, on a later commit | Firefox took 995 s of wall time and Chromium 643 s, with three files at once |
+| `wine` | not measured whole | |
 
 The fault scripts began only when all else had ended. Their timed ones then ran nine at once, though they mostly wait.
 
