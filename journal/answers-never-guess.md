@@ -31,7 +31,9 @@ Which children went with a parent was inferred. Now a child comes back unasked o
 | A guessed default side | A154 and A155 passed, but A100, A190, A193 and A196 lost rows. |
 | **A conflict row that no sweep settles** | Chosen. |
 
-The first version left such a child out of the tables even where it was ours. Its conflict row then showed no row on either side, and `ours` lost it. That showed only when the stories were played in both directions. The tables now hold ours meanwhile, as for any clash.
+The first version left such a child out of the tables even where it was ours. Its conflict row then showed no row on either side, and `ours` lost it. That showed only when the stories were played in both directions. The tables now hold ours meanwhile, as for any clash. It also asked twice about a child that had gone under two keys, and two answers doubled it.
+
+Work from before row IDs doesn't say which children were cleared for a parent. They had stayed deleted without a word, and are now in doubt.
 
 A child under the key of the keeper's new row (A329) may be a second count or the same one. Only a merge that sees both inserts can ask that, so keeping the parent is refused.
 
@@ -61,6 +63,6 @@ As a net for causes that were not found, `ours` in a cell or a row is refused if
 
 **A wrong guess.** Letting every answer stand broke a sweep: part of one raised a `unique` conflict that the rest would have mended, and the next round dropped the index. So part of a sweep stands only if it raises nothing.
 
-**What remains.** An answer for an earlier branch can change what a later one clashes with. That asks again, and the rows that its answer had changed go back meanwhile. The test allows this only while a conflict row is open about that family of rows.
+**What remains.** An answer for an earlier branch can change what a later one clashes with. That asks again, and the rows that its answer had changed go back meanwhile. The test allows this only while a conflict row is open about that family of rows. In its first 3,000 histories one still fails: in seed 1923, `ours` for one sample makes an earlier answer about another site ask again, some twenty answers into a review. That was not traced.
 
 The fourth script was of another kind. A sample that a reload had put at another site was shown as deleted, and no side could bring it back. It is now no question if nothing else differs, and otherwise its conflict row shows both rows.

@@ -132,7 +132,7 @@ func (r *rescue) askAboutLoss(ctx context.Context, from *versionReader, p *place
 		from, parent = r.sides[r.keeper], reference{}
 		child, p.Now = elsewhere, elsewhere
 	}
-	if asked, err := r.isAskedAbout(p.table, child.Key, -1); asked || err != nil {
+	if asked, err := r.isDoubtedAlready(p.table, child); asked || err != nil {
 		return nil, err
 	}
 	if r.deleter == Ours {
@@ -147,6 +147,24 @@ func (r *rescue) askAboutLoss(ctx context.Context, from *versionReader, p *place
 		return nil, err
 	}
 	return placed, r.inDoubt().askAboutRow(record.Member{Table: p.table, Sides: [3]rowops.Row{Base: back, Ours: back}}, back.Key)
+}
+
+// isDoubtedAlready reports whether a child has or had a conflict row, also under the key by which another step took it.
+func (r *rescue) isDoubtedAlready(l *table.Layout, child rowops.Row) (asked bool, err error) {
+	name := doubtedChild{l.ID, child.ID()}
+	if key := r.past.doubted[name]; key != nil {
+		asked, err = r.isAskedAbout(l, key, -1)
+	}
+	if asked || err != nil {
+		return asked, err
+	}
+	r.past.doubted[name] = child.Key
+	return r.isAskedAbout(l, child.Key, -1)
+}
+
+type doubtedChild struct {
+	table table.ID
+	id    table.RowID
 }
 
 // keptElsewhere returns the keeper's row for a version's child, if that has other parents. It is then the keeper's side.
