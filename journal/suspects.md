@@ -52,6 +52,8 @@ Six of the first 2,000 seeds failed once that fix was in. Five were its new ques
 - **A wrong second one** took a small deletion on that branch for one of the new rows. The program lets it land, since it is under the limit.
 - **A wrong third one** counted the deletions that a split had held. A later split may hold the new rows alone, so the ledger now remembers which places a rule held.
 
+The first 2,000 seeds then passed, and so did 299 of 300 long stories. In the other, 12130, a small deletion landed though the rule's conflict row had been turned down. That row was about the new rows alone, which the ledger now reads from it. Its text had counted only the disputed rows, and so spoke of 3 where the limit was 5. It now counts all.
+
 ## Seeds make poor tests of open bugs
 
 Any change to a commit's bytes shifts every schedule, and the seeds of B141 and B142 stopped showing them. Each now has a script.

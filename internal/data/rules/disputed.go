@@ -60,7 +60,7 @@ func (r Rules) besideDisputed(t table.TableDelta, shared func() (*table.Editor, 
 		return b, err
 	}
 	b = Breach{Rule: MostRows, From: t.From, To: t.To, Name: t.To.Name}
-	b.Reason = fmt.Sprintf("adds rows to %s beside the deletion of %s, and %s is %d", b.Name, rows(there), MostRows, r.MostRows)
+	b.Reason = fmt.Sprintf("adds rows to %s beside %s that it deletes or overwrites, and %s is %d", b.Name, rows(there+others), MostRows, r.MostRows)
 	b.Keys, err = addedKeys(t)
 	return b, err
 }

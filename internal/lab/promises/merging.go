@@ -155,6 +155,7 @@ func (l *laptop) answer(open []question, name string) (answers []ledger.Answer) 
 	var statements []string
 	for _, q := range open {
 		a := ledger.Answer{Source: l.headOf(q.Source), Place: q.place(), Take: l.drawTake(q), Whole: strings.Contains(q.Rule, allElse), Theirs: q.Count}
+		a.OnlyNew = strings.HasPrefix(q.Rule, ledger.OfNewRows)
 		if at := slices.IndexFunc(answers, func(a ledger.Answer) bool { return a.Place.Row == "" }); at >= 0 && hasWhole(open) {
 			a.Take = answers[at].Take
 		}

@@ -211,6 +211,7 @@ func placeOfConflict(row conflict.Row) ledger.Place {
 func (p *process) answer(ctx context.Context, w *repo.Work, open *conflict.Open, q question) (ledger.Answer, error) {
 	key := p.laptop.newKey()
 	answer := ledger.Answer{Place: q.place, Take: p.drawTake(q, key), Whole: q.whole, Theirs: theirCount(q.rows[0])}
+	answer.OnlyNew = q.place.Row == "" && strings.HasPrefix(textIn(q.rows[0], "theirs"), ledger.OfNewRows)
 	given := conflict.Answer{Take: string(answer.Take)}
 	if answer.Take == ledger.Value {
 		if q.place.Column != "status" {

@@ -416,6 +416,11 @@ var wrongTales = []struct {
 		s.CheckGuarded("main", "base", "north")
 	}},
 	{"a rule holds a revocation that a member has only pulled", "holds nothing of trail_keys", func(s tale) { s.revoked(Deed{Pulls: true}) }},
+	{"a review takes a mass delete, and asks only about the new rows", "never asked", func(s tale) {
+		s.breach()
+		answers := []Answer{{Source: "R cy", Place: Place{Table: "stock"}, Take: Theirs, OnlyNew: true}, {Source: "R cy", Place: Place{Table: "species"}, Take: Theirs}}
+		s.Add("done", Commit{Parents: []string{"main", "R cy"}, Deed: Deed{Curator: true, Reviews: true, Answers: answers}})
+	}},
 	{"add joins two typed counts", "two values", func(s tale) {
 		s.typeIn("one", "base", "15")
 		s.typeIn("two", "base", "16")
