@@ -12,7 +12,7 @@ None shows a lost count or a wrong value. Three are the product's, and all three
 | --- | --- | --- | --- |
 | storm 9307 | A cell must clash, and didn't. | **not proved** | Its record is gone. The next row is a false alarm of the same words, and that storm's tallies, which got only 1 or 2, could raise it. |
 | long story 32010 | A side was picked in the tally. | ledger | Two curators each kept another addition of 1, and both left the count at 9. The program saw them agree, and rightly had 11 after two more. |
-| long stories 42193, 52155 and 52162 | A review took a new row, and never asked about its rule. | **product** | [B83](bugs/B83-new-rows-beside-a-doubted-deletion.md). Once a mass delete had been turned down, `most-rows` no longer held the new rows beside it. With only that fix added to 10e8e05e, none fails that way. |
+| long stories 42193, 52155 and 52162 | A review took a new row, and never asked about its rule. | **product** | [B83](bugs/B83-new-rows-beside-a-doubted-deletion.md). Once a mass delete had been turned down, `most-rows` no longer held the new rows beside it. With only that fix added to 10e8e05e, none fails that way. 52155 then goes on, and much later has a conflict row that the ledger doesn't allow, which was not traced. |
 | long story 32023 | `main` lost a locked row by an answer that no curator saw. | ledger | A curator took the row out herself, at its own conflict row. A member had given the same answer on another branch of that review. |
 | long story 32004 | A side was picked for some deleted rows. | ledger, **not changed** | One review accepted a branch that deletes them, and then a branch that goes on from that very decision and brings them back. The later work wins, as an edit would. The ledger takes the acceptance for a rival decision. |
 | long story 12093 | A cell has a wrong value. | **not replayed** | It passed in 24 settings of parts and sizes, as it had when it was first tried again. |
@@ -28,7 +28,7 @@ The records of dense-2 and 9306 pass now. The second had its users added from it
 
 ## What the ledger now says
 
-Each line has a true tale that the former ledger failed. All but the second have a planted wrong beside them, and there the value is checked.
+Each line has a true tale, and a seed or a record that the former ledger failed. All but the second have a planted wrong beside them, and there the value is checked.
 
 | change | what it still demands |
 | --- | --- |
@@ -58,4 +58,4 @@ The first 2,000 seeds then passed, and so did 299 of 300 long stories. In the ot
 
 Any change to a commit's bytes shifts every schedule, and the seeds of B141 and B142 stopped showing them. Each now has a script.
 
-Writing that for B142 showed one more thing. If a review turns a branch down whole, and a later branch of it shares some commits, those are turned down for both, and no conflict row need say so a second time. Their author hears of it. In the other order they land.
+Writing that for B142 showed one more thing. If a review turns a branch down whole, and a later branch of it shares some commits, those are turned down for both, and no conflict row need say so a second time. Their author hears of it. By the code, an earlier branch keeps what it shares.
