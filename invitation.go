@@ -100,6 +100,8 @@ type InviteOptions struct {
 	// the one in the environment's variables instead, which is likely this user's own.
 	Key                   Key
 	NoKey, EnvironmentKey bool
+	// Region, unless it is empty, is the only one of the survey's that the person gets. Its host must be within reach.
+	Region string
 }
 
 // Invite makes an invitation to this database, which must have been synced. It needs no network. It lists the person
@@ -122,7 +124,7 @@ func (db *DB) InviteAll(ctx context.Context, people []InviteOptions, keep func(I
 }
 
 // ReadStaff reads a list of people to invite, in any format that Import takes. It has the columns name and email, and
-// may have key_id and secret for each person's own bucket key. Other columns are passed over. All else, and the key
+// may have key_id and secret for each person's own bucket key, and region if the survey has those. Other columns are passed over. All else, and the key
 // of a row that has none, comes from common.
 func (db *DB) ReadStaff(ctx context.Context, fileName string, from io.Reader, common InviteOptions) ([]InviteOptions, error) {
 	people, err := invite.ReadStaff(ctx, db.laptop, fileName, from, invite.Options(common))

@@ -45,6 +45,8 @@ In the second prototype, a merge on a stick over the thin laptop's poorer histor
 - **The additions of other regions first had no row marks,** and so matched no row. All stories with a shared counter held it needlessly.
 - **A large backlog may be merged in the other direction,** which takes its tables to keep every constraint. A lifted commit's need not, so such work is never reversed.
 
+[Names](regions-signatures.md) have an account of their own.
+
 ## How it is checked
 
 `internal/regions` plays 26 stories and 24 random days both with regions and on full copies, and wants the same rows and held rows. In 24 more days, sites move and rounds are late, and each addition must count once. An exchange is also cut short, overtaken by another, and met by new work at each of its requests.

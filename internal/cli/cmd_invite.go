@@ -21,7 +21,7 @@ const tryInvitationFor = 5 * time.Second
 
 func (a *app) inviteCommand() *cobra.Command {
 	var o tabletrail.InviteOptions
-	var list string
+	var list, bucketRegion string
 	cmd := &cobra.Command{
 		Use:   `invite FILE --name "NAME <MAIL>" | invite --list STAFF DIR`,
 		Short: "Write the one file that a person needs to join",
@@ -30,12 +30,15 @@ members. They choose it in the page, or give it to join. The file is a secret, a
 A new survey's first invitation has names proved from then on.
 
 With --list, write one into DIR for each row of a spreadsheet. Its columns are name and email, and key_id and secret
-if each person has a bucket key of their own.`,
+if each person has a bucket key of their own. In a survey with regions, --region or a column region gives a person only that one.`,
 		Example: `  tabletrail invite ../ana.invitation --name "Ana Silva <ana@example.org>" --key-id AKIAEXAMPLE --secret - < ana.secret
   tabletrail invite --list staff.xlsx ../invitations`,
 		Args: cobra.ExactArgs(1),
 		RunE: a.inDB(func(ctx context.Context, db *tabletrail.DB, args []string) (err error) {
 			if o.Key, err = a.readKey(ctx, o.Key); err != nil {
+				return err
+			}
+			if o, err = withRegion(db, o, bucketRegion); err != nil {
 				return err
 			}
 			if list != "" {
@@ -47,6 +50,8 @@ if each person has a bucket key of their own.`,
 	cmd.Flags().StringVar(&o.Person, "name", "", "the `person`, as in \"Ana Silva <ana@example.org>\"")
 	cmd.Flags().StringVar(&list, "list", "", "invite everybody in this `spreadsheet`")
 	addKeyFlags(cmd, &o.Key)
+	cmd.Flags().Lookup("region").Usage = "the only `region` of the survey that the person gets; in a survey without any, the bucket's region on S3"
+	cmd.Flags().StringVar(&bucketRegion, "bucket-region", "", "the bucket's `region` on S3")
 	cmd.Flags().BoolVar(&o.NoKey, "no-key", false, "leave the key out, for a person who has their own")
 	cmd.Flags().BoolVar(&o.EnvironmentKey, "env-key", false, "hand on the bucket key in this terminal's environment")
 	cmd.Flags().StringVar(&o.Remote, "remote", "", "the `remote` to join, in place of the survey's home")
@@ -56,6 +61,20 @@ if each person has a bucket key of their own.`,
 	cmd.MarkFlagsMutuallyExclusive("name", "list")
 	cmd.MarkFlagsMutuallyExclusive("no-key", "secret", "env-key")
 	return cmd
+}
+
+// withRegion reads --region as the survey's if that has regions, and otherwise as the bucket's.
+func withRegion(db *tabletrail.DB, o tabletrail.InviteOptions, bucketRegion string) (tabletrail.InviteOptions, error) {
+	state, err := db.State()
+	if err != nil {
+		return o, err
+	}
+	hasRegions, err := state.HasRegions()
+	if hasRegions || bucketRegion != "" {
+		o.Region = o.Key.Region
+		o.Key.Region = bucketRegion
+	}
+	return o, err
 }
 
 func (a *app) invite(ctx context.Context, db *tabletrail.DB, path string, o tabletrail.InviteOptions) error {

@@ -54,6 +54,12 @@ func (p page) members(all []tabletrail.Member) error {
 	for _, m := range all {
 		lines = append(lines, []string{m.Name, m.Email, m.Role, string(m.State), lastSyncText(m), m.Version, strconv.Itoa(m.HeldRows)})
 	}
+	if slices.ContainsFunc(all, func(m tabletrail.Member) bool { return len(m.Regions) > 0 }) {
+		lines[0] = append(lines[0], "regions")
+		for i, m := range all {
+			lines[i+1] = append(lines[i+1], strings.Join(m.Regions, ", "))
+		}
+	}
 	p.columns(lines)
 	for _, m := range all {
 		for _, laptop := range m.Laptops {
@@ -189,6 +195,8 @@ func (a *app) shareMembers(ctx context.Context, db *tabletrail.DB) bool {
 	defer cancel()
 	shared, err := db.ShareMembers(ctx)
 	switch {
+	case errors.Is(err, tabletrail.ErrRegionsUntold):
+		a.tell("Run 'tabletrail exchange', since %s", explain(err))
 	case err != nil:
 		a.tell("That counts only once you have synced, which failed just now: %s", explain(err))
 	case !shared:

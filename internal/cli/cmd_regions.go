@@ -17,7 +17,7 @@ func (a *app) regionsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "regions",
 		Short: "List the survey's regions, or divide it into some",
-		Long: `List the survey's regions, with the address that each one's laptops clone, its rows, the rows of its work
+		Long: `List the survey's regions, with the address that each one's laptops clone, its rows and members, the rows of its work
 that wait for a curator, and how far the whole survey is behind it. It reads every region's host, and takes a full copy.`,
 		Example: "  tabletrail regions on sites.region\n  tabletrail regions",
 		Args:    cobra.NoArgs,
@@ -62,9 +62,9 @@ func someOf(names []string) string {
 }
 
 func (a *app) printRegions(all tabletrail.Regions) error {
-	rows := [][]string{{"region", "rows", "held rows", "lag", "address"}}
+	rows := [][]string{{"region", "rows", "members", "held rows", "lag", "address"}}
 	for _, r := range all.Regions {
-		rows = append(rows, []string{r.Name, strconv.FormatInt(r.Rows, 10), strconv.Itoa(r.HeldRows), lagOf(r), r.Address})
+		rows = append(rows, []string{r.Name, strconv.FormatInt(r.Rows, 10), strconv.Itoa(len(r.Members)), strconv.Itoa(r.HeldRows), lagOf(r), r.Address})
 		if r.Failure != "" {
 			a.tell("the region %s can't be read: %s", oneLine(r.Name), oneLine(r.Failure))
 		}

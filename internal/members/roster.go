@@ -52,6 +52,8 @@ type Row struct {
 	// row has in Proof the id of the host key that it carries, if any.
 	Invitation signature.Key
 	Proof      []byte
+	// Region is the only one that an invitation or an admission is to, if any. It is stored after the kind and a slash.
+	Region string
 }
 
 // Laptop returns the key that the row is about.
@@ -87,6 +89,9 @@ var Layout = sync.OnceValue(func() *table.Layout {
 
 func (row Row) values() []value.Value {
 	values := []value.Value{value.Text(row.Address), value.Text(string(row.Key)), value.Text(row.Name), value.Text(string(row.Kind)), value.Int(0), {}, {}}
+	if row.Region != "" {
+		values[3] = value.Text(string(row.Kind) + "/" + row.Region)
+	}
 	if row.Revoked {
 		values[4] = value.Int(1)
 	}
@@ -102,6 +107,11 @@ func (row Row) values() []value.Value {
 // Cells returns the value of the row's entry in the table's tree.
 func (row Row) Cells() []byte { return Layout().AppendCells(nil, row.values()) }
 
+// TreeKey returns that entry's key.
+func (row Row) TreeKey() []byte {
+	return value.AppendKey(value.AppendKey(nil, value.Text(row.Address)), value.Text(string(row.Key)))
+}
+
 // DecodeRow reads an entry of the table's tree.
 func DecodeRow(key, cells []byte) (Row, error) {
 	stored := Layout().NewRow()
@@ -109,11 +119,13 @@ func DecodeRow(key, cells []byte) (Row, error) {
 		return Row{}, err
 	}
 	text := func(i int) string { return string(stored.Column(i).Bytes()) }
+	kind, region, _ := strings.Cut(text(3), "/")
 	return Row{
 		Address:    text(0),
 		Key:        signature.Key(text(1)),
 		Name:       text(2),
-		Kind:       Kind(text(3)),
+		Kind:       Kind(kind),
+		Region:     region,
 		Revoked:    !stored.Column(4).Equal(value.Int(0)),
 		Invitation: signature.Key(text(5)),
 		Proof:      []byte(text(6)),

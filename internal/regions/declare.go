@@ -36,7 +36,7 @@ func Declare(ctx context.Context, l *laptop.Laptop, column string) (d Declaratio
 			err = errors.Join(requireWhole(w.Data), gate.RequireCuratorUnder(l, inForce, "declare regions", who.Author))
 		}
 		if err == nil {
-			err = requireSupported(w.Metadata, inForce)
+			err = requireSupported(w.Metadata)
 		}
 		if err != nil {
 			return err
@@ -106,12 +106,9 @@ func requireWhole(data table.Snapshot) error {
 }
 
 // requireSupported refuses a survey whose regions would be less safe than it is.
-func requireSupported(notes *repo.Metadata, inForce rules.Rules) error {
-	switch {
-	case notes.HasEncryptedHome():
+func requireSupported(notes *repo.Metadata) error {
+	if notes.HasEncryptedHome() {
 		return errors.New("the survey's home is encrypted, and its regions' hosts can't be")
-	case inForce.NamesProved:
-		return errors.New("the survey's names are proved, and those in its regions can't be")
 	}
 	return nil
 }

@@ -2,10 +2,12 @@ package regions
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/members"
 	"tabletrail/internal/regions/border"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/repo"
@@ -27,6 +29,8 @@ type Status struct {
 	// Rows counts those of the regional tables, and HeldRows those of its work that wait for a curator in the whole.
 	Rows     int64
 	HeldRows int
+	// Members are the addresses of those who have been let into it, and are not revoked. National members are not among them.
+	Members []string
 	// Behind counts the syncs that the region has merged and the whole lacks, and Since is when the first of those landed.
 	Behind int
 	Since  time.Time
@@ -47,10 +51,13 @@ func (x *Exchange) Overview(ctx context.Context) (o Overview, err error) {
 	if err != nil {
 		return o, err
 	}
-	held, err := heldRows(x.Whole.Repo.Graph, w)
+	held, errHeld := heldRows(x.Whole.Repo.Graph, w)
+	staff, err := staffOf(members.RosterOf(w.data))
+	err = errors.Join(errHeld, err)
 	o.Unplaced = rows[border.Nowhere]
 	for _, name := range w.names {
 		s := Status{Name: name, Address: Address(w.home.URL, name), Made: slices.Contains(w.made, name), Rows: rows[name], HeldRows: held[name], Failure: failures[name]}
+		s.Members = staff[name]
 		if r := x.region(name); slices.Contains(regions, r) {
 			s.Behind, s.Since, s.Failure = r.lag()
 		}

@@ -59,27 +59,30 @@ func (d *day) work(name string, turn int, among string, mayDelete bool) {
 func TestRandomDaysEndAsOnFullCopies(t *testing.T) {
 	for seed := range uint64(long.Size(2, 24)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			bothWays(t, func(w *world) {
-				d := newDay(w, seed)
-				for turn := range 60 {
-					switch name, dice := oneOf(d, workers...), d.chance.Float64(); {
-					case dice < 0.35:
-						d.sync(name)
-						d.exchange()
-					case dice < 0.39:
-						d.reviewByAuthor(oneOf(d, "ours", "theirs"))
-					case homes[name] == "":
-						d.work(name, turn, "true", true)
-					default:
-						d.work(name, turn, "region = '"+homes[name]+"'", true)
-					}
-				}
-				for _, name := range workers {
-					d.sync(name)
-					d.exchange()
-				}
-			})
+			bothWays(t, func(w *world) { playDay(w, seed) })
 		})
+	}
+}
+
+// playDay has a round after each sync.
+func playDay(w *world, seed uint64) {
+	d := newDay(w, seed)
+	for turn := range 60 {
+		switch name, dice := oneOf(d, workers...), d.chance.Float64(); {
+		case dice < 0.35:
+			d.sync(name)
+			d.exchange()
+		case dice < 0.39:
+			d.reviewByAuthor(oneOf(d, "ours", "theirs"))
+		case homes[name] == "":
+			d.work(name, turn, "true", true)
+		default:
+			d.work(name, turn, "region = '"+homes[name]+"'", true)
+		}
+	}
+	for _, name := range workers {
+		d.sync(name)
+		d.exchange()
 	}
 }
 
@@ -96,26 +99,29 @@ func (d *day) reviewByAuthor(side string) {
 func TestEachAdditionCountsOnceThoughSitesMoveAndRoundsAreLate(t *testing.T) {
 	for seed := range uint64(long.Size(2, 24)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			withRegions(t, func(w *world) {
-				d := newDay(w, seed)
-				for turn := range 60 {
-					switch name, dice := oneOf(d, workers...), d.chance.Float64(); {
-					case dice < 0.15:
-						d.exchange()
-					case dice < 0.45:
-						d.sync(name)
-					case dice < 0.7 && name == "office":
-						d.edit(name, fmt.Sprint("UPDATE sites SET region = iif(region = 'north', 'south', 'north') WHERE id = ", oneOf(d, 1, 1, 3)))
-					default:
-						d.work(name, turn, "true", false)
-					}
-				}
-				d.sync(workers...)
-				d.settleKeepingCounts()
-				d.want("tom", "SELECT sum(n) - 80 + (SELECT seen FROM species WHERE id = 1) FROM counts WHERE species = 1", fmt.Sprint(d.added))
-			})
+			withRegions(t, func(w *world) { playDayOfMoves(w, seed) })
 		})
 	}
+}
+
+// playDayOfMoves wants each addition counted once in the end.
+func playDayOfMoves(w *world, seed uint64) {
+	d := newDay(w, seed)
+	for turn := range 60 {
+		switch name, dice := oneOf(d, workers...), d.chance.Float64(); {
+		case dice < 0.15:
+			d.exchange()
+		case dice < 0.45:
+			d.sync(name)
+		case dice < 0.7 && name == "office":
+			d.edit(name, fmt.Sprint("UPDATE sites SET region = iif(region = 'north', 'south', 'north') WHERE id = ", oneOf(d, 1, 1, 3)))
+		default:
+			d.work(name, turn, "true", false)
+		}
+	}
+	d.sync(workers...)
+	d.settleKeepingCounts()
+	d.want("tom", "SELECT sum(n) - 80 + (SELECT seen FROM species WHERE id = 1) FROM counts WHERE species = 1", fmt.Sprint(d.added))
 }
 
 func TestEachAdditionCountsOnceThoughLaptopsMergeAndBacklogsWaitWhole(t *testing.T) {

@@ -13,7 +13,8 @@ import (
 	"tabletrail/internal/remote"
 )
 
-// Verify cuts the whole survey afresh, and holds each region's tables against that, as of its last exchange. It returns
+// Verify cuts the whole survey afresh, and holds each region's tables against that, as of its last exchange. It also
+// checks that the keys which lifted commits name have signed their originals. It returns
 // the names of the regions, and what is wrong with any. It changes no host.
 func (x *Exchange) Verify(ctx context.Context) (names []string, faults map[string]error, err error) {
 	w, regions, faults, err := x.look(ctx)
@@ -23,6 +24,11 @@ func (x *Exchange) Verify(ctx context.Context) (names []string, faults map[strin
 	if len(w.made) == 0 {
 		return nil, nil, errors.New("no region has been made yet: run an exchange first")
 	}
+	inForce, err := w.rules()
+	if err != nil {
+		return nil, nil, err
+	}
+	maps.Copy(faults, each(ctx, regions, func(ctx context.Context, r *region) error { return checkSigners(ctx, x.Whole.Repo.Graph, inForce, r) }))
 	// A quiet region's last receipt is old, and it mostly equals its part of a newer version too. So few passes are needed.
 	for len(regions) > 0 {
 		newest := slices.MaxFunc(regions, func(a, b *region) int { return history.OldestFirst(a.lowered, b.lowered) }).lowered
@@ -76,9 +82,9 @@ func (x *Exchange) look(ctx context.Context) (w *whole, regions []*region, failu
 		if err == nil {
 			later.made = w.made
 			w = later
-			maps.Copy(failures, each(ctx, regions, func(_ context.Context, r *region) error { return r.place(x.Whole.Repo.Graph, w.head) }))
-			regions = slices.DeleteFunc(regions, hasFailed)
 			err = x.noteLifted(w)
+			maps.Copy(failures, each(ctx, regions, func(ctx context.Context, r *region) error { return r.place(ctx, x.Whole.Repo.Graph, w) }))
+			regions = slices.DeleteFunc(regions, hasFailed)
 		}
 		return client.Finish(nil, err)
 	})

@@ -38,6 +38,8 @@ type world struct {
 	// home and endpoint are the address of the whole survey's host.
 	home, endpoint string
 	people         map[string]*tabletrail.DB
+	// provesNames says that each person is invited, and has a key of their own.
+	provesNames bool
 }
 
 func newWorld(t *testing.T, hasRegions bool) *world {
@@ -72,6 +74,9 @@ func (w *world) keep(name string, db *tabletrail.DB) *tabletrail.DB {
 
 // db returns somebody's copy, which is cloned when it is first asked for.
 func (w *world) db(name string) *tabletrail.DB {
+	if w.people[name] == nil && w.provesNames {
+		return w.join(name, w.invite(name, w.regionOf(name)))
+	}
 	if w.people[name] == nil {
 		url := w.home
 		if w.hasRegions && homes[name] != "" {

@@ -60,6 +60,11 @@ func (c *Commit) LoweredFrom() chunk.Hash {
 // OnlyJoins reports whether a commit is a merge with the field of TagOnlyJoins.
 func (c *Commit) OnlyJoins() bool { return len(c.Parents) > 1 && c.has(TagOnlyJoins) }
 
+// IsTranslated reports whether a commit has a field that only an exchange may write.
+func (c *Commit) IsTranslated() bool {
+	return c.has(TagLifted) || c.has(TagLowered) || c.has(TagOnlyJoins)
+}
+
 // A Wait says which of a commit's changes may land only by a review. Unless Table or Definitions is set, that is all.
 type Wait struct {
 	Table table.ID

@@ -66,7 +66,7 @@ func (g *grants) mayGrant(ctx context.Context, c *history.Commit) (bool, error) 
 	if !g.now.NamesProved {
 		return g.now.Trusts(c.Author), nil
 	}
-	gate, err := g.prover.Gate(ctx, g.now.Members, []*history.Commit{c})
+	gate, err := g.now.Gate(ctx, g.graph, g.prover, []*history.Commit{c})
 	if err != nil {
 		return false, err
 	}

@@ -74,7 +74,7 @@ func (r Rules) checkNames(ctx context.Context, g *history.Graph, commits []*hist
 
 // proveNames fills in a check of some commits, of which those that are judged must be by their authors' keys.
 func (r Rules) proveNames(ctx context.Context, g *history.Graph, check *nameCheck, commits, judged []*history.Commit) error {
-	gate, err := members.NewProver(g).Gate(ctx, r.Members, judged)
+	gate, err := r.Gate(ctx, g, members.NewProver(g), judged)
 	if err != nil {
 		return err
 	}
@@ -150,7 +150,13 @@ func (r Rules) doubts(ctx context.Context, g *history.Graph, gate *members.Gate,
 // doubtOf is Gate.Doubt, but passes the commits that say nothing of their own. Anybody may have made those, as whoever
 // merges a crew's work on a stick does.
 func doubtOf(ctx context.Context, g *history.Graph, gate *members.Gate, c *history.Commit) (string, error) {
-	if repeats, err := members.RepeatsItsWork(g, c); repeats || err != nil {
+	if c.IsTranslated() { // only its exchange could make it again
+		if sound, err := gate.IsSound(c); sound || err != nil {
+			return "", err
+		}
+		return gate.Doubt(c)
+	}
+	if repeats, err := members.RepeatsItsWork(ctx, g, c); repeats || err != nil {
 		return "", err
 	}
 	if sound, err := IsSoundSplit(ctx, g, c); sound || err != nil {
@@ -167,9 +173,12 @@ func doubtOf(ctx context.Context, g *history.Graph, gate *members.Gate, c *histo
 }
 
 // Vouched returns those of some commits that a curator, whose key proves it, has taken in or turned down by a review
-// among them.
+// among them. In a region, it also returns what the whole survey has judged.
 func (r Rules) Vouched(g *history.Graph, gate *members.Gate, commits []*history.Commit) (map[chunk.Hash]bool, error) {
-	vouched := map[chunk.Hash]bool{}
+	vouched, err := Judged(gate, commits)
+	if err != nil {
+		return nil, err
+	}
 	for _, c := range slices.Backward(commits) {
 		isReview := len(c.Parents) > 1 && c.Holding() == nil && (c.IsReview() || c.TurnsDown()) && !r.outdated[c.Hash]
 		if vouched[c.Hash] || !isReview || !r.Trusts(c.Author) {

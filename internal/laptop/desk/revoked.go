@@ -23,7 +23,7 @@ func (r *Review) markRevoked(g *history.Graph, roster members.Roster, commits []
 	if err != nil {
 		return err
 	}
-	prover := members.NewProver(g)
+	prover := members.NewProver(g).Heeding(members.AnyRelayer)
 	for _, c := range slices.Backward(work) {
 		if revoked, err := prover.IsByRevoked(roster, c); err != nil {
 			return err

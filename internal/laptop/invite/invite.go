@@ -34,27 +34,14 @@ type Options struct {
 	Remote, URL, Endpoint string
 	Key                   dial.Key
 	NoKey, EnvironmentKey bool
+	Region                string
 }
 
 // All lists some people among the members, in one commit, and gives the invitation of each to keep.
 func All(ctx context.Context, l *laptop.Laptop, people []Options, keep func(Invitation) error) error {
-	invitations := make([]Invitation, len(people))
-	addresses := map[string]bool{}
-	hostKeys := hostKeysOf(l)
-	for i, o := range people {
-		inv, err := invitationFor(ctx, l, o, hostKeys)
-		if address := members.Address(inv.author()); addresses[address] && err == nil {
-			err = fmt.Errorf("%s is in the list twice", address)
-		} else {
-			addresses[address] = true
-		}
-		if err != nil && len(people) > 1 {
-			return fmt.Errorf("%s: %w", o.Person, err)
-		}
-		if err != nil {
-			return err
-		}
-		invitations[i] = inv
+	invitations, err := invitationsFor(ctx, l, people)
+	if err != nil {
+		return err
 	}
 	return l.Edit(ctx, func(w *repo.Work, who repo.Authorship) error {
 		first, err := w.FirstCommit()
@@ -62,9 +49,11 @@ func All(ctx context.Context, l *laptop.Laptop, people []Options, keep func(Invi
 			return err
 		}
 		for i := range invitations {
-			invitations[i].First = first.Hash.String()
+			if people[i].Region == "" { // a region has a history of its own
+				invitations[i].First = first.Hash.String()
+			}
 		}
-		err = listInvited(ctx, l, w, who, invitations)
+		err = listInvited(ctx, l, w, who, people, invitations)
 		for i := 0; i < len(invitations) && err == nil; i++ {
 			err = keep(invitations[i])
 		}
@@ -72,8 +61,38 @@ func All(ctx context.Context, l *laptop.Laptop, people []Options, keep func(Invi
 	})
 }
 
+// invitationsFor returns all of each person's but its pass.
+func invitationsFor(ctx context.Context, l *laptop.Laptop, people []Options) ([]Invitation, error) {
+	invitations := make([]Invitation, len(people))
+	addresses := map[string]bool{}
+	hostKeys := hostKeysOf(l)
+	regions, err := regionsOf(l)
+	if err != nil {
+		return nil, err
+	}
+	for i, o := range people {
+		inv, err := invitationFor(ctx, l, o, hostKeys)
+		if o.Region != "" && err == nil {
+			inv, err = regions.narrow(ctx, inv, o)
+		}
+		if address := members.Address(inv.author()); addresses[address] && err == nil {
+			err = fmt.Errorf("%s is in the list twice", address)
+		} else {
+			addresses[address] = true
+		}
+		if err != nil && len(people) > 1 {
+			return nil, fmt.Errorf("%s: %w", o.Person, err)
+		}
+		if err != nil {
+			return nil, err
+		}
+		invitations[i] = inv
+	}
+	return invitations, nil
+}
+
 // listInvited gives each invitation a pass, and commits the rows that list those.
-func listInvited(ctx context.Context, l *laptop.Laptop, w *repo.Work, who repo.Authorship, invitations []Invitation) error {
+func listInvited(ctx context.Context, l *laptop.Laptop, w *repo.Work, who repo.Authorship, people []Options, invitations []Invitation) error {
 	inForce, err := rules.At(ctx, w.Repo.Graph, w.Head, w.Head)
 	if err != nil {
 		return err
@@ -99,6 +118,7 @@ func listInvited(ctx context.Context, l *laptop.Laptop, w *repo.Work, who repo.A
 		key, _ := invitations[i].Pass.Key() // a new one is sound
 		rows = append(rows, members.Row{
 			Address: members.Address(inv.author()), Key: signature.KeyOf(key), Name: inv.Name, Kind: members.Invitation, Proof: inv.invited().KeyID(),
+			Region: people[i].Region,
 		})
 	}
 	list := func(data table.Snapshot) (_ table.Snapshot, err error) {

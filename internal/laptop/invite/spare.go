@@ -31,7 +31,7 @@ func Spare(ctx context.Context, l *laptop.Laptop, w *repo.Work, who repo.Authors
 	inv.First = first.Hash.String()
 	inv.Spare = true
 	listed := []Invitation{inv}
-	err = listInvited(ctx, l, w, who, listed)
+	err = listInvited(ctx, l, w, who, []Options{{}}, listed)
 	return listed[0], err
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"strings"
 
 	"tabletrail/internal/files"
@@ -38,9 +39,20 @@ func ReadStaff(ctx context.Context, l *laptop.Laptop, fileName string, from io.R
 	case len(rows) == 0:
 		return nil, fmt.Errorf("%s: it lists nobody", fileName)
 	}
+	regions, err := regionsOf(l)
+	if err != nil {
+		return nil, err
+	}
+	hasRegions := slices.ContainsFunc(rows, func(row files.ListRow) bool {
+		_, has := row.Cells[regionColumn]
+		return has
+	})
 	people := make([]Options, len(rows))
 	for i, row := range rows {
-		if people[i], err = staffMember(row.Cells, common); err != nil {
+		if people[i], err = staffMember(row.Cells, common); err == nil {
+			people[i].Region, err = regions.regionIn(row.Cells, hasRegions, common.Region)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("%s, line %d: %w", fileName, row.Line, err)
 		}
 	}

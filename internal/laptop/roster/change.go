@@ -26,6 +26,9 @@ func ChangeMembers(ctx context.Context, l *laptop.Laptop, deed string, choose me
 }
 
 func changeMembersIn(ctx context.Context, l *laptop.Laptop, w *repo.Work, who repo.Authorship, deed string, choose memberChoice) error {
+	if err := gate.RequireFullCopy(w, deed); err != nil {
+		return err
+	}
 	if err := gate.RequireKeeper(ctx, l, deed, w, who); err != nil {
 		return err
 	}

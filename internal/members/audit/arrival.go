@@ -119,7 +119,10 @@ func (h *hearing) run(ctx context.Context) error {
 
 // hear passes the commits that some rules let in.
 func (h *hearing) hear(ctx context.Context, inForce rules.Rules) error {
-	gate, err := h.gate(ctx, inForce.Members)
+	gate, err := h.gate(ctx, inForce)
+	if err == nil {
+		err = h.heedImages(ctx, gate)
+	}
 	if err != nil {
 		return err
 	}
@@ -132,13 +135,16 @@ func (h *hearing) hear(ctx context.Context, inForce rules.Rules) error {
 			delete(h.doubts, c.Hash)
 			err = h.heed(c, false)
 		} else {
-			err = h.hearOne(gate, inForce, c)
+			err = h.hearOne(ctx, gate, inForce, c)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	if err := h.hearLandedBefore(ctx, inForce); err != nil {
+		return err
+	}
+	if err := h.hearLifted(gate, inForce); err != nil {
 		return err
 	}
 	return h.heedChosen(inForce)
@@ -163,8 +169,8 @@ func (h *hearing) heedChosen(inForce rules.Rules) error {
 	return nil
 }
 
-func (h *hearing) hearOne(gate *members.Gate, inForce rules.Rules, c *history.Commit) error {
-	doubt, err := h.doubtOf(gate, inForce, c)
+func (h *hearing) hearOne(ctx context.Context, gate *members.Gate, inForce rules.Rules, c *history.Commit) error {
+	doubt, err := h.doubtOf(ctx, gate, inForce, c)
 	if doubt != "" || err != nil {
 		if h.doubts[c.Hash] != "" { // or else it has passed under the earlier rules
 			h.doubts[c.Hash] = doubt
@@ -181,11 +187,14 @@ func (h *hearing) hearOne(gate *members.Gate, inForce rules.Rules, c *history.Co
 	return nil
 }
 
-func (h *hearing) doubtOf(gate *members.Gate, inForce rules.Rules, c *history.Commit) (string, error) {
+func (h *hearing) doubtOf(ctx context.Context, gate *members.Gate, inForce rules.Rules, c *history.Commit) (string, error) {
 	if len(c.Parents) == 0 {
 		return "the start of another survey", nil
 	}
-	if repeats, err := members.RepeatsItsWork(h.graph, c); repeats || err != nil {
+	if c.IsTranslated() {
+		return gate.Doubt(c)
+	}
+	if repeats, err := members.RepeatsItsWork(ctx, h.graph, c); repeats || err != nil {
 		return "", err
 	}
 	if vouched, err := gate.IsVouchedFor(c); vouched && inForce.Trusts(c.Author) || err != nil {
@@ -217,7 +226,7 @@ func (h *hearing) excuseLanders(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for _, c := range h.Commits {
+	for _, c := range slices.DeleteFunc(slices.Clone(h.Commits), (*history.Commit).IsTranslated) {
 		isRejoining := h.doubts[c.Hash] != "" && rules.IsRejoining(c)
 		if lander := answered[c.Hash]; lander != nil && (c.Holding() != nil || isRejoining) {
 			if follows, err := h.followsNewWork(c, lander); err != nil {
@@ -239,7 +248,7 @@ func (h *hearing) excuseLanders(ctx context.Context) error {
 // excuseCarriedSplit passes a split that a former home made, and that may have come without that home's merge. It must be
 // sound by the bases that it records. A forger could record older ones, so all the work that it holds must arrive with it.
 func (h *hearing) excuseCarriedSplit(ctx context.Context, c *history.Commit) error {
-	if h.doubts[c.Hash] == "" || c.Holding() == nil || !h.followsItsAuthor(c) {
+	if h.doubts[c.Hash] == "" || c.Holding() == nil || c.IsTranslated() || !h.followsItsAuthor(c) {
 		return nil
 	}
 	backlog, err := h.graph.BacklogOf(c.Holding())

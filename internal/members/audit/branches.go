@@ -41,7 +41,7 @@ func forgedBeside(ctx context.Context, g *history.Graph, inForce rules.Rules, ma
 		return nil, err
 	}
 	commits, err := g.Ancestry(main).Missing(head)
-	prover := members.NewProver(g)
+	prover := members.NewProver(g).Heeding(pastRelayers(ctx, g, inForce))
 	for _, c := range commits {
 		then, errRules := rules.Alone(ctx, g, c)
 		person, err := inForce.Members.Person(members.Address(c.Author))

@@ -122,8 +122,8 @@ func (a *auditor) wouldHoldMore(ctx context.Context, first *history.Commit, comm
 }
 
 // gate returns one for the arrival's commits, which knows those that main had before its first stamped commit.
-func (h *hearing) gate(ctx context.Context, roster members.Roster) (*members.Gate, error) {
-	gate, err := h.prover.Gate(ctx, roster, h.Commits)
+func (h *hearing) gate(ctx context.Context, inForce rules.Rules) (*members.Gate, error) {
+	gate, err := inForce.Gate(ctx, h.graph, h.prover, h.Commits)
 	if h.Stamp > 0 || err != nil {
 		return gate, err
 	}

@@ -29,7 +29,7 @@ func NewMarker(w *repo.Work) (*Marker, error) {
 	g := w.Repo.Graph
 	inForce, err := rules.Of(data)
 	inForce.Members = inForce.Members.WithJoinsOn(context.Background(), g, g.SharedHeads).IgnoringRevocations()
-	return &Marker{graph: g, inForce: inForce, prover: members.NewProver(g)}, err
+	return &Marker{graph: g, inForce: inForce, prover: members.NewProver(g).Heeding(pastRelayers(context.Background(), g, inForce))}, err
 }
 
 // IsUnproved reports whether a commit gets the mark. The first commit and those of a split or a rejoining are nobody's work.
@@ -39,7 +39,11 @@ func (m *Marker) IsUnproved(c *history.Commit) bool {
 		return false
 	}
 	proved, _ := m.prover.ProvesName(m.inForce.Members, c) // a signature that can't be read proves nothing
-	if !proved && c.IsLanders() {
+	switch {
+	case proved || !c.IsLanders():
+	case c.IsTranslated():
+		proved, _ = m.prover.IsSound(c)
+	default:
 		proved, _ = rules.ComesOutAlike(context.Background(), m.graph, c, nil) // nor does a merge that fails
 	}
 	return !proved

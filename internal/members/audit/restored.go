@@ -58,9 +58,10 @@ func (e *earlierRules) hearUnder(ctx context.Context, lander, c *history.Commit)
 		return err
 	}
 	if e.gates[then.Root()] == nil {
-		roster, err := e.inForce.Members.RevokedAsIn(ctx, members.RosterIn(then))
+		unrevoked := e.inForce
+		unrevoked.Members, err = e.inForce.Members.RevokedAsIn(ctx, members.RosterIn(then))
 		if err == nil {
-			e.gates[then.Root()], err = e.gate(ctx, roster)
+			e.gates[then.Root()], err = e.gate(ctx, unrevoked)
 		}
 		if err != nil {
 			return err
@@ -68,7 +69,7 @@ func (e *earlierRules) hearUnder(ctx context.Context, lander, c *history.Commit)
 	}
 	earlier := e.inForce
 	earlier.Curators = slices.Concat(earlier.Curators, demoted)
-	return e.hearOne(e.gates[then.Root()], earlier, c)
+	return e.hearOne(ctx, e.gates[then.Root()], earlier, c)
 }
 
 // demotedSince returns who is no longer a curator, and was one where a lander's merge parts from the main that has been

@@ -29,6 +29,8 @@ type sighting struct {
 	Keys []signature.Key `json:"keys,omitempty"`
 	// Since has when each of those first signed, if that is known.
 	Since map[signature.Key]int64 `json:"since,omitempty"`
+	// Regions has the one in which each of those first signed, unless that was the whole survey.
+	Regions map[signature.Key]string `json:"regions,omitempty"`
 }
 
 // A tally is whose work main had at one head.
@@ -45,7 +47,7 @@ type tally struct {
 // arrived brings the laptop's tally up to date, and returns it.
 func arrived(ctx context.Context, w *repo.Work, roster members.Roster) (*tally, error) {
 	g := w.Repo.Graph
-	t := &tally{People: map[string]sighting{}, graph: g, roster: roster, prover: members.NewProver(g), shared: map[chunk.Hash]*history.Ancestry{}}
+	t := &tally{People: map[string]sighting{}, graph: g, roster: roster, prover: newProver(g), shared: map[chunk.Hash]*history.Ancestry{}}
 	var since *history.Commit
 	found, err := w.Metadata.Recall(note, t)
 	if found {
@@ -68,6 +70,11 @@ func arrived(ctx context.Context, w *repo.Work, roster members.Roster) (*tally, 
 	return t, err
 }
 
+// newProver returns one that takes any exchange's word, since anybody can sign under any name too.
+func newProver(g *history.Graph) *members.Prover {
+	return members.NewProver(g).Heeding(members.AnyRelayer)
+}
+
 func isWork(c *history.Commit) bool {
 	return len(c.Parents) > 0 && !c.IsLanders() && c.Holding() == nil
 }
@@ -79,7 +86,7 @@ func (t *tally) add(arrival repo.Arrival, latest map[string]*history.Commit) err
 	if err != nil {
 		return err
 	}
-	t.prover = members.NewProver(t.graph) // which would otherwise come to hold all of history
+	t.prover = newProver(t.graph) // which would otherwise come to hold all of history
 	if err := t.prover.Expect(commits); err != nil {
 		return err
 	}
@@ -118,6 +125,13 @@ func (t *tally) addKeysOf(s *sighting, c *history.Commit) error {
 			s.Since = map[signature.Key]int64{}
 		}
 		s.Since[key] = c.Time.Unix()
+		if c.IsLifted() {
+			if s.Regions == nil {
+				s.Regions = map[signature.Key]string{}
+			}
+			s.Regions[key] = c.Lifting().Region
+		}
+		maps.DeleteFunc(s.Regions, func(key signature.Key, _ string) bool { return !slices.Contains(s.Keys, key) })
 		maps.DeleteFunc(s.Since, func(key signature.Key, _ int64) bool { return !slices.Contains(s.Keys, key) })
 	}
 	return nil
@@ -164,7 +178,7 @@ func (t *tally) addUnlanded(commits []*history.Commit) error {
 			return err
 		}
 		if _, listed := person.Row(proof.Key); (listed || len(person.Laptops()) == 0) && c.Time.Unix() > last.Time {
-			last = sighting{Name: members.Name(c.Author), Time: c.Time.Unix(), Version: proof.Version, Keys: last.Keys, Since: last.Since}
+			last = sighting{Name: members.Name(c.Author), Time: c.Time.Unix(), Version: proof.Version, Keys: last.Keys, Since: last.Since, Regions: last.Regions}
 		}
 		t.People[address] = last
 	}

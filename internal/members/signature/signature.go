@@ -4,6 +4,10 @@
 // the same pack. One signature covers a run of commits, so that a whole backlog needs one:
 //
 //	kind 14 | the newest commit (32) | length of the run | program's version | length and key, or 0 | Ed25519 signature (64)
+//
+// An exchange's signature of a translated commit is a [Relay], which goes on:
+//
+//	its maker's address | length and the original's key, or 0 | 1 if the commit needs no author's word
 package signature
 
 import (
@@ -21,7 +25,8 @@ const (
 	// longestVersion bounds the text of a program's version.
 	longestVersion = 64
 	// purpose starts what is signed, so that no signature can pass for one of another sort.
-	purpose = "tabletrail: I made these commits\x00"
+	purpose  = "tabletrail: I made these commits\x00"
+	relaying = "tabletrail: I translated this commit\x00"
 )
 
 // A Key is the public half of an Ed25519 key, in hexadecimal.
@@ -61,8 +66,29 @@ type Signature struct {
 	Version string
 	// Key is empty if the survey's members list it under the commits' author.
 	Key Key
+	// Relay is the zero value unless the key only translated the commit. Version is then the original's.
+	Relay Relay
 
 	bytes string
+}
+
+// A Relay is what an exchange has found of the commit that it translated. It says who signed, and not whether they may.
+type Relay struct {
+	// By is the address of the exchange's user.
+	By string
+	// For made the original. It is empty if no key did.
+	For Key
+	// Sound says that the commit needs no author's word: it follows from its parents, or the whole survey has judged it.
+	Sound bool
+}
+
+// IsRelay reports whether the signature is an exchange's.
+func (s Signature) IsRelay() bool { return s.Relay.By != "" }
+
+func (r Relay) appendTo(w *wire.Writer) {
+	w.Text(r.By)
+	w.Text(string(r.For.bytes()))
+	w.Bool(r.Sound)
 }
 
 // Signed returns the signature as a key makes it.
@@ -78,6 +104,10 @@ func (s Signature) IsBy(key Key) bool {
 
 func (s Signature) message() []byte {
 	w := wire.Writer(purpose)
+	if s.IsRelay() {
+		w = wire.Writer(relaying)
+		s.Relay.appendTo(&w)
+	}
 	w.Hash(s.Commit)
 	w.Count(s.Run)
 	w.Text(s.Version)
@@ -91,6 +121,9 @@ func (s Signature) Encode() []byte {
 	w.Text(s.Version)
 	w.Text(string(s.Key.bytes()))
 	w.Raw([]byte(s.bytes))
+	if s.IsRelay() {
+		s.Relay.appendTo(&w)
+	}
 	return w
 }
 
@@ -111,6 +144,10 @@ func Decode(data []byte) (Signature, error) {
 	public := r.Raw(r.Count())
 	s.Key = Key(hex.EncodeToString(public))
 	s.bytes = string(r.Raw(ed25519.SignatureSize))
+	if r.More() {
+		s.Relay = Relay{By: r.Text(), For: Key(hex.EncodeToString(r.Raw(r.Count()))), Sound: r.Bool()}
+		r.Require(s.IsRelay() && s.Run == 1 && s.Key != "" && (s.Relay.For == "" || s.Relay.For.IsWhole()))
+	}
 	r.Require(s.Run > 0 && len(s.Version) <= longestVersion)
 	r.Require(len(public) == 0 || len(public) == ed25519.PublicKeySize)
 	return s, r.End("a signature")

@@ -77,6 +77,9 @@ type rowName struct {
 }
 
 func (d *divider) placeChanges(ctx context.Context, l *table.Layout, t table.TableDelta) error {
+	if listsMembers(l) {
+		return d.placeMembers(ctx, l, t)
+	}
 	converted := !table.SameSchema(t.From, t.To)
 	for c, err := range t.Rows {
 		if converted && c.Old != nil && err == nil { // the earlier router reads the earlier layout
