@@ -68,7 +68,7 @@ const (
 	TagPrefix = "~"
 	// HiddenPrefix and a hash name the head of a deleted branch, which stays reachable for good.
 	HiddenPrefix = "^"
-	// DeletedPrefix, such a hash, a slash and the short hash of a name record which branch had that head.
+	// DeletedPrefix starts a record of which branch had such a head. Its hash follows, and a slash and the short hash of the name.
 	DeletedPrefix = HiddenPrefix + "was/"
 	// HeardPrefix and a branch's name are a carrier's copy of that branch of the survey's home. It is a hidden ref.
 	HeardPrefix = HiddenPrefix + "home/"
