@@ -2,9 +2,12 @@ package regions
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"regexp"
 	"slices"
+	"strings"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/record"
@@ -39,10 +42,57 @@ func holdingUp(ctx context.Context, p *passage, _ history.Field) (history.Fields
 	return keep(ctx, p, h.Field())
 }
 
+// sayable matches the reasons for a hold that name no row and no value.
+var sayable = regexp.MustCompile(`^(rule \S+|cell conflict|unique conflict): |^foreign_key conflict: the row that its |^its sync waits whole$`)
+
+// censor returns what a region may read of the reasons for which a row waits.
+func censor(reasons string) string {
+	kept := slices.DeleteFunc(strings.Split(reasons, "; "), func(reason string) bool { return !sayable.MatchString(reason) })
+	return cmp.Or(strings.Join(kept, "; "), "it clashes with work in the whole survey, or goes with a row that waits")
+}
+
+// ownHolding returns the record of a hold of the region's work, with only its own rows, and no reason that may name another.
+func (p *passage) ownHolding(ctx context.Context) (history.Fields, error) {
+	h, err := p.rehashedHolding()
+	if err != nil {
+		return nil, err
+	}
+	before, after := p.before.Edit(), p.after.Edit()
+	var kept []tree.Edit
+	places := p.from.Env.Trees.Open(h.Reasons).Cursor()
+	for places.Next() {
+		own, err := hasPlace(places.Key(), before, after)
+		if err != nil {
+			return nil, err
+		}
+		if own {
+			kept = append(kept, tree.Edit{Key: bytes.Clone(places.Key()), Value: []byte(censor(string(places.Value())))})
+		}
+	}
+	reasons, err := border.Apply(ctx, p.to.Env.Trees.Open(chunk.Hash{}), kept)
+	h.Reasons = reasons.Root()
+	return history.Fields{h.Field()}, errors.Join(places.Err(), err)
+}
+
+// hasPlace reports whether a record.RowPlace is that of a definition, or of a row in any of some versions of the tables.
+func hasPlace(place []byte, versions ...*table.Editor) (bool, error) {
+	name, _, _ := bytes.Cut(place, []byte{0})
+	key, _ := record.KeyIn(place)
+	if len(key) == 0 {
+		return true, nil
+	}
+	for _, tables := range versions {
+		if cells, err := cellsIn(tables, string(name), key); cells != nil || err != nil {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
 // holdingDown lists, for the work of a full copy, only the region's rows and none of the reasons.
-func holdingDown(ctx context.Context, p *passage, f history.Field) (history.Fields, error) {
+func holdingDown(ctx context.Context, p *passage, _ history.Field) (history.Fields, error) {
 	if p.isOwnHold {
-		return holdingUp(ctx, p, f)
+		return p.ownHolding(ctx)
 	}
 	h, errHolding := p.rehashedHolding()
 	change, err := table.Diff(ctx, p.before, p.after)

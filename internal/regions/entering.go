@@ -1,0 +1,117 @@
+package regions
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/tree"
+)
+
+// Main also has commits whose tables it never had: work that was held or turned down, and the holds themselves. A move
+// there, or a key that is taken from another region, would show a region rows that were never its own. So rows enter a
+// region only by a commit that main has gone through, or by a review.
+
+// A spine is the commits that main has gone through.
+type spine struct {
+	graph *history.Graph
+	// next is the newest that is not in found yet, or nil.
+	next  *history.Commit
+	found map[chunk.Hash]bool
+}
+
+func spineOf(g *history.Graph, head *history.Commit) *spine {
+	return &spine{graph: g, next: head, found: map[chunk.Hash]bool{}}
+}
+
+func (s *spine) has(c *history.Commit) (_ bool, err error) {
+	for s.next != nil && s.next.Height >= c.Height && err == nil {
+		last := s.next
+		s.found[last.Hash] = true
+		if s.next = nil; len(last.Parents) > 0 {
+			s.next, err = s.graph.Load(last.Parents[last.SharedParent()])
+		}
+	}
+	return s.found[c.Hash], err
+}
+
+// mayHide reports whether a commit is a full copy's work, or its hold, that main has gained by a merge.
+func (l *lowerer) mayHide(c *history.Commit, f family) (bool, error) {
+	if f.isOwn || c.IsChosen() || c.IsLanders() {
+		return false, nil
+	}
+	through, err := l.spine.has(c)
+	return !through, err
+}
+
+// hide gives a commit the image of one beneath it. What it changes in the region arrives with the merge that has brought it.
+func (l *lowerer) hide(ctx context.Context, c *history.Commit, f family) (*history.Commit, error) {
+	l.hidden[c.Hash] = f.beneath
+	return l.image(ctx, f.beneath.Hash)
+}
+
+// An entrant is a row that comes into a region from elsewhere in the survey.
+type entrant struct {
+	table string
+	tree.Change
+}
+
+// entrants returns those of a region's part of a commit that no image of its parents has. start is the image of its ground.
+func (l *lowerer) entrants(ctx context.Context, f family, start *history.Commit, part table.Snapshot) (found []entrant, err error) {
+	before, err := l.local.Snapshot(ctx, start)
+	if err != nil {
+		return nil, err
+	}
+	change, err := table.Diff(ctx, before, part)
+	if err != nil {
+		return nil, err
+	}
+	ground := rowsOf(l.whole, f.ground)
+	images := make([]*commitRows, len(f.images))
+	for i, image := range f.images {
+		images[i] = rowsOf(l.local, image)
+	}
+	err = eachChange(change, func(t *table.Layout, c tree.Change) error {
+		if c.New == nil || table.SameID(c.Old, c.New) {
+			return nil
+		}
+		existed, errGround := anyHas(ctx, t, c, ground)
+		known, err := anyHas(ctx, t, c, images...)
+		if existed && !known {
+			found = append(found, entrant{t.Name, tree.Change{Key: bytes.Clone(c.Key), Old: bytes.Clone(c.Old)}})
+		}
+		return errors.Join(errGround, err)
+	})
+	return found, err
+}
+
+// anyHas reports whether any of some commits has a change's new row, under its key or its first one.
+func anyHas(ctx context.Context, t *table.Layout, c tree.Change, commits ...*commitRows) (bool, error) {
+	id := table.IDOf(c.Key, c.New)
+	for _, rows := range commits {
+		for _, key := range [][]byte{c.Key, []byte(id.First)} {
+			if cells, err := rows.get(ctx, t.Name, key); err != nil || cells != nil && table.IDOf(key, cells) == id {
+				return err == nil, err
+			}
+		}
+	}
+	return false, nil
+}
+
+// without returns a region's part, less some entrants.
+func without(ctx context.Context, part table.Snapshot, entrants []entrant) (table.Snapshot, error) {
+	tables := part.Edit()
+	for _, e := range entrants {
+		rows, err := tables.Table(e.table)
+		if err == nil {
+			err = rows.Carry(e.Key, e.Old)
+		}
+		if err != nil {
+			return part, err
+		}
+	}
+	return tables.Snapshot(ctx)
+}
