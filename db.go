@@ -20,6 +20,7 @@ import (
 	"tabletrail/internal/query/check"
 	"tabletrail/internal/query/guard"
 	"tabletrail/internal/query/lite"
+	"tabletrail/internal/regions"
 	"tabletrail/internal/remote/dial"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
@@ -59,7 +60,10 @@ type DB struct {
 
 func repoOptions() repo.Options {
 	signer := members.Signer{Key: sync.OnceValues(members.UsersKey), Version: Version}
-	return repo.Options{Signer: signer, Checks: check.Compile, Views: query.BrokenViews, Renamer: query.RenameInView, Defaults: lite.Draw, Conditions: guard.Check}
+	return repo.Options{
+		Signer: signer, Checks: check.Compile, Views: query.BrokenViews, Renamer: query.RenameInView, Defaults: lite.Draw, Conditions: guard.Check,
+		Warden: regions.Warden{},
+	}
 }
 
 func opened(r *repo.Repo, err error) (*DB, error) {

@@ -20,7 +20,11 @@ type defaults struct {
 func newDefaults(s *sheet) (d defaults, err error) {
 	l := s.layout
 	d.of = make([]func() (value.Value, error), len(l.Columns))
-	for i, c := range l.Columns {
+	for i := range l.Columns {
+		c, err := s.work.ColumnFor(l, i)
+		if err != nil {
+			return d, err
+		}
 		if c.Default == "" || !l.InKey(i) && slices.Contains(s.places, i) {
 			continue
 		}

@@ -8,6 +8,7 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/regions/border"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -15,6 +16,8 @@ import (
 type basis struct {
 	inRegion, inWhole *history.Commit
 	part, all         *commitRows
+	// border is the map of the region's part, once that has been read.
+	border *border.Map
 }
 
 func loadBasis(local, whole *history.Graph, inRegion, inWhole chunk.Hash) (*basis, error) {

@@ -25,12 +25,25 @@ type step struct {
 	cut map[string]table.Snapshot
 }
 
-// at returns a region's part of a commit, given the image of one of its ancestors.
+// at returns a region's part of a commit, given the image of one of its ancestors. It reports false if the commit
+// declares no regions, or would give every region a table that was divided.
 func (p *parts) at(ctx context.Context, region string, local *history.Graph, ancestor, image, c *history.Commit) (part table.Snapshot, declared bool, err error) {
+	if part, err = local.Snapshot(ctx, image); err != nil {
+		return part, false, err
+	}
+	if image.Catalog != c.Catalog {
+		data, err := p.whole.Snapshot(ctx, c)
+		if err != nil || requireDivided(part, data) != nil {
+			return part, false, err
+		}
+	}
 	name := [2]chunk.Hash{ancestor.Hash, c.Hash}
+	if image.Catalog != ancestor.Catalog { // the ancestor did not divide the tables, and so was passed over
+		name[0] = chunk.Hash{}
+	}
 	s := p.steps[name]
 	if s == nil {
-		if s, err = p.stepBetween(ctx, ancestor, c); err != nil {
+		if s, err = p.stepBetween(ctx, ancestor, c, name[0].IsZero()); err != nil {
 			return part, false, err
 		}
 		p.steps[name] = s
@@ -39,21 +52,20 @@ func (p *parts) at(ctx context.Context, region string, local *history.Graph, anc
 		part, declared = s.cut[region]
 		return part, declared, nil
 	}
-	part, err = local.Snapshot(ctx, image)
-	if err == nil && (s.shares.Touch(region) || ancestor.Catalog != c.Catalog) {
+	if s.shares.Touch(region) || ancestor.Catalog != c.Catalog {
 		part, err = s.shares.Apply(ctx, region, part)
 	}
 	return part, true, err
 }
 
-func (p *parts) stepBetween(ctx context.Context, ancestor, c *history.Commit) (s *step, err error) {
+func (p *parts) stepBetween(ctx context.Context, ancestor, c *history.Commit, afresh bool) (s *step, err error) {
 	from, before, errFrom := mapped(ctx, p.whole, ancestor)
 	to, after, err := mapped(ctx, p.whole, c)
 	s = &step{}
 	if err := errors.Join(errFrom, err); after == nil || err != nil {
 		return s, err
 	}
-	if !border.CanDivide(before, after, from.Catalog, to.Catalog) {
+	if afresh || !border.CanDivide(before, after, from.Catalog, to.Catalog) {
 		s.cut, err = border.Cut(ctx, after, to, p.envs)
 		return s, err
 	}

@@ -262,7 +262,8 @@ var sameStories = map[string]func(*world){
 		w.want("ana", heldRows, "")
 	},
 	"a member's change of definitions waits": func(w *world) {
-		w.do("ana", "ALTER TABLE visits ADD COLUMN mine TEXT; "+fmt.Sprintf(addToCount, 5))
+		w.unwarded("ana", "ALTER TABLE visits ADD COLUMN mine TEXT; "+fmt.Sprintf(addToCount, 5))
+		w.sync("ana")
 		w.do("ben", fmt.Sprintf(addToCount, 100))
 		w.exchange()
 		w.want("office", mayflies, "115")

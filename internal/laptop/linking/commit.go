@@ -110,7 +110,7 @@ func (ls Links) take(ctx context.Context, w *repo.Work, path string) (report *Re
 			w.Facts = w.Facts.WithOnce(history.Field{Tag: history.TagOwnFile, Bytes: []byte(filepath.Base(path))})
 		}
 		if err == nil {
-			err = w.RequireNothingBared(ctx, who) // or the file would stop every sync
+			err = cmp.Or(w.RequireNothingBared(ctx, who), w.RequireAllowed(ctx)) // or the file would stop every sync
 		}
 		report = &Report{Path: path, Header: f.Header, Taken: edits.Counts, Conflicts: outcome.Conflicts}
 		report.Doubts = edits.Doubts

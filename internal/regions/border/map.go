@@ -11,6 +11,7 @@ package border
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"tabletrail/internal/data/rules"
@@ -105,6 +106,24 @@ func (m *Map) String() string { return m.Root.Name + "." + m.Root.Columns[m.Colu
 func (m *Map) IsRegional(l *table.Layout) bool {
 	_, is := m.up[l]
 	return is
+}
+
+// References names the columns by which a regional table's chains begin.
+func (m *Map) References(l *table.Layout) (names []string) {
+	for _, link := range m.up[l] {
+		names = append(names, l.Names(link.ChildColumns)...)
+	}
+	return names
+}
+
+// IsLoose reports whether a row of a regional table is in no region, whatever any other row has.
+func (m *Map) IsLoose(l *table.Layout, row *table.Row) bool {
+	if l == m.Root {
+		return nameIn(row.Column(m.Column)) == Nowhere
+	}
+	return !slices.ContainsFunc(m.up[l], func(link *table.Link) bool {
+		return !slices.ContainsFunc(row.Pick(link.ChildColumns), value.Value.IsNull)
+	})
 }
 
 // course describes all that decides where a table's rows go, and how they are keyed.
