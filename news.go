@@ -23,6 +23,7 @@ const (
 	NewsAccepted NewsKind = news.Accepted // work that a rule held, or that no longer clashed, was taken
 	NewsRejected NewsKind = news.Rejected // work was turned down
 	NewsReopened NewsKind = news.Reopened // an upgrade has put edits in an open merge on a branch
+	NewsDeparted NewsKind = news.Departed // rows that the work changed have left this copy's region
 	NewsUnknown  NewsKind = news.Unknown  // the commits could not be read
 )
 

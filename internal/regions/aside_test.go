@@ -139,6 +139,12 @@ func TestNoSyncKeepsItsRegionFromTheWhole(t *testing.T) {
 	}
 }
 
+func TestNoSyncKeepsItsRegionFromTheWholeWithNamesProved(t *testing.T) {
+	for _, name := range eachOrSome(asideStories, "of two curators who disagree, the slower waits and can be upheld") {
+		t.Run(name, func(t *testing.T) { withProvedRegions(t, asideStories[name]) })
+	}
+}
+
 // failures are the two ways in which a step fails.
 var failures = map[string]func() error{
 	"an error": func() error { return errors.New("out of order") },

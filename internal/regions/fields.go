@@ -87,6 +87,7 @@ var fieldWays = map[history.Tag]ways{
 	history.TagLowered:   neither,
 	history.TagOnlyJoins: neither,
 	history.TagMustWait:  neither,
+	history.TagDeparted:  neither,
 	// Only a survey's first commit has this.
 	history.TagFounds: neither,
 	// Only a working set has these.

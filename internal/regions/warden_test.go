@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 	"tabletrail"
 	"tabletrail/internal/base/must"
+	"tabletrail/internal/members"
 	"tabletrail/internal/query"
 	"tabletrail/internal/repo"
 )
@@ -123,7 +125,12 @@ func TestAMembersMoveToANewRegionWaits(t *testing.T) {
 
 // unwarded commits a script as a changed program could.
 func (w *world) unwarded(name, script string) {
-	r := must.Get(repo.Open(filepath.Join(w.dir, name), repo.Options{}))
+	var o repo.Options
+	if w.provesNames {
+		o.Signer = members.Signer{Key: sync.OnceValues(members.UsersKey), Version: tabletrail.Version}
+		w.asUser(name, func() { must.Get(o.Signer.Key()) })
+	}
+	r := must.Get(repo.Open(filepath.Join(w.dir, name), o))
 	defer r.Close()
 	session := query.NewSession(r, query.Options{})
 	defer session.Close()

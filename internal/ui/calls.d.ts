@@ -55,7 +55,7 @@ interface Effects extends Losing {
 interface Entry { commit: string; parents: string[] | null; author: string; unproved?: boolean; date: string; message: string }
 interface SpineEntry extends Entry { brought: number; authors: number; merged: Entry[] | null }
 interface CellEvent extends Entry { kind: ChangeKind; value: Cell; clipped: boolean; standing: "" | "waits" | "turned-down" | "withdrawn" }
-interface News { id: string; kind: "decided" | "accepted" | "rejected" | "reopened" | "unknown"; commit: Entry; count: number; notes: string[] | null; why?: string }
+interface News { id: string; kind: "decided" | "accepted" | "rejected" | "reopened" | "departed" | "unknown"; commit: Entry; count: number; notes: string[] | null; why?: string }
 
 type Safety = "merging" | "uncommitted" | "laptop-only" | "rows-saved" | "on-carrier" | "unknown" | "in-review" | "saved";
 type SyncStage = "" | "saving" | "merging" | "downloading" | "helping" | "sending";

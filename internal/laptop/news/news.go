@@ -36,6 +36,7 @@ const (
 	Accepted = "accepted"
 	Rejected = "rejected"
 	Reopened = "reopened"
+	Departed = "departed"
 	Unknown  = "unknown"
 )
 
@@ -148,6 +149,11 @@ func newsFor(self repo.Self, g *history.Graph, was, now *history.Commit) []Item 
 		var clean []Item
 		clean, err = cleanReviewNews(self, g, was, now)
 		news = append(news, clean...)
+	}
+	if err == nil {
+		var departed []Item
+		departed, err = departureNews(self, g, was, now)
+		news = append(news, departed...)
 	}
 	var rejected []Rejection
 	if err == nil {

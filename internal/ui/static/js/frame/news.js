@@ -15,6 +15,7 @@ function line({ kind, commit, count: decisions, why, notes }) {
     accepted: [who, " accepted work of yours that waited for review."],
     decided: [who, ` settled ${clashes(decisions)} over your work.`],
     reopened: `Note that ${visible(notes?.[0] ?? "")}.`,
+    departed: `Note that ${visible(notes?.[0] ?? "")}.`,
     unknown: "Something may have been decided about your work, which couldn't be read.",
   }[kind]);
 }
