@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/laptop"
+	"tabletrail/internal/members"
 	"tabletrail/internal/query/check"
 	"tabletrail/internal/regions"
 	"tabletrail/internal/repo"
@@ -179,7 +181,8 @@ func TestWorkThatCannotBeLiftedWaits(t *testing.T) {
 
 // exchangeFailing runs an exchange whose merges fail at the nth evaluation of a CHECK, and at all later ones.
 func (w *world) exchangeFailing(nth int, fail func() error) (failed bool) {
-	r := must.Get(repo.Open(filepath.Join(w.dir, "hub"), repo.Options{Checks: func(l *table.Layout) (table.CheckFunc, error) {
+	signer := members.Signer{Key: sync.OnceValues(members.UsersKey), Version: tabletrail.Version}
+	r := must.Get(repo.Open(filepath.Join(w.dir, "hub"), repo.Options{Signer: signer, Checks: func(l *table.Layout) (table.CheckFunc, error) {
 		evaluate, err := check.Compile(l)
 		return func(row []value.Value) ([]int, error) {
 			if nth--; nth <= 0 {
@@ -190,7 +193,7 @@ func (w *world) exchangeFailing(nth int, fail func() error) (failed bool) {
 	}}))
 	x := regions.New(&laptop.Laptop{Repo: r, Sign: func(*repo.Work) (repo.Authorship, error) {
 		return repo.Authorship{Author: w.db("hub").Author, Time: time.Now()}, nil
-	}}, repo.Options{Checks: check.Compile})
+	}}, repo.Options{Signer: signer, Checks: check.Compile})
 	report, err := x.Run(w.Context())
 	w.check(errors.Join(err, report.Err(), x.Close(w.Context()), r.Close()))
 	return nth <= 0

@@ -31,7 +31,8 @@ func (s *spine) has(c *history.Commit) (_ bool, err error) {
 	for s.next != nil && s.next.Height >= c.Height && err == nil {
 		last := s.next
 		s.found[last.Hash] = true
-		if s.next = nil; len(last.Parents) > 0 {
+		s.next = nil
+		if len(last.Parents) > 0 {
 			s.next, err = s.graph.Load(last.Parents[last.SharedParent()])
 		}
 	}

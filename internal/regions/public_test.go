@@ -137,7 +137,8 @@ var publicStories = map[string]func(*world){
 		}
 		w.want("tom", mayflies, "15")
 		var then int
-		if w.check(w.db("tom").At(before).QueryRowContext(w.Context(), "SELECT count(*) FROM sites WHERE region = 'north'").Scan(&then)); then != 2 {
+		w.check(w.db("tom").At(before).QueryRowContext(w.Context(), "SELECT count(*) FROM sites WHERE region = 'north'").Scan(&then))
+		if then != 2 {
 			w.Errorf("by the old borders the north had %d sites", then)
 		}
 	},

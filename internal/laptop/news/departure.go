@@ -23,17 +23,17 @@ func departureNews(self repo.Self, g *history.Graph, was, now *history.Commit) (
 }
 
 func departureNote(d history.Departure) string {
-	rows, have, them := fmt.Sprintf("%d rows of %s", d.Rows, d.Table), "have", "them"
+	rows, them := fmt.Sprintf("%d rows of %s have", d.Rows, d.Table), "them"
 	switch {
 	case d.Rows == 1 && d.First != "":
-		rows, have, them = fmt.Sprintf("the row of %s with %s", d.Table, d.First), "has", "it"
+		rows, them = fmt.Sprintf("the row of %s with %s has", d.Table, d.First), "it"
 	case d.Rows == 1:
-		rows, have, them = "a row of "+d.Table, "has", "it"
+		rows, them = "a row of "+d.Table+" has", "it"
 	case d.First != "":
-		rows += ", such as the one with " + d.First + ","
+		rows = fmt.Sprintf("%d rows of %s, such as the one with %s, have", d.Rows, d.Table, d.First)
 	}
 	if d.Waits {
-		return fmt.Sprintf("%s %s left this region, and your work in %s is saved and waits for a curator of the whole survey", rows, have, them)
+		return rows + " left this region, and your work in " + them + " is saved and waits for a curator of the whole survey"
 	}
-	return fmt.Sprintf("%s %s left this region, and your work has gone with %s", rows, have, them)
+	return rows + " left this region, and your work has gone with " + them
 }
