@@ -12,6 +12,7 @@ import (
 	"tabletrail/internal/laptop/invite"
 	"tabletrail/internal/laptop/roster"
 	"tabletrail/internal/members"
+	"tabletrail/internal/regions"
 	"tabletrail/internal/remote/dial"
 	"tabletrail/internal/repo"
 )
@@ -120,7 +121,8 @@ func (db *DB) Invite(ctx context.Context, o InviteOptions) (inv Invitation, err 
 // fails, nobody is listed. The commit may yet fail, so keep should replace no earlier invitation: see SaveAside.
 func (db *DB) InviteAll(ctx context.Context, people []InviteOptions, keep func(Invitation) error) error {
 	options := seq.Map(people, func(o InviteOptions) invite.Options { return invite.Options(o) })
-	return invite.All(ctx, db.laptop, options, func(inv invite.Invitation) error { return keep(Invitation(inv)) })
+	keysOf := func(region string) (Pass, error) { return regions.HostKeys(ctx, db.laptop, region, repoOptions()) }
+	return invite.All(ctx, db.laptop, options, keysOf, func(inv invite.Invitation) error { return keep(Invitation(inv)) })
 }
 
 // ReadStaff reads a list of people to invite, in any format that Import takes. It has the columns name and email, and

@@ -4,11 +4,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
+	"slices"
+	"strings"
 
 	"tabletrail/internal/base/seq"
 	"tabletrail/internal/data/rules"
 	"tabletrail/internal/laptop/gate"
 	"tabletrail/internal/laptop/roster"
+	"tabletrail/internal/regions"
 	"tabletrail/internal/repo"
 )
 
@@ -23,13 +27,22 @@ type Rule struct {
 // RuleNames returns those of all rules: "hold", "curators", "locked", "frozen", "most-rows" and "names".
 func RuleNames() []string { return rules.All() }
 
-// Rules returns every rule, in the order of RuleNames.
+// RegionCuratorsPrefix and a region's name are the name of the rule that lists that region's own curators.
+const RegionCuratorsPrefix = rules.CuratorsPrefix
+
+// Rules returns every rule, in the order of RuleNames, and then each "curators/REGION" that is set.
 func (s *Snapshot) Rules() ([]Rule, error) {
 	set, err := rules.Stored(s.data)
 	if err != nil {
 		return nil, err
 	}
-	return seq.Map(rules.All(), func(name string) Rule {
+	names := rules.All()
+	for _, name := range slices.Sorted(maps.Keys(set)) {
+		if strings.HasPrefix(name, RegionCuratorsPrefix) {
+			names = append(names, name)
+		}
+	}
+	return seq.Map(names, func(name string) Rule {
 		if text, ok := set[name]; ok {
 			return Rule{Name: name, Value: text, Set: true}
 		}
@@ -43,6 +56,9 @@ func (s *Snapshot) Rules() ([]Rule, error) {
 // To have names proved also admits this laptop, and everybody but a curator who has synced from just one. The error
 // wraps ErrLockedOut if no curator would be left with a laptop that is admitted.
 func (db *DB) SetRules(ctx context.Context, values map[string]string) error {
+	if err := regions.CheckCurators(db.laptop, values); err != nil {
+		return err
+	}
 	return roster.SetRules(ctx, db.laptop, values)
 }
 

@@ -37,4 +37,4 @@ Sorting the members row by row failed on paper for a transfer: the same laptop w
 
 ## How it is checked
 
-With names proved and a key for each person, the stories and random days end as on full copies, with no warning on any laptop, also after all merges have been made again. Seven forgeries each leave one member's addition counted once at both levels.
+With names proved and a key for each person, the stories and random days end as on full copies, with no warning on any laptop, also after all merges have been made again. Eight forgeries each leave one member's addition counted once at both levels.

@@ -63,6 +63,9 @@ func exchangeLines(report tabletrail.ExchangeReport) string {
 	if report.Syncs > 0 {
 		lines = append(lines, fmt.Sprintf("took up %s, and held %s", plural(report.Syncs, "sync"), plural(report.HeldRows, "row")))
 	}
+	if report.Files > 0 {
+		lines = append(lines, "copied "+plural(report.Files, "file"))
+	}
 	if len(report.Sent) > 0 {
 		lines = append(lines, "brought up to date: "+someOf(report.Sent))
 	}

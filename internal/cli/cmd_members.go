@@ -52,7 +52,7 @@ func daysSince(t time.Time) int { return int(time.Since(t).Hours() / 24) }
 func (p page) members(all []tabletrail.Member) error {
 	lines := [][]string{{"name", "email", "role", "state", "last sync", "version", "held rows"}}
 	for _, m := range all {
-		lines = append(lines, []string{m.Name, m.Email, m.Role, string(m.State), lastSyncText(m), m.Version, strconv.Itoa(m.HeldRows)})
+		lines = append(lines, []string{m.Name, m.Email, roleText(m), string(m.State), lastSyncText(m), m.Version, strconv.Itoa(m.HeldRows)})
 	}
 	if slices.ContainsFunc(all, func(m tabletrail.Member) bool { return len(m.Regions) > 0 }) {
 		lines[0] = append(lines[0], "regions")
@@ -69,6 +69,13 @@ func (p page) members(all []tabletrail.Member) error {
 		}
 	}
 	return p.Flush()
+}
+
+func roleText(m tabletrail.Member) string {
+	if m.Role != "curator" && len(m.Curates) > 0 {
+		return "curator of " + strings.Join(m.Curates, ", ")
+	}
+	return m.Role
 }
 
 func lastSyncText(m tabletrail.Member) string {

@@ -35,9 +35,6 @@ func Declare(ctx context.Context, l *laptop.Laptop, column string) (d Declaratio
 		if err == nil {
 			err = errors.Join(requireWhole(w.Data), gate.RequireCuratorUnder(l, inForce, "declare regions", who.Author))
 		}
-		if err == nil {
-			err = requireSupported(w.Metadata)
-		}
 		if err != nil {
 			return err
 		}
@@ -103,12 +100,4 @@ func requireWhole(data table.Snapshot) error {
 		return fmt.Errorf("%w, and this one has only the region %q", ErrNotWhole, name)
 	}
 	return err
-}
-
-// requireSupported refuses a survey whose regions would be less safe than it is.
-func requireSupported(notes *repo.Metadata) error {
-	if notes.HasEncryptedHome() {
-		return errors.New("the survey's home is encrypted, and its regions' hosts can't be")
-	}
-	return nil
 }

@@ -92,6 +92,13 @@ var forgeries = map[string]func(*world){
 		f.Put(f.Write(ben, f.Tables(merge), nil, merge))
 		w.wantOnlyAnasWork()
 	},
+	"a merge from a stick, as the region's head": func(w *world) {
+		f := w.forger("ben")
+		head := f.Head("main")
+		before := must.Get(f.Repo.Graph.Load(head.FirstParent()))
+		f.Put(f.Write(ben, withoutCounts(f.Tables(before)), history.Fields{history.LandedField(true)}, before, head))
+		w.wantOnlyAnasWork()
+	},
 	"a lifted commit that is synced to the whole": func(w *world) {
 		f := w.forger("early")
 		f.Submit(forgeLifted(w, f))
@@ -133,7 +140,7 @@ func TestAForgedCommitNeitherLandsNorHidesWork(t *testing.T) {
 	for name, play := range forgeries {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := newProvedWorld(t, true)
+			w := newProvedWorld(t)
 			w.db("rita")
 			w.sync("ana")
 			w.do("ana", fmt.Sprintf(addToCount, 5))
@@ -143,7 +150,7 @@ func TestAForgedCommitNeitherLandsNorHidesWork(t *testing.T) {
 }
 
 func TestVerifyFindsAKeyThatDidNotSignTheOriginal(t *testing.T) {
-	w := newProvedWorld(t, true)
+	w := newProvedWorld(t)
 	w.do("ana", fmt.Sprintf(addToCount, 5))
 	w.exchange()
 	f := w.forger("hub")

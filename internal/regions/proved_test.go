@@ -1,6 +1,7 @@
 package regions_test
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"os"
@@ -43,17 +44,19 @@ func (w *world) openAs(name, laptop string, open func(dir string) (*tabletrail.D
 }
 
 // newProvedWorld is newWorld with names proved.
-func newProvedWorld(t *testing.T, hasRegions bool) *world {
-	w := &world{T: t, hasRegions: hasRegions, dir: t.TempDir(), home: filepath.Join(t.TempDir(), "host"), people: map[string]*tabletrail.DB{}, provesNames: true}
+func newProvedWorld(t *testing.T) *world {
+	return newProvedWorldOn(t, (*tabletrail.DB).AddRemoteWithKey)
+}
+
+func newProvedWorldOn(t *testing.T, addRemote func(db *tabletrail.DB, ctx context.Context, name, url, endpoint string, key tabletrail.Key) error) *world {
+	w := &world{T: t, hasRegions: true, dir: t.TempDir(), home: filepath.Join(t.TempDir(), "host"), people: map[string]*tabletrail.DB{}, provesNames: true}
 	hub := w.openAs("hub", "hub", func(dir string) (*tabletrail.DB, error) { return tabletrail.Init(t.Context(), dir) })
 	must.Get(hub.Exec(t.Context(), survey))
 	must.Do(hub.SetRule(t.Context(), "curators", "hub@example.org,office@example.org,tom@example.org,rita@example.org,di@example.org"))
-	must.Do(hub.AddRemote(t.Context(), "origin", w.home, ""))
+	must.Do(addRemote(hub, t.Context(), "origin", w.home, "", tabletrail.Key{}))
 	w.do("hub", "")
 	w.db("early")
-	if hasRegions {
-		must.Get(hub.DeclareRegions(t.Context(), "sites.region"))
-	}
+	must.Get(hub.DeclareRegions(t.Context(), "sites.region"))
 	w.do("hub", "UPDATE sites SET name = 'Tarn' WHERE id = 4")
 	w.exchange()
 	for _, name := range []string{"ana", "ben", "cy", "office"} {
@@ -62,13 +65,6 @@ func newProvedWorld(t *testing.T, hasRegions bool) *world {
 	w.exchange()
 	w.sync("ana", "ben", "cy", "office")
 	return w
-}
-
-func (w *world) regionOf(name string) string {
-	if w.hasRegions {
-		return homes[name]
-	}
-	return ""
 }
 
 // invite has the hub invite somebody to a region, or else to the whole survey.
@@ -118,7 +114,7 @@ func (w *world) wantAllProved() {
 // withProvedRegions is withRegions with names proved.
 func withProvedRegions(t *testing.T, play func(*world)) string {
 	t.Parallel()
-	w := newProvedWorld(t, true)
+	w := newProvedWorld(t)
 	w.db("rita")
 	play(w)
 	end := w.end()

@@ -34,10 +34,10 @@ type notary struct {
 
 func (x *Exchange) notaryAt(w *whole) (n notary, err error) {
 	who, errWho := x.who()
-	key, errKey := x.Whole.Repo.SigningKey()
+	key, _ := x.Whole.Repo.SigningKey() // where names are proved, a laptop without one is no curator's
 	n = notary{Relayer: members.Relayer{Address: members.Address(who.Author), Key: key}, whole: x.Whole.Repo.Graph, refs: branchesIn(w.refs)}
 	n.inForce, err = w.rules()
-	return n, errors.Join(errWho, errKey, err)
+	return n, errors.Join(errWho, err)
 }
 
 // requireNational refuses a curator who has been let into regions alone, since the others don't know her keys.
@@ -153,7 +153,7 @@ func (n notary) signLowered(ctx context.Context, r *region, image *history.Commi
 // requireKnown refuses if a region's laptops would not take this laptop's word, while they would another's that the whole has.
 func (n notary) requireKnown(ctx context.Context, r *region) error {
 	there, err := rules.Alone(ctx, r.graph(), r.receipt)
-	if !there.NamesProved || err != nil {
+	if !there.NamesProved || n.Key == nil || err != nil {
 		return err
 	}
 	own, err := n.inForce.Members.Person(n.Address)

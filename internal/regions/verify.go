@@ -69,7 +69,7 @@ func (x *Exchange) look(ctx context.Context) (w *whole, regions []*region, failu
 		if w, _, err = fetchWhole(ctx, x.Whole, client); err != nil {
 			return client.Finish(nil, err)
 		}
-		regions = seq.Map(w.made, x.region)
+		regions = seq.Map(x.among(w.made), x.region)
 		failures = each(ctx, regions, func(ctx context.Context, r *region) error {
 			if err := x.open(ctx, r, w.home); err != nil {
 				return err

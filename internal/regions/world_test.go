@@ -75,7 +75,7 @@ func (w *world) keep(name string, db *tabletrail.DB) *tabletrail.DB {
 // db returns somebody's copy, which is cloned when it is first asked for.
 func (w *world) db(name string) *tabletrail.DB {
 	if w.people[name] == nil && w.provesNames {
-		return w.join(name, w.invite(name, w.regionOf(name)))
+		return w.join(name, w.invite(name, homes[name]))
 	}
 	if w.people[name] == nil {
 		url := w.home

@@ -35,22 +35,30 @@ func (n *Metadata) SearchAgain() { n.Forget(searchedNote) }
 func (files Unowed) TakeNamed(ctx context.Context, g *history.Graph, heads []*history.Commit) (debts []Debt, err error) {
 	commits, err := g.Ancestry().Missing(heads...)
 	for i := 0; i < len(commits) && len(files) > 0 && err == nil; i++ {
-		for _, root := range commits[i].TableTrees() {
-			stored := g.Env.Trees.Open(root).Cursor()
-			for stored.Next() && ctx.Err() == nil {
-				for _, named := range slices.Concat(value.FilesIn(stored.Key()), value.FilesIn(stored.Value())) {
-					if f, wanted := files[named.Sum]; wanted {
-						debts = append(debts, Debt{File: f, Commit: commits[i].Hash})
-					}
-				}
+		err = EachFileIn(ctx, g, commits[i], func(named value.File) {
+			if f, wanted := files[named.Sum]; wanted {
+				debts = append(debts, Debt{File: f, Commit: commits[i].Hash})
 			}
-			err = cmp.Or(err, stored.Err(), ctx.Err())
-		}
+		})
 	}
 	for _, d := range debts {
 		delete(files, d.Sum)
 	}
 	return debts, err
+}
+
+// EachFileIn calls found with the hash alone of each file whose cell a commit stores, in a column of any type.
+func EachFileIn(ctx context.Context, g *history.Graph, c *history.Commit, found func(value.File)) (err error) {
+	for _, root := range c.TableTrees() {
+		stored := g.Env.Trees.Open(root).Cursor()
+		for stored.Next() && ctx.Err() == nil {
+			for _, named := range slices.Concat(value.FilesIn(stored.Key()), value.FilesIn(stored.Value())) {
+				found(named)
+			}
+		}
+		err = cmp.Or(err, stored.Err(), ctx.Err())
+	}
+	return err
 }
 
 // takeNamedEarlier is TakeNamed for the branches, if the depth asks for that.

@@ -31,6 +31,9 @@ func PassedIn(ctx context.Context, g *history.Graph, before, after *history.Comm
 	inForce.NamesProved = true // so that no lander's word counts
 	suspects, err := inForce.unvouched(ctx, g, commits, nameCheck{})
 	suspects = slices.DeleteFunc(suspects, func(c *history.Commit) bool { return len(c.Parents) != 1 })
+	if err == nil {
+		suspects, err = inForce.withoutRegionsCurators(ctx, g, commits, suspects)
+	}
 	if len(suspects) == 0 || err != nil {
 		return nil, err
 	}

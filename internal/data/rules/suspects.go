@@ -177,6 +177,11 @@ func (w writings) haveDefined(b Breach) bool { return w.have(b, true) }
 // haveAnyAbove reports whether they wrote a table that one of a catalog's refers to, however far up. A clean merge has
 // rows follow their parents' new keys, so those change though no commit wrote them.
 func (w writings) haveAnyAbove(catalog *table.Catalog, l *table.Layout) bool {
+	return slices.ContainsFunc(lineAbove(catalog, l)[1:], func(above *table.Layout) bool { return w.have(Breach{From: above, Name: above.Name}, false) })
+}
+
+// lineAbove returns a table, which may be nil, and then all that it refers to, however far up.
+func lineAbove(catalog *table.Catalog, l *table.Layout) []*table.Layout {
 	line := []*table.Layout{l}
 	for i := 0; i < len(line) && l != nil; i++ {
 		for _, link := range catalog.Links() {
@@ -185,7 +190,7 @@ func (w writings) haveAnyAbove(catalog *table.Catalog, l *table.Layout) bool {
 			}
 		}
 	}
-	return slices.ContainsFunc(line[1:], func(above *table.Layout) bool { return w.have(Breach{From: above, Name: above.Name}, false) })
+	return line
 }
 
 func (w writings) have(b Breach, onlyDefined bool) bool {

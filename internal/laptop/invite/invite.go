@@ -38,8 +38,8 @@ type Options struct {
 }
 
 // All lists some people among the members, in one commit, and gives the invitation of each to keep.
-func All(ctx context.Context, l *laptop.Laptop, people []Options, keep func(Invitation) error) error {
-	invitations, err := invitationsFor(ctx, l, people)
+func All(ctx context.Context, l *laptop.Laptop, people []Options, keysOf RegionKeys, keep func(Invitation) error) error {
+	invitations, err := invitationsFor(ctx, l, people, keysOf)
 	if err != nil {
 		return err
 	}
@@ -62,7 +62,7 @@ func All(ctx context.Context, l *laptop.Laptop, people []Options, keep func(Invi
 }
 
 // invitationsFor returns all of each person's but its pass.
-func invitationsFor(ctx context.Context, l *laptop.Laptop, people []Options) ([]Invitation, error) {
+func invitationsFor(ctx context.Context, l *laptop.Laptop, people []Options, keysOf RegionKeys) ([]Invitation, error) {
 	invitations := make([]Invitation, len(people))
 	addresses := map[string]bool{}
 	hostKeys := hostKeysOf(l)
@@ -73,7 +73,7 @@ func invitationsFor(ctx context.Context, l *laptop.Laptop, people []Options) ([]
 	for i, o := range people {
 		inv, err := invitationFor(ctx, l, o, hostKeys)
 		if o.Region != "" && err == nil {
-			inv, err = regions.narrow(ctx, inv, o)
+			inv, err = regions.narrow(ctx, inv, o, keysOf)
 		}
 		if address := members.Address(inv.author()); addresses[address] && err == nil {
 			err = fmt.Errorf("%s is in the list twice", address)

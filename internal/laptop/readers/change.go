@@ -35,6 +35,9 @@ type change struct {
 // asCurator calls do, and saves what that has committed.
 func asCurator(ctx context.Context, l *laptop.Laptop, deed string, do func(*change) error) error {
 	return l.Edit(ctx, func(w *repo.Work, who repo.Authorship) error {
+		if err := gate.RequireFullCopy(w, deed); err != nil {
+			return err
+		}
 		if err := gate.RequireKeeper(ctx, l, deed, w, who); err != nil {
 			return err
 		}

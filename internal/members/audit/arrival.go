@@ -181,7 +181,7 @@ func (h *hearing) hearOne(ctx context.Context, gate *members.Gate, inForce rules
 	switch {
 	case gate.LetsJoin(c):
 		return h.heed(c, false)
-	case inForce.Trusts(c.Author) && !c.IsLanders() && c.Holding() == nil:
+	case inForce.Governs(c.Author) && !c.IsLanders() && c.Holding() == nil:
 		return h.heed(c, true)
 	}
 	return nil

@@ -1,6 +1,7 @@
 package crypt
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
@@ -238,4 +239,13 @@ func ForInvitation(r *repo.Repo) (members.Secret, error) {
 		texts = append(texts, string(text))
 	}
 	return members.Secret(strings.Join(texts, " ")), nil
+}
+
+// LastPass returns that of the last invitation which a laptop has taken, if any. A region's keys may be wrapped for it too.
+func LastPass(r *repo.Repo) (last Invited, err error) {
+	held, _, err := ringOf(r)
+	for i := 0; err == nil && i < len(held.Invited); i++ {
+		last.Pass = cmp.Or(held.Invited[i].Pass, last.Pass)
+	}
+	return last, err
 }

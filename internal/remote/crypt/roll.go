@@ -71,6 +71,20 @@ func seatsOf(roster members.Roster) (seats []seat, err error) {
 	return seats, nil
 }
 
+// seatsIn returns those that bear on the host of a region or, with no name, of the whole survey. That lists every
+// region's members, and they must not get its key.
+func seatsIn(region string, all []seat) []seat {
+	people := map[string]members.Person{}
+	for _, s := range all {
+		people[s.Address] = append(people[s.Address], s.Row)
+	}
+	return slices.DeleteFunc(all, func(s seat) bool {
+		person := people[s.Address]
+		isRegional := slices.ContainsFunc(person, func(row members.Row) bool { return row.Region != "" })
+		return isRegional && (!person.BelongsTo(region) || !s.isRevoked() && !person.MayRead(region))
+	})
+}
+
 // trustedRules returns main's, less the changes that the laptop warns of, and the commit that they are of.
 func trustedRules(ctx context.Context, r *repo.Repo) (rules.Rules, chunk.Hash, error) {
 	notes, err := r.Metadata()
@@ -112,6 +126,7 @@ func rollUnder(r *repo.Repo, trusted rules.Rules, head chunk.Hash) (*roll, error
 	}
 	people := &roll{graph: r.Graph, head: head, curators: map[signature.Key]bool{own: !trusted.NamesProved}}
 	people.seats, err = seatsOf(trusted.Members)
+	people.seats = seatsIn(trusted.Rows[rules.Region], people.seats)
 	spares := sealed.Spares(trusted)
 	for i, s := range people.seats {
 		if slices.Contains(spares, sealed.Holder{Address: s.Address, Key: s.Key, IsSpare: true}) {

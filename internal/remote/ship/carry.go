@@ -186,16 +186,17 @@ func takeOn(ctx context.Context, client *remote.Client, s format.Shipment, wante
 	if err != nil {
 		return err
 	}
-	debts, err := holdAll(ctx, client, s, slices.DeleteFunc(placeAll(files), func(f placed) bool { return !wanted[format.KeyOf(f.File)] }), took)
+	debts, err := holdAll(ctx, client, r.Files, s, slices.DeleteFunc(placeAll(files), func(f placed) bool { return !wanted[format.KeyOf(f.File)] }), took)
 	return errors.Join(err, r.Owe(context.WithoutCancel(ctx), debts))
 }
 
 // holdAll returns the debts for those of a shipment's files that it could get. A damaged one stops no other.
-func holdAll(ctx context.Context, client *remote.Client, s format.Shipment, files []placed, took func(value.File)) (debts []repo.Debt, damage error) {
+func holdAll(ctx context.Context, client *remote.Client, store *filestore.Store, s format.Shipment, files []placed, took func(value.File),
+) (debts []repo.Debt, damage error) {
 	for _, f := range files {
-		had, err := client.Repo.Files.Hold(f.File)
+		had, err := store.Hold(f.File)
 		if err == nil {
-			err = receive(ctx, client, s, f, filestore.Held)
+			err = receiveIn(ctx, client, store, s, f, filestore.Held)
 		}
 		switch {
 		case chunk.IsDamage(err):

@@ -120,7 +120,11 @@ func placeAll(files []value.File) []placed {
 
 // receive downloads one of a shipment's files into the laptop's store.
 func receive(ctx context.Context, client *remote.Client, s format.Shipment, f placed, into filestore.Place) error {
-	err := client.Repo.Files.Receive(ctx, into, f.File, func(w io.Writer, from int64) error {
+	return receiveIn(ctx, client, client.Repo.Files, s, f, into)
+}
+
+func receiveIn(ctx context.Context, client *remote.Client, store *filestore.Store, s format.Shipment, f placed, into filestore.Place) error {
+	err := store.Receive(ctx, into, f.File, func(w io.Writer, from int64) error {
 		return copyRange(remote.Resumable(ctx), client, s, w, f.offset+from, f.offset+f.Size)
 	})
 	if errors.Is(err, filestore.ErrDamaged) {
