@@ -37,12 +37,22 @@ Work from before row IDs doesn't say which children were cleared for a parent. T
 
 A child under the key of the keeper's new row (A329) may be a second count or the same one. Only a merge that sees both inserts can ask that, so keeping the parent is refused.
 
+## A way on that lost work
+
+At first each refusal named `revert COMMIT --table NAME`, and added that this takes back all else that the commit did there. But a sync commits a day's work at once, and a review commits many people's. Followed word for word, one refusal took out a new site and additions of 7 and 100 by two people, and another 600 counts. Neither asked, and no author was told.
+
+| refusal | cure | what was not taken |
+| --- | --- | --- |
+| A dropped column | `revert --table TABLE.COLUMN` merges the commit's parent against that parent without the column, so nothing else goes back. | Recorded as a restore, it made `add` refuse the count in the next review. Naming no revert would have left no way to keep the column. |
+| A parent with a taken key | The revert is named only if its commit just deleted one row and the rows under it, in those tables. | A revert of single rows would need a record of its own. |
+| A refill | It is named only if its commits typed no row, and wrote no cell but keys and references, in those tables. | An edit of a copy in the same commit can't be told from the refill. The refusal says that all rows which the query or file made go. |
+
 ## A refusal in a bulk answer
 
 In sweeps of the model, refused answers of `theirs` rose from 1 in 53 to 47 in 323. So one refusal may no longer stop a statement. Most are known beforehand, and cost nothing. The rest come when an answer is half carried out.
 
 - A copy of the merge before each answer was not built, since each copy makes the next write copy its path in three trees. A statement keeps one for every 256 answers, and gives those again after a refusal.
-- In a review of several branches, a refusal need not say which answer caused it, as when the outcome meets an edit by hand. The answers are then halved until it is found. Each try plays all turns, so k such refusals among n answers take about 2k log n plays. That was not measured on a large review.
+- In a review of several branches, a refusal need not say which answer caused it, as when the outcome meets an edit by hand. The answers are then halved until it is found. Each try plays all turns, so k such refusals among n answers take about 2k log n plays. With 60 rows edited by hand among 7,100, in four branches, that had not ended after three minutes. So one play now finds all the edits that are in the way, and the answers in those very places are passed over together. Other refusals are still found by halving.
 
 ## Answers that changed other rows
 

@@ -73,34 +73,10 @@ func (o *Open) reschema(ctx context.Context, schema table.Schema) error {
 // its new type stays as it is. It returns the table's new layout.
 func (o *Open) alter(ctx context.Context, l *table.Layout, change func(*table.Schema)) (altered *table.Layout, err error) {
 	catalog := o.editor.Catalog()
-	schemas := schemaops.SchemasOf(catalog)
-	at := catalog.Position(l.Name)
-	schemas[at] = l.Clone()
-	change(&schemas[at])
-	renamed := schemaops.NewRenaming(catalog, schemas)
 	err = o.rearrange(ctx, func(tables *[]table.Table, views *[]table.View) error {
-		for i, t := range *tables {
-			schema := schemas[i]
-			schema.Key, _ = renamed.Columns(t.Name, t.Key)
-			schemaops.SetRules(&schema, renamed.Rules(t.Layout))
-			now, err := table.Compile(schema)
-			if err != nil {
-				return err
-			}
-			if !table.SameSchema(now, t.Layout) {
-				if (*tables)[i].Rows, err = o.graph.Env.CarryWithDefaults(ctx, t, now); err != nil {
-					return err
-				}
-				(*tables)[i].Layout = now
-			}
-		}
-		for i, v := range *views {
-			if (*views)[i], err = renamed.View(o.graph.Env, v); err != nil {
-				return err
-			}
-		}
-		altered = (*tables)[at].Layout
-		return nil
+		err := schemaops.Alter(ctx, o.graph.Env, catalog, *tables, *views, l, change)
+		altered = (*tables)[catalog.Position(l.Name)].Layout
+		return err
 	})
 	return altered, err
 }

@@ -6,6 +6,7 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/table"
 )
 
 // Nothing says which of the rows that a query or a file has made are copies of ended ones, and which are new work. So no
@@ -25,18 +26,31 @@ func (o *Open) requireNoCopiesLost(ctx context.Context, c *record.Conflict, take
 		return err
 	}
 	way := WayOn{Why: "landed rows that a query or a file made may be copies or new work", Redo: true}
-	for _, commit := range slices.Backward(refills) {
-		catalog, err := o.graph.Catalog(commit)
-		if err != nil {
-			return err
-		}
-		way.Reverts = append(way.Reverts, Revert{Commit: commit.Hash.Short(), Tables: familyIn(catalog, c.Table)})
+	way.Reverts, err = o.revertsOfRefills(ctx, refills, c.Table)
+	if err != nil {
+		return err
 	}
 	refusal := o.refuseAsFinal(c.String(), shared, way)
-	if len(refills) > 0 {
+	if len(way.Reverts) > 0 {
 		refusal.landsWith = refills[len(refills)-1]
 	}
 	return refusal
+}
+
+// revertsOfRefills returns those of some commits in a table's family, newest first, or none if they would take back other work.
+func (o *Open) revertsOfRefills(ctx context.Context, refills []*history.Commit, l *table.Layout) (reverts []Revert, _ error) {
+	for _, commit := range slices.Backward(refills) {
+		catalog, err := o.graph.Catalog(commit)
+		if err != nil {
+			return nil, err
+		}
+		family := familyIn(catalog, l)
+		if hasMore, err := hasTypedWork(ctx, o.graph, commit, family); hasMore || err != nil {
+			return nil, err
+		}
+		reverts = append(reverts, Revert{Commit: commit.Hash.Short(), Tables: family})
+	}
+	return reverts, nil
 }
 
 func (o *Open) isPull() bool { return len(o.additions.Tagged(history.TagPulled)) > 0 }

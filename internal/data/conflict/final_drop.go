@@ -42,6 +42,18 @@ func (d dropped) isIn(catalog *table.Catalog) bool {
 	return l != nil
 }
 
+// lostBetween returns what a revert calls it, if only the first of two catalogs has it. isColumn says that its table has stayed.
+func (d dropped) lostBetween(before, after *table.Catalog) (name string, isColumn bool) {
+	then, i := d.in(before)
+	switch {
+	case then == nil || d.isIn(after):
+		return "", false
+	case i < 0 || then.InKey(i) || history.RefTo(then).In(after) == nil:
+		return then.Name, false
+	}
+	return then.Name + "." + then.Columns[i].Name, true
+}
+
 // linksIn returns the foreign keys that it has in a catalog.
 func (d dropped) linksIn(catalog *table.Catalog) []*table.Link {
 	l, i := d.in(catalog)

@@ -122,7 +122,8 @@ func (l dropLine) lastStepsOf(ctx context.Context, d dropped) (accepting []histo
 }
 
 // revertsOf returns the reverts of those, for something and then the parents that it needs. The parents' come first, and
-// bring back with them all that left in the same step.
+// bring back with them all tables that left in the same step. A column comes back by itself, so that the other work of its
+// step stands.
 func (l dropLine) revertsOf(ctx context.Context, needed []dropped) (reverts []Revert, _ error) {
 	isBack := make([]bool, len(needed))
 	for n, d := range slices.Backward(needed) {
@@ -139,10 +140,14 @@ func (l dropLine) revertsOf(ctx context.Context, needed []dropped) (reverts []Re
 			if err := errors.Join(errBefore, err); err != nil {
 				return nil, err
 			}
+			if name, isColumn := d.lostBetween(before, after); isColumn {
+				reverts = append(reverts, revertOf(step, name))
+				continue
+			}
 			revert := revertOf(step)
 			for i, other := range needed {
-				if then, _ := other.in(before); then != nil && !other.isIn(after) {
-					revert.Tables = append(revert.Tables, then.Name)
+				if name, isColumn := other.lostBetween(before, after); name != "" && !isColumn {
+					revert.Tables = append(revert.Tables, name)
 					isBack[i] = true
 				}
 			}

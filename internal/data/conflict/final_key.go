@@ -31,11 +31,22 @@ func (r *rescue) requireNoTwin(ctx context.Context, p *placement) error {
 	if len(endings) == 0 || endings[0].After == nil || err != nil {
 		return err
 	}
-	e := endings[0]
-	way := WayOn{Why: "both sides entered that row, a deletion has removed one of the two"}
-	way.Reverts = []Revert{revertOf(e.Ending, familyIn(e.before.editor.Catalog(), p.table)...)}
+	return r.refuseTwin(ctx, endings[0], p)
+}
+
+// refuseTwin names the revert of a deletion, unless that would take back other work.
+func (r *rescue) refuseTwin(ctx context.Context, e ending, p *placement) error {
+	family := familyIn(e.before.editor.Catalog(), p.table)
+	isAlone, err := r.deletesOneFamily(ctx, e, family)
+	if err != nil {
+		return err
+	}
+	way := WayOn{Why: "both sides entered that row, a deletion has removed one of the two", Redo: !isAlone}
 	refusal := r.refuseAsFinal("in "+p.table.Name+", "+p.table.DescribeKey(p.Now.Key), r.deleter, way)
-	refusal.landsWith = e.effective()
+	if isAlone {
+		refusal.Reverts = []Revert{revertOf(e.Ending, family...)}
+		refusal.landsWith = e.effective()
+	}
 	return refusal
 }
 

@@ -45,7 +45,7 @@ func (o *Open) noteOverruled(ctx context.Context, c *record.Conflict, a Answer) 
 		case c.Kind == record.Tangle:
 			err = o.noteUnshownMembers(c, side)
 		case c.Aspects&record.OfWhole != 0 && c.Column < 0:
-			err = o.noteTableWork(ctx, c, side)
+			err = o.noteFamilyWork(ctx, c, side)
 		case keeperOfColumn(c) == side && c.Sides[chosen].Data == nil:
 			err = o.noteColumnWork(ctx, c)
 		}
@@ -131,6 +131,26 @@ func (o *Open) noteLostRow(l *table.Layout, row rowops.Row, side Side) error {
 		values[i] = record.Brief(v)
 	}
 	return o.overrule(l, row.Key, "loses what %s wrote: %s", side, rowops.RowAsJSON(l, values))
+}
+
+// noteFamilyWork is noteTableWork for all tables that go with a conflict's own, since one answer settles them.
+func (o *Open) noteFamilyWork(ctx context.Context, c *record.Conflict, side Side) error {
+	if c.Family() == "" {
+		return o.noteTableWork(ctx, c, side)
+	}
+	isKin := func(other *record.Conflict) bool { return other.Source == c.Source && other.Family() == c.Family() }
+	if slices.ContainsFunc(o.waiting, func(f fit) bool { return isKin(f.conflict) }) {
+		return nil
+	}
+	for other, err := range o.conflicts.All(nil) {
+		if err == nil && isKin(other) {
+			err = o.noteTableWork(ctx, other, side)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // noteTableWork enters the rows that a side wrote in a table which clashes whole. Our new rows are named as deleted.

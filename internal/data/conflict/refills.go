@@ -107,7 +107,6 @@ func (r refill) heldAmong(g *history.Graph, commits []*history.Commit) (held []*
 // If so, all the rows that it makes are followed too.
 func (r refill) follow(ctx context.Context, g *history.Graph, c *history.Commit) (isPart bool, _ error) {
 	delta, err := g.OwnDelta(ctx, c)
-	isTyped := func(id table.RowID) bool { return !id.ByQuery() && !c.Fields.HasImports() && !c.Fields.WentBack() }
 	var made []table.RowID
 	for _, t := range delta.Tables {
 		if !r.table.Is(history.RefTo(t.Layout())) {
@@ -119,7 +118,7 @@ func (r refill) follow(ctx context.Context, g *history.Graph, c *history.Commit)
 				return false, err
 			case change.Old == nil:
 				made = append(made, change.ID())
-				isPart = isPart || r.added.has(change.ID()) && !isTyped(change.ID())
+				isPart = isPart || r.added.has(change.ID()) && !isTypedIn(c, change.ID())
 			case change.New == nil || change.Moved():
 				isPart = isPart || r.followed.has(change.ID())
 			}

@@ -2,6 +2,7 @@ package conflict
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"tabletrail/internal/data/merge/record"
@@ -109,6 +110,9 @@ func (s *Statement) giveAgain(ctx context.Context, answers []givenAnswer) (err e
 // End carries out the answers that waited for their turns, and returns the editor to go on with.
 func (s *Statement) End(ctx context.Context) (*table.Editor, Outcome, error) {
 	err := s.finish(ctx)
+	if edits, ok := errors.AsType[*editsInTheWay](err); ok {
+		err = s.passOverEdited(ctx, edits)
+	}
 	if isRefusal(err) && len(s.since) > 0 {
 		var taken []givenAnswer
 		if taken, err = s.sift(ctx, nil, s.since, err); err == nil {
@@ -117,6 +121,22 @@ func (s *Statement) End(ctx context.Context) (*table.Editor, Outcome, error) {
 		}
 	}
 	return s.editor, s.done, err
+}
+
+// passOverEdited finishes the statement without the answers that are in the very places of some edits by hand. To sift those
+// out would play all turns several times for each.
+func (s *Statement) passOverEdited(ctx context.Context, edits *editsInTheWay) error {
+	var rest []givenAnswer
+	for _, a := range s.since {
+		if cause := edits.against(a); cause == nil {
+			rest = append(rest, a)
+		} else if err := s.passOver(a.conflict, cause); err != nil {
+			return err
+		}
+	}
+	s.done.Taken -= len(s.since) - len(rest)
+	s.since = rest
+	return s.tryOnly(ctx, rest)
 }
 
 func (s *Statement) finish(ctx context.Context) (err error) {

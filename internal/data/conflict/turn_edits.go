@@ -2,6 +2,7 @@ package conflict
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -60,16 +61,56 @@ func (o *Open) reconcile(ctx context.Context, merged merge.Result, answered []fi
 	if !slices.ContainsFunc(answered, func(f fit) bool { return f.Take == "" }) {
 		both.additions = o.additions
 	}
-	for c, err := range merged.Conflicts.All(nil) {
-		if err == nil && !c.Kind.IsConstraint() {
-			err = both.reconcileClash(ctx, c, keepsOurs)
-		}
-		if err != nil {
-			return table.Snapshot{}, err
-		}
+	if err := both.reconcileClashes(ctx, merged.Conflicts, keepsOurs); err != nil {
+		return table.Snapshot{}, err
 	}
 	o.undoneEdits = append(o.undoneEdits, both.undoneEdits...)
 	return both.editor.Snapshot(ctx)
+}
+
+// reconcileClashes settles them. It goes on after an edit that would be undone, so that one try finds all of those.
+func (o *Open) reconcileClashes(ctx context.Context, clashes *record.Ledger, keepsOurs bool) error {
+	var all *editsInTheWay
+	for c, err := range clashes.All(nil) {
+		if err == nil && !c.Kind.IsConstraint() {
+			err = o.reconcileClash(ctx, c, keepsOurs)
+		}
+		if errors.Is(err, errInTheWay) {
+			all = cmp.Or(all, &editsInTheWay{err, map[location]error{}})
+			all.at[cellOf(c)] = err
+		} else if err != nil {
+			return err
+		}
+	}
+	if all != nil {
+		return all
+	}
+	return nil
+}
+
+// editsInTheWay refuses some answers, and has the reason for each cell or row whose edit they would undo.
+type editsInTheWay struct {
+	error
+	at map[location]error
+}
+
+func (e *editsInTheWay) Unwrap() error { return e.error }
+
+// against returns the reason why an answer in a cell or a row is refused, or nil.
+func (e *editsInTheWay) against(a givenAnswer) error {
+	if !standsAlone(a.conflict) || a.takes(Ours) {
+		return nil
+	}
+	return cmp.Or(e.at[cellOf(a.conflict)], e.at[locationOf(a.conflict)])
+}
+
+// cellOf is locationOf, with the column of a cell.
+func cellOf(c *record.Conflict) location {
+	at := locationOf(c)
+	if c.Kind == record.Cell {
+		at.column = c.ColumnID()
+	}
+	return at
 }
 
 // reconcileClash settles one of those. Unless the edit and the answer can both stand, the edit stands against ours, but

@@ -32,7 +32,8 @@ type WayOn struct {
 type Revert struct {
 	Commit string `json:"commit"`
 	// Parent counts from 1, and is 0 unless the commit is a merge.
-	Parent int      `json:"parent,omitempty"`
+	Parent int `json:"parent,omitempty"`
+	// Tables may be one column instead, as TABLE.COLUMN.
 	Tables []string `json:"tables"`
 }
 
@@ -70,13 +71,17 @@ type finalError struct {
 func (e *finalError) Unwrap() error { return ErrFinal }
 
 func (e *finalError) Error() string {
+	refusal := fmt.Sprintf("%s: %s, and %v. Take %s", e.place, e.Why, ErrFinal, e.Take)
+	if e.Redo {
+		refusal += " and make the other side's changes again with SQL"
+	}
 	reverts := strings.Join(seq.Map(e.Reverts, Revert.String), ", then ")
 	var steps string
 	switch {
 	case e.Alone != "":
 		steps = "review " + quoteForShell(e.Alone) + " by itself first"
 	case reverts == "" && e.Redo:
-		steps = "revert the commits that made those rows, and try again"
+		return refusal
 	case reverts == "":
 		steps = "restore what was dropped, and try again"
 	case e.inPull:
@@ -86,14 +91,10 @@ func (e *finalError) Error() string {
 	default:
 		steps = "run " + reverts + ", and try again"
 	}
-	if e.Alone == "" && reverts != "" {
-		steps += ". A revert also takes back all else that its commit did in those tables"
+	if e.Redo && reverts != "" {
+		steps += ". That takes out all rows that the query or the file made"
 	}
-	take := e.Take
-	if e.Redo {
-		take += " and make the other side's changes again with SQL"
-	}
-	return fmt.Sprintf("%s: %s, and %v. Take %s, or else run merge --abort, and %s", e.place, e.Why, ErrFinal, take, steps)
+	return refusal + ", or else run merge --abort, and " + steps
 }
 
 // refuseAsFinal refuses to take back what a side has done in a place.

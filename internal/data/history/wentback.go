@@ -16,6 +16,14 @@ func Reverting(c *Commit, only ...table.ID) Fields {
 	return fields
 }
 
+// RevertingDrop returns the fields which record that a commit brings a column of a table back, and undoes nothing else.
+func RevertingDrop(in table.ID) Fields { return Fields{{Tag: TagWentBack}}.WithMark(TagRevertedIn, in) }
+
+// Restores reports whether c puts tables back as another commit has them, and is no revert.
+func (c *Commit) Restores() bool {
+	return c.Fields.WentBack() && c.Reverted().IsZero() && c.RevertedTables() == nil
+}
+
 // WentBack reports whether they record a revert or a restore.
 func (fields Fields) WentBack() bool { return len(fields.Tagged(TagWentBack)) > 0 }
 

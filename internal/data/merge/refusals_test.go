@@ -138,7 +138,7 @@ func TestAnUpdatePassesOverARefusedRowAndNamesIt(t *testing.T) {
 	l := withLostWork(t)
 	done, err := l.session.Run(t.Context(), "UPDATE trail_conflicts SET take = 'theirs'", nil)
 	l.ok(err)
-	if len(done.Refused) != 1 || !strings.Contains(done.Refused[0].Message, " --table t,") {
+	if len(done.Refused) != 1 || !strings.Contains(done.Refused[0].Message, " --table t.b,") {
 		t.Fatalf("%+v", done)
 	}
 	l.want(conflictList, "schema,t,-,b")
@@ -158,6 +158,16 @@ func TestABulkAnswerPassesOverTheRowsThatWereEditedByHand(t *testing.T) {
 		finishWith(l, merge.Ours)
 		l.want("SELECT take, count(*) FROM trail_resolutions WHERE table_name = 'u' GROUP BY take", "ours,4 / theirs,596")
 	}
+}
+
+func TestABulkAnswerPassesOverManyEditedRowsInOneTry(t *testing.T) {
+	l := withLostWork(t, "ben").exec("UPDATE u SET a = 'hand' WHERE id % 3 = 1 AND id < 600; DELETE FROM u WHERE id % 30 = 2")
+	done, err := l.session.Resolve(t.Context(), query.Resolution{Take: "theirs", Filter: query.ConflictFilter{Table: "u"}})
+	l.ok(err)
+	if done.Settled != 380 || len(done.Refused) != 220 {
+		t.Fatalf("%d are settled, and %d refused", done.Settled, len(done.Refused))
+	}
+	l.want("SELECT a, count(*) FROM u WHERE id <= 600 GROUP BY a", "ana,380 / hand,200")
 }
 
 func TestADropThatTheSameMergeAcceptsMustLandFirst(t *testing.T) {

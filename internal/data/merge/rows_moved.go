@@ -16,7 +16,7 @@ import (
 func (s *step) mergeMoves(ctx context.Context, mergers []*rowMerger) (err error) {
 	in := moves.Input{Graph: s.graph, Merged: s.merged, Commits: s.commitsOf, Past: s.pastOf, Bore: s.bore, Clash: s.clash, Trying: s.trying}
 	in.KnowsBirths = s.knowsBirths()
-	in.Undoes = s.base.Commit != nil && s.theirs.Commit != nil && s.theirs.Commit.Height < s.base.Commit.Height
+	in.Undoes = s.undoes()
 	for _, p := range s.plans {
 		if p.moves, err = s.movesTable(ctx, p); err != nil {
 			return err
@@ -182,4 +182,13 @@ func (r *rowMerger) mergeVersions(ctx context.Context, key []byte, row moves.Ver
 		return nil, err
 	}
 	return r.rows.AppendCells(nil, r.values), nil
+}
+
+// undoes reports whether theirs comes before the base, as in a revert. In that of a column's drop, the base is theirs without the column.
+func (s *step) undoes() bool {
+	base, theirs := s.base, s.theirs
+	if base.Commit == nil || theirs.Commit == nil {
+		return false
+	}
+	return theirs.Commit.Height < base.Commit.Height || theirs.Commit.Hash == base.Commit.Hash && theirs.Data == nil && base.Data != nil
 }

@@ -16,11 +16,12 @@ story() {
   if asked office && ! refusal=$(on office resolve --theirs 2>&1); then ${WAY:-reverts_as_told} office "$refusal"; hears office; fi
   settle theirs
   gives office "SELECT name FROM sites WHERE note = 'deep'" weir
-  gives office "SELECT name FROM sites WHERE name <> 'spring' ORDER BY name" "ford marsh weir"
+  gives office "SELECT name FROM sites ORDER BY name" "ford marsh $(pick "${TYPED:-}" "")weir"
 }
 story "PRIMARY KEY" "$backup; DELETE FROM sites WHERE id < 3" "INSERT INTO sites SELECT 3 - id, name, note FROM backup WHERE id < 3"
 story "PRIMARY KEY" "INSERT INTO sites SELECT 1004 - id, name, note FROM sites; DELETE FROM sites WHERE id < 1000; UPDATE sites SET id = id - 1000"
-story "PRIMARY KEY" "$backup; DELETE FROM sites; INSERT INTO sites VALUES (1, 'spring', NULL); INSERT INTO sites SELECT id + 1, name, note FROM backup"
+# The revert of this refill would take out the spring.
+WAY=by_hand TYPED="spring " story "PRIMARY KEY" "$backup; DELETE FROM sites; INSERT INTO sites VALUES (1, 'spring', NULL); INSERT INTO sites SELECT id + 1, name, note FROM backup"
 refill="$backup; DELETE FROM sites; INSERT INTO sites SELECT 4 - id, name, note FROM backup"
 story "" "$refill; ALTER TABLE sites ADD PRIMARY KEY (id)"
 # The revert of this refill would clash with the later key, so the office takes the other way on.

@@ -9,7 +9,5 @@ save cy "INSERT INTO counts VALUES (3, 'heron', 1, 'T')"
 must on ben sync; save ben "DELETE FROM visits WHERE id = 3; INSERT INTO counts VALUES (4, 'newt', 9, '$(triggered && echo T || echo V)')"
 clash ana "INSERT INTO counts VALUES (3, 'heron', 2, 'U')"
 must on office sync; exits 3 on office review
-run on office resolve --theirs
-grep -q "all else that its commit did" <<<"$said" || wrong "no refusal says what its revert would take back"
-finish office ours; does office sync -m review; does ben sync
+refused_then_takes ours office --theirs; does office sync -m review; does ben sync
 want "the counts" "$(ask office "SELECT * FROM counts")" "4,newt,9,$(pick T V)"

@@ -212,7 +212,7 @@ func (s *side) wentBack(ctx context.Context, toMerged *rowops.Converters, cell C
 		keys := map[string]bool{}
 		work, err := g.WorkIn(s.Commits)
 		for _, c := range work {
-			if c.Fields.WentBack() && c.Reverted().IsZero() != byRevert && err == nil {
+			if c.Fields.WentBack() && c.Restores() != byRevert && err == nil {
 				err = addWritten(ctx, keys, g, c, toMerged, cell)
 			}
 		}

@@ -11,7 +11,8 @@ edit ann "DELETE FROM samples WHERE site = 1; DELETE FROM sites WHERE id = 1; UP
 save bob "INSERT INTO samples VALUES (1, $(pick 1 2), 'bob', 5)"
 exits 3 on ann pull
 if triggered; then # his sample has the key of hers
-  exits 1 on ann resolve --theirs; reverts_as_told ann "$said"; exits 3 on ann pull
+  refused_then_takes ours ann --theirs
+  enter ann "INSERT INTO sites VALUES (2, 'weir'); INSERT INTO samples VALUES (2, 1, 'bob', 5)"
 fi
 finish ann theirs
 must on ann commit -m answers
