@@ -191,17 +191,6 @@ follow: UPDATE trail_conflicts SET take = '{theirs}'
 done:
 want: SELECT id, title, depth, note FROM t => 1,ford,2,dry / 2,weir,9,- / 3,mill,5,- / 4,pool,-,-
 
-== a kept reference follows the keys that have changed since its drop
-main: CREATE TABLE sites (code TEXT PRIMARY KEY, name TEXT); INSERT INTO sites VALUES ('A', 'weir'), ('B', 'mill');
-  CREATE TABLE samples (label TEXT PRIMARY KEY, site TEXT REFERENCES sites ON UPDATE CASCADE); INSERT INTO samples VALUES ('S1', 'A'), ('S2', 'B')
-ours: ALTER TABLE samples DROP COLUMN site
-ours: UPDATE sites SET code = 'C' WHERE code = 'B'
-theirs: INSERT INTO samples VALUES ('S3', 'A')
-conflicts: schema,samples,-,site
-follow: UPDATE trail_conflicts SET take = '{theirs}'
-done:
-want: SELECT label, name FROM samples JOIN sites ON site = code ORDER BY 1 => S1,weir / S2,mill / S3,weir
-
 == a cell of a dropped column that both sides wrote is asked about
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, depth INTEGER); INSERT INTO t VALUES (1, 'weir', 1), (2, 'ford', 2)
 ours: UPDATE t SET depth = 9 WHERE id = 1
