@@ -33,7 +33,7 @@ func atEachRequest(t *testing.T, happen func(w *world, stop func()) (added int))
 	w := newWorldAt(t, true, "s3://surveys/rivers", apitest.Serve(t, wire))
 	w.sync("tom")
 	total, turns := 10, 0
-	for request, tripped := 1, true; tripped; request += long.Size(4, 1) {
+	for request, tripped := 1, true; tripped; request += long.Costly(4, 1) {
 		w.do("ana", fmt.Sprintf(addToCount, 1))
 		w.do("cy", "UPDATE species SET seen = seen + 1 WHERE id = 1")
 		w.do("office", fmt.Sprintf(addToCount, 1000))

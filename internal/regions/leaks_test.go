@@ -189,7 +189,7 @@ func (d markedDay) noteGiven(name string) {
 }
 
 func TestARegionLearnsNothingOfAnother(t *testing.T) {
-	for seed := range uint64(long.Size(2, 40)) {
+	for seed := range uint64(long.Costly(2, 40)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, true)

@@ -124,7 +124,7 @@ func withProvedRegions(t *testing.T, play func(*world)) string {
 
 // eachOrSome returns the names of all of some stories in a long run, and otherwise those that are given.
 func eachOrSome(stories map[string]func(*world), some ...string) []string {
-	if long.Size(0, 1) == 1 {
+	if long.Costly(0, 1) == 1 {
 		return slices.Sorted(maps.Keys(stories))
 	}
 	return some
@@ -151,7 +151,7 @@ func TestWorkMeetsRowsOutsideItsRegionWithNamesProved(t *testing.T) {
 }
 
 func TestRandomDaysWithNamesProved(t *testing.T) {
-	for seed := range uint64(long.Size(1, 24)) {
+	for seed := range uint64(long.Costly(1, 24)) {
 		t.Run(fmt.Sprint("as on full copies ", seed), func(t *testing.T) {
 			proved := withProvedRegions(t, func(w *world) { playDay(w, seed) })
 			trusted := newWorld(t, false)

@@ -57,7 +57,7 @@ func (d *day) work(name string, turn int, among string, mayDelete bool) {
 }
 
 func TestRandomDaysEndAsOnFullCopies(t *testing.T) {
-	for seed := range uint64(long.Size(2, 24)) {
+	for seed := range uint64(long.Costly(2, 24)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			bothWays(t, func(w *world) { playDay(w, seed) })
 		})
@@ -97,7 +97,7 @@ func (d *day) reviewByAuthor(side string) {
 }
 
 func TestEachAdditionCountsOnceThoughSitesMoveAndRoundsAreLate(t *testing.T) {
-	for seed := range uint64(long.Size(2, 24)) {
+	for seed := range uint64(long.Costly(2, 24)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			withRegions(t, func(w *world) { playDayOfMoves(w, seed) })
 		})
@@ -125,7 +125,7 @@ func playDayOfMoves(w *world, seed uint64) {
 }
 
 func TestEachAdditionCountsOnceThoughLaptopsMergeAndBacklogsWaitWhole(t *testing.T) {
-	for seed := range uint64(long.Size(2, 24)) {
+	for seed := range uint64(long.Costly(2, 24)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			withRegions(t, func(w *world) {
 				if seed%2 == 0 {

@@ -38,3 +38,11 @@ func Sample(t testing.TB) {
 		Only(t)
 	}
 }
+
+// Costly is Size for a sweep that would take many minutes under the race detector or Wine. Their steps pass -short, and get the sample.
+func Costly(sample, full int) int {
+	if testing.Short() {
+		return sample
+	}
+	return Size(sample, full)
+}
