@@ -71,10 +71,13 @@ type Marker struct {
 	toBase *rowops.Converters
 	// definitions are marked last, since they may give the base another table.
 	definitions []Doubt
+	standIns    standIns
 }
 
 // NewMarker returns a marker that has marked nothing.
-func NewMarker(g *history.Graph, base Version) *Marker { return &Marker{graph: g, base: base} }
+func NewMarker(g *history.Graph, base Version) *Marker {
+	return &Marker{graph: g, base: base, standIns: standIns{}}
+}
 
 // Mark makes one place unknown.
 func (m *Marker) Mark(ctx context.Context, d Doubt) error {
@@ -87,10 +90,11 @@ func (m *Marker) Mark(ctx context.Context, d Doubt) error {
 		m.toBase = rowops.NewConverters(data.Catalog)
 	}
 	lacked := m.toBase.From(d.Table) == nil
+	knowsRow := d.Cells != nil
 	switch d, ok := d.In(m.toBase); {
 	case !ok:
 	case d.Keys != nil && !lacked:
-		return m.markRow(d)
+		return m.markRow(d, knowsRow)
 	case d.Keys == nil || d.Existence:
 		isKnown := func(known Doubt) bool { return known.Name == d.Name && known.Parts == nil }
 		if !slices.ContainsFunc(m.definitions, isKnown) {
@@ -108,39 +112,49 @@ func (m *Marker) MarkAll(ctx context.Context, doubts []Doubt) (err error) {
 	return err
 }
 
-// markRow marks a row under whichever of its keys the base has it.
-func (m *Marker) markRow(d Doubt) error {
+// markRow marks a row under whichever of its keys the base has it. knowsRow says that the doubt's cells have the row's ID.
+func (m *Marker) markRow(d Doubt, knowsRow bool) error {
 	rows, err := m.editor.Table(d.Name)
 	if err != nil {
 		return err
 	}
-	columns := []int{d.Column}
-	if d.Column < 0 {
-		columns = rowops.CellColumns(d.Table)
-	}
 	found := false
 	for _, key := range d.Keys {
-		own, err := rowops.Read(rows, key)
-		switch {
-		case own == nil || d.excuses(own):
-		case d.Becomes != nil:
-			own[d.Column] = *d.Becomes
-			var cells []byte
-			if cells, err = rowops.Rewrite(rows, key, own); err == nil {
-				err = rows.Carry(key, cells)
-			}
-		default:
-			err = rowops.MarkUnknown(rows, key, columns)
-		}
+		has, err := d.markUnder(rows, key)
 		if err != nil {
 			return err
 		}
-		found = found || own != nil
+		if has && d.Existence {
+			m.standIns.share(d, key)
+		}
+		found = found || has
 	}
 	if found || !d.Existence || d.excuses(nil) {
 		return nil
 	}
+	if knowsRow {
+		m.standIns.enter(d)
+	}
 	return rows.Set(d.Keys[0], table.WithID(d.Keys[0], rowops.UnknownRow(d.Table), table.IDOf(d.Keys[0], d.Cells)))
+}
+
+// markUnder marks the base's row under one key, and reports whether there is one.
+func (d Doubt) markUnder(rows *table.Rows, key []byte) (bool, error) {
+	own, err := rowops.Read(rows, key)
+	switch {
+	case own == nil || d.excuses(own):
+	case d.Becomes != nil:
+		own[d.Column] = *d.Becomes
+		var cells []byte
+		if cells, err = rowops.Rewrite(rows, key, own); err == nil {
+			err = rows.Carry(key, cells)
+		}
+	case d.Column < 0:
+		err = rowops.MarkUnknown(rows, key, rowops.CellColumns(d.Table))
+	default:
+		err = rowops.MarkUnknown(rows, key, []int{d.Column})
+	}
+	return own != nil, err
 }
 
 // excuses reports whether a row of the base, which may be nil, is one that Unless allows.
