@@ -132,7 +132,7 @@ func (o *Open) rowThen(ctx context.Context, from *versionReader, l *table.Layout
 		return rowops.Row{}, nil
 	}
 	get := func(key []byte) (rowops.Row, error) {
-		then, err := from.find(l, rowops.Row{Key: key, Data: now.Data}) // the version's key may be made of cells
+		then, err := from.findAcrossKeys(ctx, l, rowops.Row{Key: key, Data: now.Data})
 		if err != nil {
 			return then, err
 		}

@@ -145,6 +145,23 @@ func (r *versionReader) find(l *table.Layout, sought rowops.Row) (row rowops.Row
 	return row, err
 }
 
+// findAcrossKeys is find, also for a row that has since got other values in the cells that were the version's key.
+func (r *versionReader) findAcrossKeys(ctx context.Context, l *table.Layout, sought rowops.Row) (rowops.Row, error) {
+	row, err := r.find(l, sought)
+	if _, back := r.table(l); err != nil || row.Is(sought.ID()) || back.SameKeyColumns() {
+		return row, err
+	}
+	rows, err := r.keyedLike(ctx, l)
+	if err != nil {
+		return row, err
+	}
+	own := rowops.Row{Key: sought.Key}
+	if own.Data, _, err = rows.Get(sought.Key); own.Is(sought.ID()) {
+		return own, err
+	}
+	return row, err
+}
+
 // cell returns the version's value in column i of a row of l. One that is missing, unknown or doesn't fit is NULL.
 func (r *versionReader) cell(l *table.Layout, key []byte, i int) (value.Value, error) {
 	row, err := r.values(l, key)

@@ -325,3 +325,13 @@ want: SELECT row_key, {ours} ->> 'jar', {theirs} ->> 'jar' FROM trail_conflicts 
 do: UPDATE trail_conflicts_samples SET take = '{theirs}'
 done:
 want: SELECT * FROM samples => 1,2,10 / 2,1,25 / 3,1,30
+
+== a kept row has what was added before its deletion, though it has left the table's former key since
+main: CREATE TABLE samples (id INTEGER PRIMARY KEY, tag TEXT, n COUNTER); INSERT INTO samples VALUES (1, 'a', 16)
+ours: UPDATE samples SET id = 3; ALTER TABLE samples DROP PRIMARY KEY; ALTER TABLE samples ADD PRIMARY KEY (tag)
+theirs: UPDATE samples SET n = n + 64
+theirs: DELETE FROM samples
+conflicts: delete,samples,["a"],-
+do: UPDATE trail_conflicts SET take = '{ours}'
+done:
+want: SELECT * FROM samples => 3,a,80
