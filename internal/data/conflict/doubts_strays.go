@@ -5,18 +5,19 @@ import (
 	"errors"
 	"slices"
 
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 )
 
 // In one commit Cy moves a sample to the ford, and deletes the ford. No version has the sample there, and the commit only lists
-// it as taken by a cascade. Such a child is a stray: whichever of that commit's parents is kept, it is in doubt.
+// it as taken by a cascade, or by hand. Such a child is a stray: whichever of that commit's parents is kept, it is in doubt.
 
 // askAboutStrays asks about those of one deletion, once.
 func (r *rescue) askAboutStrays(ctx context.Context, e ending, link rescueLink, parent reference) error {
 	seen := versionTable{e.after, link.then.Child.ID}
-	if e.After == nil || e.accepted || e.cleared || !link.then.ActsOnDelete() || r.past.strays[seen] {
+	if e.After == nil || e.accepted || e.cleared || !link.mayHaveActedIn(e.After) || r.past.strays[seen] {
 		return nil
 	}
 	r.past.strays[seen] = true
@@ -25,6 +26,11 @@ func (r *rescue) askAboutStrays(ctx context.Context, e ending, link rescueLink, 
 		err = r.askIfStray(ctx, e, link, parent, taken[i])
 	}
 	return err
+}
+
+// mayHaveActedIn reports whether a link has an action, or a commit records children that were deleted by hand under it.
+func (link rescueLink) mayHaveActedIn(c *history.Commit) bool {
+	return link.then.ActsOnDelete() || slices.ContainsFunc(c.Fields.Cascades(), link.HasForeignKeyOf)
 }
 
 // takenByCascades returns the rows of a table that an ending changed and that its cascades may have reached, as they were before.
@@ -75,7 +81,7 @@ func (r *rescue) askIfStray(ctx context.Context, e ending, link rescueLink, pare
 // askAboutDeletedStray offers one as theirs under the kept parent, since its own may have lost its key by now. As ours it is back
 // meanwhile where it was committed.
 func (r *rescue) askAboutDeletedStray(ctx context.Context, e ending, link rescueLink, parent reference, child rowops.Row) error {
-	if link.then.OnDelete != "CASCADE" || parent.link == nil {
+	if link.then.ActsOnDelete() && link.then.OnDelete != "CASCADE" || parent.link == nil {
 		return nil
 	}
 	if stays, err := r.staysDeleted(ctx, e, link.then, child); stays || err != nil {

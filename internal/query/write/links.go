@@ -96,6 +96,19 @@ func (t *Table) noteDeletionByHand(key []byte) error {
 	return err
 }
 
+// noteIfRehomed records the deletion of a row that may be clearing the way for that of a parent which it has only just got.
+func (t *Table) noteIfRehomed(old Row) (err error) {
+	if len(t.clearedByHand) == 0 {
+		return nil
+	}
+	if t.rehomed == nil {
+		if t.rehomed, err = t.writer.work.Rehomed(t.writer.ctx, t.clearedByHand); err != nil {
+			return err
+		}
+	}
+	return t.rehomed.NoteDeletion(old.Key, old.Cells)
+}
+
 // errGone says that a child is no longer under the key where it was found.
 var errGone = errors.New("the row has gone")
 

@@ -67,6 +67,9 @@ func (w *Writer) Table(name string) (*Table, error) {
 			t.referring = append(t.referring, link.ChildColumns...)
 			t.mayCascade = t.mayCascade || !w.rules.NoActions && link.ActsOnDelete()
 		}
+		if link.Child == rows.Layout && link.Broken == nil && !link.ActsOnDelete() {
+			t.clearedByHand = append(t.clearedByHand, link)
+		}
 		if link.Target == rows.Layout {
 			t.referred = append(t.referred, link.TargetColumns...)
 			t.hasActions = t.hasActions || !w.rules.NoActions && link.OnDelete+link.OnUpdate != ""

@@ -143,3 +143,16 @@ conflicts: tangle,sites,[1],-
 do: UPDATE trail_conflicts SET take = 'base'
 done:
 want: SELECT name, samples.id FROM samples JOIN sites ON sites.id = site => weir,7
+
+== a child that got its parent in the commit that deleted both by hand is asked about, and no other that went by hand
+main: CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO sites VALUES (1, 'weir'), (2, 'ford');
+  CREATE TABLE samples (id INTEGER PRIMARY KEY, site INT REFERENCES sites, n INT); INSERT INTO samples VALUES (1, 1, 10), (2, 1, 20), (3, 2, 30), (4, 1, 40)
+ours: UPDATE sites SET name = 'upper ford' WHERE id = 2
+theirs: UPDATE samples SET site = 2 WHERE id = 1; UPDATE samples SET n = 21 WHERE id = 2; DELETE FROM samples WHERE site = 2 OR id = 2;
+  DELETE FROM sites WHERE id = 2
+conflicts of theirs: delete,sites,[2],-
+do: UPDATE trail_conflicts_sites SET take = 'ours'
+want: SELECT kind, table_name, row_key FROM trail_conflicts => delete,samples,[1]
+do: UPDATE trail_conflicts_samples SET take = 'ours'
+done:
+want: SELECT id, n FROM samples => 1,10 / 3,30 / 4,40
