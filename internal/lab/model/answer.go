@@ -44,6 +44,8 @@ type Answer struct {
 	// Unheard has the rows in which a side has work that the other had not seen, though the events don't show that. A file follows
 	// an earlier import, and has seen none of the edits by hand in that commit. And a UUID that a new column drew is no fact.
 	Unheard []string
+	// Orphan says that it was about a row whose parent is gone.
+	Orphan bool
 	// Both says that it asked for each side's row, under any key, and so for no loss.
 	Both bool
 	// TurnsDown says that it left some work out, without choosing anything in its place.
@@ -170,12 +172,11 @@ func (m *Model) overrule(at Viewpoint, got Version, overturned func(Fact) bool, 
 
 // asks reports whether an answer accounts for a fault of the tables that it has left.
 func (m *Model) asks(seen Events, a Answer, f Fault, got Version) bool {
-	truth := m.Has(got, f.Fact)
 	switch {
 	case f.Harm == Doubled || f.Harm == Miscounted:
 		return false
 	case a.Column != "":
-		return f.Fact.Column == a.Column && m.cellAsks(a, f, truth)
+		return f.Fact.Column == a.Column && m.cellAsks(a, f, m.Has(got, f.Fact))
 	case !m.reaches(a, f.Fact, got):
 		return false
 	case a.Tangled && m.isBystander(seen, a, f.Fact.Row):
@@ -183,7 +184,7 @@ func (m *Model) asks(seen Events, a Answer, f Fault, got Version) bool {
 	case a.Accepts && f.by&m.ofKind(Edit) != 0:
 		return false
 	default:
-		return m.rowAsks(seen, a, f, truth)
+		return m.rowAsks(seen, a, f, got)
 	}
 }
 
@@ -211,7 +212,8 @@ func (m *Model) wasAbsent(a Answer, row string) bool {
 	return wasGone && !slices.ContainsFunc(a.earlier, broughtBack)
 }
 
-func (m *Model) rowAsks(seen Events, a Answer, f Fault, truth bool) bool {
+func (m *Model) rowAsks(seen Events, a Answer, f Fault, got Version) bool {
+	truth := m.Has(got, f.Fact)
 	switch {
 	case f.Harm == Picked, f.Harm == Lost && m.isOneOf(a.Removes, f.Fact.Row):
 		return true
@@ -221,7 +223,7 @@ func (m *Model) rowAsks(seen Events, a Answer, f Fault, truth bool) bool {
 		return f.Fact.Column == Key || f.Harm == Back
 	case len(a.Took) == 0:
 		return f.Harm != Strayed && m.suitsBase(a, f.Fact, truth)
-	case f.Harm == Back && m.givesBack(a, f):
+	case f.Harm == Back && m.givesBack(a, f), f.Harm == Lost && m.yieldsToOriginal(a, f.Fact, got):
 		return true
 	case f.Harm == Back && m.wasDropped(seen, f.Fact.Column) && m.isTakenWhole(a, f.Fact):
 		return true // though the side that had the row lacks this column

@@ -14,7 +14,7 @@ func (m *Model) isBystander(seen Events, a Answer, row string) bool {
 	}
 	var earlier Events
 	for _, e := range m.events {
-		if e.bit&seen == 0 || !slices.ContainsFunc(sortedFacts(m.plainAll(e.says)), func(f Fact) bool { return relatives[f.Row] }) {
+		if e.bit&seen == 0 || !m.worksOn(e, relatives) {
 			continue
 		}
 		for relative := range relatives {
@@ -25,4 +25,10 @@ func (m *Model) isBystander(seen Events, a Answer, row string) bool {
 		earlier |= e.bit
 	}
 	return true
+}
+
+// worksOn reports whether an event has changed any of some rows, or answered a conflict row about one.
+func (m *Model) worksOn(e event, rows map[string]bool) bool {
+	changes := slices.ContainsFunc(sortedFacts(m.plainAll(e.says)), func(f Fact) bool { return rows[f.Row] })
+	return changes || slices.ContainsFunc(e.Answered, func(row string) bool { return rows[m.row(row)] })
 }

@@ -214,6 +214,12 @@ func (m *Model) records(seen Events) map[Fact]record {
 			r.decided = r.decided.without(e.past)
 			records[f] = r
 		}
+		for _, f := range e.Orphaned { // it is now gone only by the deletion that took its parent
+			if r := records[m.plain(f)]; r.latest.no&^e.Undone != 0 {
+				r.latest.no &^= e.Undone
+				records[m.plain(f)] = r
+			}
+		}
 		for f, truth := range m.plainAll(e.rules) {
 			r := records[f]
 			r.decided = r.decided.without(e.past).with(e.bit, truth)

@@ -138,6 +138,14 @@ func (m *Model) givesBack(a Answer, f Fault) bool {
 	return isOriginals || accepting != 0 && f.by == 0 || m.endedWithItsPlace(f.Fact, f.by) && m.tookPlaceOf(a, f)
 }
 
+// yieldsToOriginal reports whether a value of a copy has gone, since the original is back with another in that cell, as a tangle showed it.
+func (m *Model) yieldsToOriginal(a Answer, f Fact, got Version) bool {
+	if !a.Tangled || !m.isOneOf(a.Copies, f.Row) || !f.isValue() || f.Column == Count || slices.Contains(a.Chosen, f.Value) {
+		return false
+	}
+	return slices.ContainsFunc(a.Chosen, func(shown string) bool { return m.Has(got, Fact{f.Row, f.Column, shown}) })
+}
+
 // acceptances returns the decisions that ended a fault's fact only by letting the deletion of a row stand, if an answer now
 // keeps that row. It is the fact's own, or one above it.
 func (m *Model) acceptances(a Answer, f Fault) (decisions Events) {

@@ -7,6 +7,8 @@ type Traces struct {
 	// Recounted has the sightings that were taken out of a count, and added again. Nobody else has seen the new ones, so
 	// nobody's emptying of that count can remove them.
 	Recounted []Fact
+	// Remade has the definitions of the columns that were dropped, and added again. Nobody else's drop is of the new ones either.
+	Remade []Fact
 	// Cleared has the parents of children whose references were set to NULL by hand.
 	Cleared []Fact
 	// Cascaded has the parents of children that a foreign key's action deleted, or left without one.
@@ -15,6 +17,11 @@ type Traces struct {
 	Forced []Child
 	// Withdrawn has the values that a revert took out of work that waits. Their cells held something else all the while.
 	Withdrawn []Fact
+	// Answered has the rows of a revert's conflict rows. To keep ours there changes nothing, and is work on them all the same.
+	Answered []string
+	// Orphaned has the facts that a revert of the events in Undone would have brought back, but for a parent that is gone.
+	Orphaned []Fact
+	Undone   Events
 }
 
 // A Child is the fact that a row has a parent, with the row's table.
@@ -27,15 +34,33 @@ type Child struct {
 func (m *Model) Trace(traces Traces) {
 	e := &m.events[len(m.events)-1]
 	e.Traces = traces
-	for _, f := range traces.Recounted {
+	for _, f := range slices.Concat(traces.Recounted, traces.Remade) {
 		e.says[f] = true
+	}
+	for _, child := range slices.Concat(traces.Cascaded, traces.Forced) {
+		if _, said := e.says[child.Fact]; !said && e.takesParentOf(child.Row) {
+			e.says[child.Fact] = false // it had this one only within the commit
+		}
 	}
 }
 
-// recounts returns the events that have added a sighting again, and that nobody has reverted.
+// takesParentOf reports whether an event has left a child without the parent that it had.
+func (e event) takesParentOf(row string) (takes bool) {
+	for f, truth := range e.says {
+		if f.Row == row && f.Column == Parent {
+			if truth {
+				return false
+			}
+			takes = true
+		}
+	}
+	return takes
+}
+
+// recounts returns the events that have added a sighting or a column again, and that nobody has reverted.
 func (m *Model) recounts(f Fact) (events Events) {
 	for _, e := range m.events {
-		if m.isAmong(e.Recounted, f) {
+		if m.isAmong(e.Recounted, f) || slices.Contains(e.Remade, f) {
 			events |= e.bit
 		}
 	}

@@ -33,11 +33,11 @@ func (w *world) noteMade(before, after tables) {
 	}
 }
 
-// noteBirths remembers the IDs with which those were committed.
+// noteBirths remembers the IDs with which those were committed. A copy of one table leaves the others' rows as they were born.
 func (w *world) noteBirths(committed tables) {
 	for _, t := range committed.byStem {
 		for name, id := range t.ids {
-			if slices.Contains(w.made, name) {
+			if slices.Contains(w.made, name) && !slices.Contains(w.born[name], id) {
 				w.born[name] = append(w.born[name], id)
 			}
 		}

@@ -44,6 +44,7 @@ func (d desk) meaning(c tabletrail.Conflict, take string) model.Answer {
 	}
 	answer.Disputed = d.disputed(c, answer.Rows, theirs)
 	answer.Tangled = c.Kind == "tangle"
+	answer.Orphan = c.Kind == "foreign_key"
 	answer.Unheard = givenUUIDs(c)
 	answer.Copies = d.copies(c, answer.Rows)
 	if c.Kind == "rule" {

@@ -7,12 +7,15 @@ import (
 	"tabletrail/internal/lab/long"
 )
 
-// M240. These stories are expected to fail. One that is mended moves to found.txt. Some show their bug only in one
+// These stories are expected to fail. One that is mended moves to found.txt. Some show their bug only in one
 // order of the review's branches, which goes by their hashes, so each may be played again.
 func TestStoriesOfOpenBugs(t *testing.T) {
 	const plays = 200
 	stories := linesOf("testdata/open.txt")
-	for i, line := range stories[:long.Size(2, len(stories))] {
+	if len(stories) == 0 {
+		t.Skip("no story is open")
+	}
+	for i, line := range stories[:min(long.Size(2, len(stories)), len(stories))] {
 		t.Run(fmt.Sprint("line ", i+1), func(t *testing.T) {
 			for range plays {
 				if Play(t.Context(), QuickFolder(), parse(line), false).Failure != nil {

@@ -67,7 +67,8 @@ func (l *laptop) revertOne(all []tabletrail.Hash, number string, mainline int) b
 		return !isUndone && l.model.Said(l.model.PutBack(l.viewpoint(was), f.Row)&^undone, f, truth)
 	})
 	// What waits is not in the tables, so its undoing need not show there.
-	var traces model.Traces
+	traces := tracesOfAnswers(answers, undoing, func(f model.Fact) bool { return l.model.Has(got.Version, f) })
+	traces.Undone = l.seen(target) &^ l.seen(parent)
 	for f, truth := range undoing {
 		switch {
 		case l.model.PutBack(l.viewpoint(was), f.Row)&undone == 0:
@@ -87,6 +88,19 @@ func (l *laptop) revertOne(all []tabletrail.Hash, number string, mainline int) b
 		l.checkHead()
 	}
 	return l.head() != was
+}
+
+// tracesOfAnswers returns what a revert's answers have done, and its tables don't show.
+func tracesOfAnswers(answers []model.Answer, undoing map[model.Fact]bool, has func(model.Fact) bool) (traces model.Traces) {
+	for _, a := range answers {
+		traces.Answered = append(traces.Answered, a.Rows...)
+		for f, truth := range undoing {
+			if truth && a.Orphan && slices.Contains(a.Rows, f.Row) && !has(model.Fact{Row: f.Row, Column: model.Name, Value: f.Row}) {
+				traces.Orphaned = append(traces.Orphaned, f)
+			}
+		}
+	}
+	return traces
 }
 
 // subtractsAgain reports whether an undoing takes away a sighting that someone has subtracted. Both would rightly count.

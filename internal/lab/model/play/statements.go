@@ -59,9 +59,12 @@ func (e editor) upsert() string {
 	return fmt.Sprintf("INSERT INTO %s VALUES (%s) ON CONFLICT DO UPDATE SET %s = %[3]s + excluded.%[3]s;", e.t.name, values, e.t.column(model.Count))
 }
 
-// trace notes the parents that children have lost by one edit.
+// trace notes the parents that children have lost by one edit, and the column that it has added.
 func (w *world) trace(verb string, before, after tables) {
 	for f, truth := range model.Changes(before.Version, after.Version) {
+		if truth && verb == "widen" {
+			w.traces.Remade = append(w.traces.Remade, f)
+		}
 		if truth || f.Column != model.Parent {
 			continue
 		}
@@ -104,9 +107,9 @@ var besideAdditions = []string{"recount", "add", "upsert", "edit", "insert", "sa
 // tracesLeft returns the traces that still hold after all the edits of a commit.
 func (w *world) tracesLeft(edits string, before, after tables) model.Traces {
 	traces := w.traces
-	traces.Recounted = slices.DeleteFunc(traces.Recounted, func(f model.Fact) bool {
-		return !w.model.Has(before.Version, f) || !w.model.Has(after.Version, f)
-	})
+	shows := func(f model.Fact) bool { return !w.model.Has(before.Version, f) || !w.model.Has(after.Version, f) }
+	traces.Recounted = slices.DeleteFunc(traces.Recounted, shows)
+	traces.Remade = slices.DeleteFunc(traces.Remade, shows)
 	for edit := range strings.SplitSeq(edits, ",") {
 		if verb, _, _ := strings.Cut(strings.TrimSpace(edit), " "); !slices.Contains(besideAdditions, verb) {
 			traces.Recounted = nil
