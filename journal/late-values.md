@@ -41,6 +41,8 @@ The cost is that a crew which shared late values by stick saves nothing at the h
 
 At first only the columns of `main`'s head counted. So a value for a column that was made private and then dropped went to review in the clear, and so did its download. Now a column that `main` lacks is looked for in the commits that the writer had not heard of. If one of those has it as a private one, the value is late, and the merge asks the writer.
 
+If one sync both made the column private and dropped it, the digest never changed, and a laptop that had not fetched still sent its values. So a swap also renews the generation if any commit that it lands has a private column which the new head lacks. Stale work from before a drop does that too, and costs each laptop one early fetch.
+
 She may keep the column where the sealing had changed no row. It would then be plain in the replacement, which follows the drop and so is not late. So the replacement is refused until she has made it private or dropped it. Sealing it for her was not built, since a curator must accept the column anyway.
 
 ## Landing once
@@ -64,5 +66,4 @@ The one that was traced to its end had two copies of a folder each replace one c
 - A sync that has read the manifest just before the change lands still sends its values.
 - One copy of a folder may give a commit to a stick while another replaces it. If somebody then sends the old one with `--send-plain`, its edits are made again, even in a cell that has been put back meanwhile. Its counts clash. This was read, and not run. A commit that is made again after `undo` has the same limit.
 - The replacement has one date and no notes of its merge. So an answer in that merge shows as an edit.
-- If one sync both makes a column private and drops it, the digest never changes, so a laptop that has not fetched sends its values.
 - A sync that is killed while its own merge is open leaves that for a person to finish. Nothing is lost or sent.

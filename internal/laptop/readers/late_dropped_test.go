@@ -112,3 +112,21 @@ func TestADownloadSendsNoValueOfADroppedPrivateColumn(t *testing.T) {
 		o.wantNoLateValue()
 	}
 }
+
+func TestALateValueIsNotSentIfOneSyncMadeItsColumnPrivateAndDroppedIt(t *testing.T) {
+	for _, drop := range []string{dropOwner, "DROP TABLE farms"} {
+		o := newFarms(t)
+		o.ana.Commit(lateWork)
+		o.Carla.Commit("ALTER TABLE farms ALTER COLUMN owner TYPE PRIVATE(office)")
+		o.Carla.Lands(drop)
+		if _, err := o.ana.DB.Sync(t.Context(), tabletrail.SyncOptions{}); !errors.Is(err, tabletrail.ErrConflicts) {
+			t.Fatalf("the sync gave %v", err)
+		}
+		o.wantNoLateValue()
+		must.Do(o.ana.DB.AbortMerge(t.Context()))
+		must.Get(o.Carla.DB.Revert(t.Context(), "HEAD", 0))
+		o.Carla.Lands("")
+		o.ana.Lands("")
+		o.wantFarms("Lee slip 5, SECRET-late elm 0")
+	}
+}

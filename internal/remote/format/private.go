@@ -6,7 +6,7 @@ import "tabletrail/internal/storage/wire"
 type Private struct {
 	// Digest is of their tables' IDs and their own, or empty if there are none.
 	Digest string
-	// Since is the generation in which they last changed.
+	// Since is the generation in which they last changed, if only between two heads.
 	Since uint64
 }
 
