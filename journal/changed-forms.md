@@ -16,7 +16,7 @@ A lacked answer leaves the base, as [after a renaming](what-a-download-says.md),
 
 The mark says nothing of a repeat that missed a download, or some of whose last one was rejected. Each download therefore records which repeats it came without.
 
-Without a mark, rows stay if the repeat now has only other paths, and the import asks if it is empty. For a while a single row went unasked, since an edit in `TestODKsZip` removes the only one. But a repeat with one row in all the survey then lost it if it moved. So that is asked about too. The question needs a download with no mark and a repeat that is wholly empty, and none of the 88 runs of the scripts about repeats met it. If another answer of that submission changes in the same download, the row still goes as part of that edit.
+Without a mark, rows stay if the repeat now has only other paths, and the import asks if it is empty. For a while a single row went unasked, since an edit in `TestODKsZip` removes the only one. But a repeat with one row in all the survey then lost it if it moved. So that is asked about too. For a while the row also went if its submission had been edited in the same download, which says nothing of the repeat. So a repeat that becomes wholly empty now never loses a row unasked.
 
 ## A repeat is known by its path
 

@@ -47,12 +47,14 @@ func TestARepeatThatHasMovedKeepsItsRowsWithoutAMark(t *testing.T) {
 	d.expect(allMembers, "'Ada',40 'Bo',8 'Di',7")
 }
 
-func TestTheOnlyRowOfARepeatGoesUnaskedOnlyWithAnEdit(t *testing.T) {
+func TestTheOnlyRowOfARepeatNeverGoesUnasked(t *testing.T) {
 	for _, c := range []struct{ before, after, answer, rows string }{
 		{"KEY a", "KEY a", "its rows stay", "1"},
 		{"KEY a", "KEY a", "were deleted", "0"},
-		{"KEY,village a,Oak", "KEY,village a,Elm", "", "0"},
-		{"KEY,Edits a,0", "KEY,Edits a,1", "", "0"},
+		{"KEY,village a,Oak", "KEY,village a,Elm", "its rows stay", "1"},
+		{"KEY,village a,Oak", "KEY,village a,Elm", "were deleted", "0"},
+		{"KEY,Edits a,0", "KEY,Edits a,1", "its rows stay", "1"},
+		{"KEY,Edits a,0", "KEY,Edits a,1", "were deleted", "0"},
 		{"KEY,Edits a,0", "KEY,Edits a,0", "", "1"},
 	} {
 		d := newDB(t, "SELECT 1")

@@ -155,14 +155,11 @@ func (j *sourceImport) missingRepeats(sheets []string) (parts []*part) {
 	return parts
 }
 
-// askMissingRepeat returns a Question if a repeat has no rows any more, since it may have left the form or the export. If its
-// file is still there, it may lose the rows of submissions that were edited. If not, only a single one of those.
+// askMissingRepeat returns a Question if a repeat has no rows any more, since it may have left the form or the export.
+// That its submissions were edited too says nothing of which.
 func (im *importer) askMissingRepeat(_ context.Context, d *draft) error {
 	f := im.feed
 	if f == nil || f.name == "" || !f.isEmpty || d.Deleted == 0 || f.source.hasAnswer(answerEmptied(f.name)) {
-		return nil
-	}
-	if !f.isFirstSign && (!f.isMissing || d.Deleted == 1) {
 		return nil
 	}
 	rows := fmt.Sprintf("%d rows", d.Deleted)
