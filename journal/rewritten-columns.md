@@ -45,6 +45,12 @@ M229 was a guess at what a number's format shows. A format with text of its own 
 
 The rest of `reshaped.go` and `respell` stays, since that damage seldom reaches most of a column. A German spreadsheet misreads only numbers with three decimals, and only 12 days of a month can be taken for months. With the judging by forms switched off, four of the scripts that export gave wrong values again.
 
+## Files without labels
+
+There a rewritten key makes every row a new one, and so does any rewritten column of a table without a key. The first rule paired rows that differ in one column, and so missed two columns, and all keys. Now the import asks whenever such a file replaces more rows than it keeps (`files/rewritten_unlabelled.go`).
+
+An update deletes nothing, and a list of new rows must go through. So it asks only if it adds over half as many rows as the table has, and most differ from lacked rows in their keys alone. Equal rows count as one, or a second night's list of zeros and ones would ask.
+
 ## What is left
 
-A rewritten key in a file without labels makes new rows. In a table without a key, one rewritten column is asked about (`files/rewritten_keyless.go`), and two make new rows.
+Without labels, an update still adds rows whose keys were rewritten if they are under half of the table, or another column was rewritten too, or their other cells have under four distinct values. Such a file has the same bytes as a list of new rows.

@@ -184,19 +184,45 @@ func TestValuesThatHaveMovedBetweenRowsAreAskedAbout(t *testing.T) {
 	}
 }
 
-func TestARewrittenColumnIsAskedAboutWithoutKeysOrLabels(t *testing.T) {
+func TestRewrittenColumnsAreAskedAboutWithoutKeysOrLabels(t *testing.T) {
 	const keyless = "CREATE TABLE t (id INTEGER, n INTEGER, note TEXT); INSERT INTO t SELECT value, value, 'a' FROM generate_series(1, 10)"
 	for edits, isAsked := range map[int]bool{5: false, 6: true, 10: true} {
-		d := exported(t, keyless)
-		d.write("t.csv", shifted(10, edits))
-		o := replace
-		if isAsked {
-			o = d.choose(d.ask("t", "t.csv", o, AskRespelled, "whole column n"), o, "those edits")
+		for _, note := range []string{"a", "b"} {
+			d := exported(t, keyless)
+			d.write("t.csv", strings.Replace(shifted(10, edits), ",a", ","+note, edits))
+			o := replace
+			if isAsked {
+				o = d.choose(d.ask("t", "t.csv", o, AskRespelled, "replaces most of its rows"), o, "are meant")
+			}
+			d.load("t", "t.csv", o)
+			d.expect("SELECT count(*), sum(n), max(note) FROM t", fmt.Sprint("10,", 55+100*edits, ",'", note, "'"))
 		}
-		d.load("t", "t.csv", o)
-		d.expect("SELECT count(*), sum(n) FROM t", fmt.Sprint("10,", 55+100*edits))
 	}
 	d := exported(t, keyless)
-	d.load("t", d.write("t.csv", lines("id,n,note|11,21,b|12,22,b|13,23,b|14,24,b|15,25,b")), replace)
-	d.expect("SELECT count(*), sum(n) FROM t", "5,115")
+	d.load("t", d.write("t.csv", shifted(10, 10)), ImportOptions{Mode: Replace, Respelled: "edited:n"})
+	d.expect("SELECT count(*), sum(n) FROM t", "10,1055")
+}
+
+func TestARewrittenKeyIsAskedAboutWithoutLabels(t *testing.T) {
+	const sites = "CREATE TABLE t (id TEXT PRIMARY KEY, n INTEGER); INSERT INTO t SELECT 'S-' || value, %s FROM generate_series(1, 6)"
+	const rewritten = "id,n|s_1,7|s_2,14|s_3,21|s_4,28|s_5,35|s_6,40"
+	for _, c := range []struct {
+		n, file, rows string
+		o             ImportOptions
+		isAsked       bool
+	}{
+		{"value * 7", rewritten, "12,292", update, true},
+		{"value * 7", rewritten, "6,145", replace, true},
+		{"value * 7", "id,n|S-7,1|S-8,2|S-9,3|S-10,4|S-11,7|S-12,14", "12,178", update, false},
+		{"value % 2", "id,n|S-7,1|S-8,0|S-9,1|S-10,0|S-11,1|S-12,0", "12,6", update, false},
+		{"value * 7", "id,n|S-1,7|S-2,14|S-3,21|s_4,28|s_5,35|s_6,42", "6,147", replace, false},
+	} {
+		d := exported(t, fmt.Sprintf(sites, c.n))
+		name, o := d.write("back.csv", lines(c.file)), c.o
+		if c.isAsked {
+			o = d.choose(d.ask("t", name, o, AskRespelled, "may have been rewritten"), o, "are meant")
+		}
+		d.load("t", name, o)
+		d.expect("SELECT count(*), sum(n) FROM t", c.rows)
+	}
 }

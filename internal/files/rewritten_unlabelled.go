@@ -1,0 +1,79 @@
+package files
+
+import (
+	"fmt"
+	"slices"
+
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/files/grid"
+	"tabletrail/internal/files/origin"
+)
+
+// In a file without labels, a rewritten key makes every row a new one. So does any rewritten column, if there is no key.
+
+// askRewrittenRows returns a Question if such a file replaces most of its rows, or adds the table again under other keys.
+func (d *draft) askRewrittenRows(o *ImportOptions) error {
+	naming := d.layout.KeyColumns
+	if d.layout.Keyless() {
+		naming = d.given()
+	}
+	isEdited := func(i int) bool { return o.saysEdited(d.layout.Columns[i].Name) }
+	if d.labels != nil || o.saysRespelled(answerNewRows) || slices.ContainsFunc(naming, isEdited) {
+		return nil
+	}
+	sign := "replaces most of its rows by new ones"
+	if min(d.Added, d.Deleted) <= max(fewEdits, d.matched) {
+		if repeats, err := d.repeatsUnderOtherKeys(); !repeats {
+			return err
+		}
+		sign = "has most of its rows again under other keys"
+	}
+	why := fmt.Sprintf("a whole column of %s may have been rewritten, since the file %s. If a program did so, make the edits in an export that has %s",
+		d.layout.Name, sign, grid.LabelColumn)
+	return &Question{Kind: AskRespelled, Why: why, Choices: []Choice{{Text: "The new rows are meant", Answer: o.alsoRespelled(answerNewRows)}}}
+}
+
+// repeatsUnderOtherKeys reports whether a file adds over half as many rows as the table has, and most of them differ only in
+// their keys from rows that it lacks. Rows with the same cells count as one, since a few values recur in any list.
+func (d *draft) repeatsUnderOtherKeys() (bool, error) {
+	const mostSampled = 4096
+	count, err := d.base.Count()
+	if err != nil || d.layout.Keyless() || d.madeUp > 0 || d.Added <= max(fewEdits, count/2) || count-d.matched <= fewEdits {
+		return false, err
+	}
+	columns := slices.DeleteFunc(d.given(), func(i int) bool { return d.layout.InKey(i) || d.layout.Columns[i].Type.Kind == value.KindPrivate })
+	stride := uint64(1 + d.Added/mostSampled)
+	added, lacked := map[uint64]bool{}, map[uint64]bool{}
+	for p, err := range d.pairs(d.base, true) {
+		if err != nil {
+			return false, err
+		}
+		seen, cells := added, p.cells
+		if p.line == 0 {
+			seen, cells = lacked, p.old
+		} else if p.old != nil {
+			continue
+		}
+		row, err := origin.Decode(d.layout, p.key, cells)
+		if err != nil {
+			return false, err
+		}
+		if sum := hashOfCells(row, columns); sum%stride == 0 {
+			seen[sum] = true
+		}
+	}
+	shared := 0
+	for sum := range added {
+		if lacked[sum] {
+			shared++
+		}
+	}
+	return shared > fewEdits && 2*shared > len(added), nil
+}
+
+func hashOfCells(row []value.Value, columns []int) (sum uint64) {
+	for _, i := range columns {
+		sum += hashOf(row[i]) * uint64(2*i+1)
+	}
+	return sum
+}
