@@ -14,6 +14,7 @@ import (
 // one is a date, a time or a UUID, the comparison is written out, so that it can be given that type's collation.
 
 func (p *guarding) core(q *syntax.Query, c *syntax.Core, scope *syntax.Scope) {
+	p.joinReals(c.Sources, scope)
 	collations := p.resultCollations(q, c, scope)
 	joinedAsText := p.joinedAsText(c.Sources, scope)
 	if collations == nil && joinedAsText == "" {

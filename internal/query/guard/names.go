@@ -38,6 +38,8 @@ type origin struct {
 	plain value.Kind
 	// mayBeSealed says that it has the cells of any column, as trail_conflicts does.
 	mayBeSealed bool
+	// reals are the expressions of this statement that give its values, and may give a real with no affinity.
+	reals []*syntax.Expr
 }
 
 func originOf(c table.Column) origin {
@@ -177,7 +179,14 @@ func (r *resolver) column(e *syntax.Expr, scope *syntax.Scope) origin {
 func sharesColumns(s *syntax.Source) bool { return s.Join.Natural || s.Using != nil || s.Nested != nil }
 
 // common returns the origin of values that may come from any of several.
-func common(origins []origin) origin { return commonType(origins).withPrivacyOf(origins) }
+func common(origins []origin) origin {
+	o := commonType(origins).withPrivacyOf(origins)
+	o.reals = origins[0].reals
+	for _, other := range origins[1:] {
+		o.reals = slices.Concat(o.reals, other.reals)
+	}
+	return o
+}
 
 func commonType(origins []origin) origin {
 	first := origins[0]
@@ -257,7 +266,11 @@ func (r *resolver) source(s *syntax.Source, scope *syntax.Scope) []origin {
 
 func (r *resolver) stored(name string) (columns []origin) {
 	if view := r.view(name); view != nil {
-		return r.renamed(view.Query, nil, view.Columns)
+		columns = slices.Clone(r.renamed(view.Query, nil, view.Columns))
+		for i := range columns {
+			columns[i].reals = nil
+		}
+		return columns
 	}
 	for _, c := range r.schema.Columns(name) {
 		o := originOf(c)
@@ -306,6 +319,11 @@ func (r *resolver) renamed(q *syntax.Query, scope *syntax.Scope, names []string)
 	for i, name := range names {
 		columns[i].name = name
 	}
+	for _, row := range q.Cores[0].Rows {
+		for i := range min(len(row), len(columns)) {
+			columns[i].reals = append(columns[i].reals, realsAmong(row[i])...)
+		}
+	}
 	nameApart(columns)
 	return columns
 }
@@ -351,6 +369,9 @@ func (r *resolver) results(q *syntax.Query, scope *syntax.Scope) []origin {
 		}
 	}
 	for i := range columns {
+		if len(q.Cores) > 1 && q.OrderBy != nil { // whose terms must match the results as they are written
+			columns[i].reals = nil
+		}
 		typed := slices.IndexFunc(all[i], func(o origin) bool { return o.collation.OfType() })
 		if typed > 0 && all[i][0].isPlainText() {
 			columns[i] = origin{name: columns[i].name, collation: all[i][typed].collation}
@@ -381,6 +402,9 @@ func (r *resolver) coreResults(c *syntax.Core, scope *syntax.Scope) (columns []o
 		if result.Expr != nil {
 			o := r.origin(result.Expr, &syntax.Scope{Outer: scope, Core: c})
 			o.name = result.Name()
+			if reals := realsAmong(result.Expr); reals != nil {
+				o.reals = reals
+			}
 			columns = append(columns, o)
 			continue
 		}
