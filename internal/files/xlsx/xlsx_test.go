@@ -118,6 +118,7 @@ func TestAFormatWithTextOfItsOwnIsPassedOn(t *testing.T) {
 	for format, hasText := range map[string]bool{
 		`\1000`: true, `"0A"000`: true, `\(0##\)\ ###`: true, `"A-"000`: true, `0 "kg"`: true,
 		`000`: false, `General`: false, `#,##0`: false, `0_)`: false, `# ##0`: false,
+		`\0000000000`: false, `\0000`: false, `"0"#########`: false, `"00"General`: false, `\0###\ ###\-##0`: false,
 	} {
 		if cell := styleOf(format).cell(value.Int(7), false); (cell.Format == format) != hasText {
 			t.Errorf("7 under %s has the format %q", format, cell.Format)

@@ -13,3 +13,6 @@ edit mal "DELETE FROM counts"; must on mal push
 T=$tested
 must on carla sync new; given "the rows left" "$(ask carla "SELECT count(*) FROM counts")" 0
 want "verify --merges warns" "$(json 'bool(j.get("warnings"))' carla verify --merges)" "$(pick False True)"
+triggered || right "a warning"
+run on carla verify --merges; want "its exit code" "$code" 0
+must on carla rule; want "the rule" "$(grep -c 'most-rows.*2' <<<"$said")" 1
