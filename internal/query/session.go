@@ -114,7 +114,7 @@ func (s *Session) Run(ctx context.Context, sql string, read func(*Rows) error, a
 		return nil, cmp.Or(err, rows.drain())
 	})
 	if err != nil {
-		return Result{MadePrivate: seq.Distinct(s.madePrivate)}, err // for a trial, which Approve ends
+		return Result{Fates: conflict.Fates{Refused: s.fates.Refused}, MadePrivate: seq.Distinct(s.madePrivate)}, err // for a trial, which Approve ends
 	}
 	return Result{s.totalChanges - before, s.lastID, s.fates, seq.Distinct(s.madePrivate)}, nil
 }

@@ -85,7 +85,8 @@ func (e *finalError) Error() string {
 	case reverts == "":
 		steps = "restore what was dropped, and try again"
 	case e.inPull:
-		steps = "sync, so that your work waits. A curator can then run " + reverts + ", and review it"
+		steps = "sync, so that your work waits. A curator can then run " + reverts + ", and review it. " +
+			"If that sync opens this merge again to seal private values, abort it, and sync once the curator has reverted"
 	case e.On != "":
 		steps = "switch to " + quoteForShell(e.On) + ", run " + reverts + ", switch back, and merge again"
 	default:

@@ -37,3 +37,29 @@ func withCommittedSeals(ctx context.Context, w *repo.Work, table string, id []by
 	}
 	return cells, replaced, nil
 }
+
+// restoreSeals gives a working row the committed cells in place of its equal private values.
+func restoreSeals(ctx context.Context, w *repo.Work, table string, id []byte) error {
+	l := w.Data.Catalog.Table(table)
+	old, err := stored(w, table, id)
+	if err != nil || len(l.ColumnsOf(value.KindPrivate)) == 0 {
+		return err
+	}
+	row := l.NewRow()
+	if err := row.Reset(old.Key, old.Cells); err != nil {
+		return err
+	}
+	cells := map[int]value.Value{}
+	for _, i := range l.ColumnsOf(value.KindPrivate) {
+		if plain, isRead := w.Repo.Env.Keys.Reveal(row.Column(i)); isRead {
+			cells[i] = plain
+		}
+	}
+	sealed, replaced, err := withCommittedSeals(ctx, w, table, id, cells)
+	if !replaced {
+		return err
+	}
+	maps.DeleteFunc(sealed, func(i int, v value.Value) bool { return v.Equal(cells[i]) })
+	_, err = update(ctx, w, table, old, sealed)
+	return err
+}

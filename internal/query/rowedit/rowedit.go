@@ -60,6 +60,18 @@ func Update(ctx context.Context, w *repo.Work, table string, id []byte, cells ma
 	if cells, _, err = withCommittedSeals(ctx, w, table, id, cells); err != nil {
 		return nil, err
 	}
+	before := *w
+	moved, err := update(ctx, w, table, old, cells)
+	if err != nil || bytes.Equal(moved, id) {
+		return moved, err
+	}
+	if err = restoreSeals(ctx, w, table, moved); err != nil { // under its new key it may be a committed row that comes back
+		*w = before
+	}
+	return moved, err
+}
+
+func update(ctx context.Context, w *repo.Work, table string, old write.Row, cells map[int]value.Value) ([]byte, error) {
 	positions := slices.Sorted(maps.Keys(cells))
 	values := seq.Map(positions, func(i int) value.Value { return cells[i] })
 	return apply(ctx, w, table, cells, func(t *write.Table) (write.Row, error) {

@@ -44,6 +44,12 @@ for (const [way, [deal, rows]] of Object.entries(ways)) {
   });
 }
 
+test("F8 ends the cell that is being typed, so the correction is not joined to it", async (t) => {
+  const { dir, type } = await underSample(t, "CB{Tab}x{Enter}PE{Tab}y{Enter}", 2);
+  await type("BA{Tab}7{F8}12{F8}5{Enter}");
+  await comesToHold(dir, counted, ["11,PE,5", "11,BA,7", "11,CB,12"]);
+});
+
 test("a column of stored cells is typed on from where it was left", async (t) => {
   const { database, open } = await rig(t);
   const dir = database("Ana", numbered(5));

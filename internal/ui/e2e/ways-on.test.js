@@ -58,6 +58,48 @@ test("an answer to many settles the others, and names the clash that it passes o
   assert.deepEqual(query(dir, "SELECT name FROM sites"), ["weir", "ford"]);
 });
 
+test("a script says which clash it passes over before it is saved", async (t) => {
+  const { dir, page, go, press, see } = await inReview(t, drop, "INSERT INTO samples VALUES ('S3', 'A'); UPDATE sites SET name = 'ford' WHERE code = 'B'");
+  await go("SQL");
+  await page.getByLabel("SQL", { exact: true }).fill("UPDATE trail_conflicts SET take = 'theirs'");
+  await press("Run");
+  await see("Nothing is saved yet");
+  await see("1 clash can't take this answer");
+  assert.deepEqual(query(dir, "SELECT count(*) FROM trail_conflicts"), ["2"]);
+});
+
+test("late values that can't wait for a curator are sealed once she has undone the drop", async (t) => {
+  const { database, share, open } = await rig(t);
+  const office = database("Carla", "CREATE TABLE nests (id INTEGER PRIMARY KEY, phone TEXT); INSERT INTO nests VALUES (1, NULL)");
+  run(office, "config", "user.email", "carla@example.org");
+  run(office, "readers", "add", "office", "carla@example.org", "--spare", `${office}.spare`);
+  const [field] = share(office, "Carla2");
+  run(field, "config", "user.name", "Carla");
+  run(field, "config", "user.email", "carla@example.org");
+  commit(field, "UPDATE nests SET phone = '007'");
+  commit(office, "ALTER TABLE nests ALTER COLUMN phone TYPE PRIVATE(office); INSERT INTO nests VALUES (2, '009')");
+  commit(office, "ALTER TABLE nests DROP COLUMN phone", "No phones");
+  run(office, "sync");
+  const { page, press, see, confirm, safety, shot } = await open(field, "#/review");
+  const sync = () => press("Sync", page.locator(".topbar"));
+  await sync();
+  await press("Keep this", page.getByRole("region", { name: "This laptop" }));
+  await press("Leave it to a curator…");
+  await see("No phones", page.locator("dialog"));
+  await see("ask the curator to undo those first");
+  await shot("leave-to-a-curator");
+  await press("Cancel");
+  run(office, "revert", "HEAD", "--table", "nests");
+  run(office, "sync");
+  await press("Abort");
+  await confirm("Abort");
+  await safety("Only on this laptop");
+  await sync();
+  await safety("Saved");
+  run(office, "sync");
+  assert.deepEqual(query(office, "SELECT reveal(phone) FROM nests"), ["007", "009"]);
+});
+
 test("two branches that meet a refill are reviewed one at a time, and the refill is undone first", async (t) => {
   const { database, share, open } = await rig(t);
   const dir = database("Ines", "CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO sites VALUES (1, 'ford'), (2, 'mill')");

@@ -28,16 +28,20 @@ export function showRefused({ refused, refused_count: total }) {
     h("ul", "fates", refused.map((refusal) => h("li", {}, spellRefusal(refusal))), total > refused.length && h("li", {}, `and ${number(total - refused.length)} more`)));
 }
 
+/** @param {RevertStep[]} reverts */
+async function showReverts(reverts) {
+  const entries = await Promise.all(reverts.map(async ({ commit }) => (await call("history", { from: commit })).commits[0]));
+  return h("ul", "summaries", entries.map((entry, n) => h("li", {}, h("span", {}, subject(entry.message), h("small", "schema-line", visible(reverts[n].tables.join(", ")))), byline(entry))));
+}
+
 /**
  * Aborts the merge, and undoes some commits in some tables. If one clashes, the others are named again at the next try.
  * @param {RevertStep[]} reverts
  * @param {string} seen
  */
 async function abortAndUndo(reverts, seen) {
-  const entries = await Promise.all(reverts.map(async ({ commit }) => (await call("history", { from: commit })).commits[0]));
   const reach = now.watching ? "This laptop syncs by itself, so others get that at once." : "Nothing changes for others until you sync.";
-  const about = [h("p", {}, `New commits then undo these, in the tables that are named. ${reach}`),
-    h("ul", "summaries", entries.map((entry, n) => h("li", {}, h("span", {}, subject(entry.message), h("small", "schema-line", visible(reverts[n].tables.join(", ")))), byline(entry))))];
+  const about = [h("p", {}, `New commits then undo these, in the tables that are named. ${reach}`), await showReverts(reverts)];
   if (!(await askAbort(seen, new AbortController().signal, { label: "Abort, and undo", about }))) return;
   for (const step of reverts) {
     const { conflicts } = await changing(call("revert", step));
@@ -57,9 +61,14 @@ async function abortAndReview(source, seen) {
   if (review) await openReview([review]);
 }
 
-/** @param {string} seen */
-async function abortAndSync(seen) {
-  const about = h("p", {}, "Your work then goes to the host, and what clashes waits there. A curator's review can take the other change back.");
+/**
+ * @param {RevertStep[]} reverts
+ * @param {string} seen
+ */
+async function abortAndSync(reverts, seen) {
+  const about = [h("p", {}, "A sync then tries to save your work on the host, where what clashes waits. A curator can undo these, in the tables that are named, and review it:"),
+    await showReverts(reverts),
+    h("p", {}, "Work with values of a column that was made private can't wait there, so this merge opens again. If so, ask the curator to undo those first. Then abort, and sync.")];
   if (await askAbort(seen, new AbortController().signal, { label: "Abort, and sync", about })) await sync();
 }
 
@@ -73,7 +82,7 @@ function longWay({ alone, reverts, on }) {
   if (alone) return ["Review one branch by itself first…", () => abortAndReview(alone, seen)];
   if (!reverts?.length) return undefined;
   if (!on) return ["Undo the earlier change first…", () => abortAndUndo(reverts, seen)];
-  return now.places.some(({ name }) => on.startsWith(`${name}/`)) ? ["Leave it to a curator…", () => abortAndSync(seen)] : undefined;
+  return now.places.some(({ name }) => on.startsWith(`${name}/`)) ? ["Leave it to a curator…", () => abortAndSync(reverts, seen)] : undefined;
 }
 
 /**

@@ -183,6 +183,11 @@ export function cellEditor(table, grid) {
       finish("");
       return false; // it may lead to another grid
     }
+    if (event.key === "F8") {
+      suggestions?.settle();
+      finish("");
+      return grid.press(event);
+    }
     const isVertical = move === "ArrowUp" || move === "ArrowDown";
     if (typedOver && move && !isOnward(move) && (withControl || event.shiftKey && isVertical) && !input.value.includes("\n")) {
       finish("");
