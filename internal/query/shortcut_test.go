@@ -241,7 +241,8 @@ func TestScansCompareAsSQLiteDoes(t *testing.T) {
 		INSERT INTO c VALUES ('07', 2, 'Mayfly'), ('7', 1, 'Leech'), ('7', 3, 'leech'), ('7.0', 2, 'x'), ('a', 1, 'A'), ('A', 2, 'a'), ('Inf', 1, 'b'),
 			('x', 1, 'n' || char(0) || '1'), ('x', 2, 'N' || char(0) || '2');
 		CREATE TABLE wanted (n INTEGER, code INTEGER, name TEXT);
-		INSERT INTO wanted VALUES (2, 7, 'A'), (1, 7, 'LEECH'), (1, 8, 'A'), (3, 9, 'a')`)
+		INSERT INTO wanted VALUES (2, 7, 'A'), (1, 7, 'LEECH'), (1, 8, 'A'), (3, 9, 'a');
+		CREATE VIEW endless AS SELECT 9e999 * n AS x FROM wanted`)
 	p.theirsAlone("CREATE TABLE plain (code TEXT, n INTEGER, species TEXT COLLATE NOCASE); INSERT INTO plain SELECT * FROM c; DROP TABLE c; ALTER TABLE plain RENAME TO c")
 	var many strings.Builder
 	for i := range 40 {
@@ -269,7 +270,7 @@ func TestScansCompareAsSQLiteDoes(t *testing.T) {
 	}
 	p.both("SELECT * FROM c a CROSS JOIN c b WHERE a.species = b.code OR +a.species = b.code", false)
 	p.both("SELECT * FROM c WHERE code = 'a' COLLATE NOCASE OR code = 'inf' COLLATE NOCASE", false)
-	p.both("SELECT * FROM (SELECT 9e999 * n AS x FROM wanted) CROSS JOIN c ON code = x", false)
+	p.both("SELECT * FROM endless CROSS JOIN c ON code = x", false)
 	for _, rest := range []string{"ORDER BY n", "GROUP BY n ORDER BY n DESC"} {
 		if took := p.took("SELECT n FROM c WHERE code = (SELECT code FROM wanted WHERE n = 2) " + rest); took.Sorted != 1 {
 			t.Errorf("%s took %+v", rest, took)
