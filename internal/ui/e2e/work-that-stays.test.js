@@ -56,10 +56,10 @@ test("a reader's undo of a private cell, or of its row's deletion, leaves no edi
   assert.deepEqual(query(dir, "SELECT phone FROM t"), sealed);
 });
 
-test("a reader's undo of a deletion, and of the change of key before it, leaves no edit", async (t) => {
+test("a reader's undo of a deletion, and of the change of key before it, changes no private cell", async (t) => {
   const { dir, open } = await asReader(t);
   const sealed = query(dir, "SELECT * FROM t");
-  const { cell, edit, type, see, confirm, inGrid, safety } = await open(dir, "#/table?name=t");
+  const { cell, edit, type, see, confirm, inGrid } = await open(dir, "#/table?name=t");
   await edit(0, 0, "9");
   await comesToHold(dir, "SELECT id FROM t", ["9"]);
   await cell(0, 1).click();
@@ -69,7 +69,7 @@ test("a reader's undo of a deletion, and of the change of key before it, leaves 
   await inGrid();
   await type("{Control+z}{Control+z}");
   await comesToHold(dir, "SELECT * FROM t", sealed);
-  await safety("Only on this laptop");
+  assert.equal(run(dir, "diff"), "");
 });
 
 test("a download of a query that reveals private values says so", async (t) => {
