@@ -36,17 +36,30 @@ func (d *draft) askRewrittenRows(o *ImportOptions) error {
 // repeatsUnderOtherKeys reports whether a file adds over half as many rows as the table has, and most of them differ only in
 // their keys from rows that it lacks. Rows with the same cells count as one, since a few values recur in any list.
 func (d *draft) repeatsUnderOtherKeys() (bool, error) {
-	const mostSampled = 4096
 	count, err := d.base.Count()
 	if err != nil || d.layout.Keyless() || d.madeUp > 0 || d.Added <= max(fewEdits, count/2) || count-d.matched <= fewEdits {
 		return false, err
 	}
+	added, lacked, err := d.sampleUnmatched()
+	shared := 0
+	for sum := range added {
+		if lacked[sum] {
+			shared++
+		}
+	}
+	return shared > fewEdits && 2*shared > len(added), err
+}
+
+// sampleUnmatched returns hashes of the plain cells, apart from the key, of the rows that a file adds and of those that it lacks.
+// It samples by the hash, so equal rows are in both samples or in neither.
+func (d *draft) sampleUnmatched() (added, lacked map[uint64]bool, _ error) {
+	const mostSampled = 4096
 	columns := slices.DeleteFunc(d.given(), func(i int) bool { return d.layout.InKey(i) || d.layout.Columns[i].Type.Kind == value.KindPrivate })
 	stride := uint64(1 + d.Added/mostSampled)
-	added, lacked := map[uint64]bool{}, map[uint64]bool{}
+	added, lacked = map[uint64]bool{}, map[uint64]bool{}
 	for p, err := range d.pairs(d.base, true) {
 		if err != nil {
-			return false, err
+			return nil, nil, err
 		}
 		seen, cells := added, p.cells
 		if p.line == 0 {
@@ -56,19 +69,13 @@ func (d *draft) repeatsUnderOtherKeys() (bool, error) {
 		}
 		row, err := origin.Decode(d.layout, p.key, cells)
 		if err != nil {
-			return false, err
+			return nil, nil, err
 		}
 		if sum := hashOfCells(row, columns); sum%stride == 0 {
 			seen[sum] = true
 		}
 	}
-	shared := 0
-	for sum := range added {
-		if lacked[sum] {
-			shared++
-		}
-	}
-	return shared > fewEdits && 2*shared > len(added), nil
+	return added, lacked, nil
 }
 
 func hashOfCells(row []value.Value, columns []int) (sum uint64) {
