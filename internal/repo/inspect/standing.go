@@ -54,7 +54,11 @@ func standingsOf(w *repo.Work, head *history.Commit, commits []*history.Commit) 
 	if err := s.readReviews(w, head, lowest); err != nil {
 		return nil, err
 	}
-	for c, err := range g.LogAbove(lowest, history.Judging(commits...), head) {
+	held, err := g.WorkIn(commits) // a review names the work behind a split's second commit, and not that commit
+	if err != nil {
+		return nil, err
+	}
+	for c, err := range g.LogAbove(lowest, history.Judging(slices.Concat(commits, held)...), head) {
 		if err == nil {
 			err = s.enter(c)
 		}
