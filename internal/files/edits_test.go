@@ -210,7 +210,9 @@ func TestEveryRowOfALargeSheetStaysOneRow(t *testing.T) {
 		d.load("t", d.write("first.csv", text(0, 1)), ImportOptions{})
 		d.commit()
 		d.colleague(fmt.Sprint("DELETE FROM t WHERE place = ", rows-1))
-		if done := d.load("t", d.write("t.csv", text(from, 2)), d.exportedBase(Replace)); done.Conflicts != 1 {
+		o := d.exportedBase(Replace)
+		o.Respelled = "edited:n"
+		if done := d.load("t", d.write("t.csv", text(from, 2)), o); done.Conflicts != 1 {
 			t.Errorf("%+v", done)
 		}
 	}
