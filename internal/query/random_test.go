@@ -99,7 +99,7 @@ func (g *generator) operand(c madeColumn) string {
 	if g.IntN(4) > 0 {
 		return g.value(c)
 	}
-	return pick(g, g.literal("INTEGER"), g.literal("REAL"), g.literal("TEXT"), g.literal("BLOB"), "9e99", "-9e99", "9223372036854775807", "(1+1)", "('a'||'')")
+	return pick(g, g.literal("INTEGER"), g.literal("REAL"), g.literal("TEXT"), g.literal("BLOB"), "2.5e19", "-2.5e19", "9223372036854775807", "(1+1)", "('a'||'')")
 }
 
 func (g *generator) column() (madeColumn, string) {
