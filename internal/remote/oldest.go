@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"sync"
-	"time"
 
 	"tabletrail/internal/base/async"
 	"tabletrail/internal/remote/format"
@@ -14,20 +13,14 @@ import (
 // A laptop that is up to date reads no pack, and so would not notice that they are all gone. A sync or a push therefore
 // looks for the host's oldest file. It knows that from its last visit, and asks while it reads the manifest.
 
-const (
-	// firstRecords is how many records are searched for the oldest file.
-	firstRecords = 32
-	// lookGrace is how long an upload waits for that answer, so that a refusal usually comes before anything is sent.
-	lookGrace = 100 * time.Millisecond
-)
+// firstRecords is how many records are searched for the oldest file.
+const firstRecords = 32
 
 // A lookout is one command's search for the oldest file.
 type lookout struct {
 	mu sync.Mutex
 	// asked has a task for each name, which reports whether the host has that file.
 	asked map[string]*async.Task[bool]
-	// owed is the name whose answer must come before any work counts as saved.
-	owed string
 	// lacked is a file that the log needs, and that the host has been found to lack.
 	lacked string
 }
@@ -52,95 +45,49 @@ func (client *Client) LookAhead(ctx context.Context) {
 	}
 }
 
-func (client *Client) lookFor(ctx context.Context, name string) {
+func (client *Client) lookFor(ctx context.Context, name string) *async.Task[bool] {
 	l := &client.lookout
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.asked[name] == nil {
-		l.asked[name] = async.Start(func() (bool, error) { return client.hasFile(ctx, name) })
+		l.asked[name] = async.Start(func() (bool, error) { return client.Link.Has(ctx, name) })
 	}
+	return l.asked[name]
 }
 
-func (client *Client) hasFile(ctx context.Context, name string) (bool, error) {
-	found, err := client.Link.Find(ctx, name)
-	return len(found.Names) > 0, err
-}
-
-// ExpectFiles has ConfirmSaved make sure that the host has its oldest file. If that is as good as known already, it
-// does so now. The host's role must have been found, since a closed one needs no files.
-func (client *Client) ExpectFiles(ctx context.Context) error {
+// RequireFiles returns an error that wraps ErrRewound if the host's oldest file is gone. A look that fails proves
+// nothing, and is left to the next command. The host's role must have been found, since a closed one needs no files.
+func (client *Client) RequireFiles(ctx context.Context) error {
 	name := client.Current().OldestFile()
 	if name == "" || client.Refusal() != nil || client.mayWriteToClosed() {
 		return nil
 	}
-	l := &client.lookout
-	l.mu.Lock()
-	ahead := l.asked[name]
-	l.owed = name
-	l.mu.Unlock()
-	if ahead == nil {
-		client.lookFor(ctx, name)
-		return nil
-	}
-	select {
-	case <-ahead.Ended():
-		return client.AwaitFiles(ctx)
-	case <-time.After(lookGrace):
-		return nil
-	}
-}
-
-// AwaitFiles waits for the answer that ExpectFiles has asked for, if any. The error wraps ErrRewound if the file is
-// gone. A look that fails proves nothing, and is left to the next command.
-func (client *Client) AwaitFiles(ctx context.Context) error {
-	l := &client.lookout
-	l.mu.Lock()
-	look := l.asked[l.owed]
-	l.mu.Unlock()
-	if look == nil {
-		return nil
-	}
-	if has, err := look.Wait(); has || err != nil {
+	if has, err := client.lookFor(ctx, name).Wait(); has || err != nil {
 		return nil //nolint:nilerr // see above
 	}
 	// Cleanup deletes only what a manifest has stopped naming, and none names that again.
 	v, err := client.ReadManifest(ctx)
-	if err != nil {
+	if err != nil || v.OldestFile() == "" {
 		return err
 	}
-	name := v.OldestFile()
-	if name != "" {
-		name, err = client.stillLacked(ctx, name)
+	if name, err = client.stillLacked(ctx, v.OldestFile()); name == "" {
+		return err
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if name != "" {
-		l.lacked = name
-		return client.rewound("its file " + name + " is missing")
-	}
-	if err == nil {
-		l.owed = ""
-	}
-	return err
+	client.lookout.mu.Lock()
+	defer client.lookout.mu.Unlock()
+	client.lookout.lacked = name
+	return client.rewound("its file " + name + " is missing")
 }
 
 // stillLacked returns a file's name if the host lacks it, and the manifest that is read afterwards has it as its oldest.
 func (client *Client) stillLacked(ctx context.Context, name string) (string, error) {
-	if has, err := client.hasFile(ctx, name); has || err != nil {
+	if has, err := client.Link.Has(ctx, name); has || err != nil {
 		return "", err
 	}
 	if v, err := client.ReadManifest(ctx); err != nil || v.OldestFile() != name {
 		return "", err
 	}
 	return name, nil
-}
-
-// RequireFiles is ExpectFiles and AwaitFiles.
-func (client *Client) RequireFiles(ctx context.Context) error {
-	if err := client.ExpectFiles(ctx); err != nil {
-		return err
-	}
-	return client.AwaitFiles(ctx)
 }
 
 // noteLack keeps the name of the file that has been missed, if one has.

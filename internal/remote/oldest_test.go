@@ -41,7 +41,7 @@ func TestCleanupBesideTheLookForTheOldestFileIsNoLoss(t *testing.T) {
 			o.clean(0)
 		})
 		link := &sim.Tap{Bucket: o.Host, Before: func(kind, name string) error {
-			if kind == "list" && name == oldest {
+			if kind == "get" && name == oldest {
 				replace()
 			}
 			return nil

@@ -257,10 +257,17 @@ func TestStaleLaptopIsSavedBeforeItDownloads(t *testing.T) {
 	long.Only(t)
 	t.Parallel()
 	for name, link := range map[string]sim.Link{"field": sim.Field, "3G": sim.ThreeG, "EDGE": sim.Edge} {
-		out := sim.Storm{Laptops: 1, Window: time.Second, Behind: 60, Link: link, Staying: 1}.Play(t)
 		download := time.Duration(60 * 9000 * 8e9 / link.Down)
-		if out.Err != nil || out.Saved[0] > 10*link.RoundTrip || out.UpToDate[0] < out.Saved[0]+download {
-			t.Errorf("%s: saved after %v, and up to date after %v: %v", name, out.Saved, out.UpToDate, out.Err)
+		var saved []time.Duration
+		for seed := range uint64(3) { // one dropped request costs five round trips
+			out := sim.Storm{Seed: seed, Laptops: 1, Window: time.Second, Behind: 60, Link: link, Staying: 1}.Play(t)
+			if out.Err != nil || out.UpToDate[0] < out.Saved[0]+download {
+				t.Fatalf("%s: saved after %v, and up to date after %v: %v", name, out.Saved, out.UpToDate, out.Err)
+			}
+			saved = append(saved, out.Saved[0])
+		}
+		if slices.Sort(saved); saved[1] > 10*link.RoundTrip {
+			t.Errorf("%s: saved after %v", name, saved)
 		}
 	}
 }

@@ -103,15 +103,12 @@ func (q *Request) GlanceAt(v *View) {
 	}
 }
 
-// ConfirmSaved takes back a SavedAt that has just been set, unless the host still has the request's files, and its oldest.
+// ConfirmSaved takes back a SavedAt that has just been set, unless the host still has the request's files.
 func (client *Client) ConfirmSaved(ctx context.Context, q *Request) error {
 	if q.SavedAt == 0 {
 		return nil
 	}
 	err := client.confirmUploads(ctx, client.Freshness())
-	if err == nil {
-		err = client.AwaitFiles(ctx)
-	}
 	if err != nil {
 		q.SavedAt = 0
 	}

@@ -3,6 +3,7 @@ package transfer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -165,6 +166,15 @@ func (l *Link) Find(ctx context.Context, name string) (File, error) {
 		}
 	}
 	return Absent(name), err
+}
+
+// Has reports whether the host has a file, or some slice of it. It reads a byte first, since listings are slow and dear.
+func (l *Link) Has(ctx context.Context, name string) (bool, error) {
+	if _, err := l.bucket.Get(ctx, name, bucket.GetOptions{Length: 1}); !errors.Is(err, bucket.ErrNotFound) {
+		return err == nil, err
+	}
+	found, err := l.Find(ctx, name)
+	return len(found.Names) > 0, err
 }
 
 // List is the bucket's, with each file's slices taken for that file.
