@@ -266,7 +266,8 @@ func TestStaleLaptopIsSavedBeforeItDownloads(t *testing.T) {
 			}
 			saved = append(saved, out.Saved[0])
 		}
-		if slices.Sort(saved); saved[1] > 10*link.RoundTrip {
+		slices.Sort(saved)
+		if saved[1] > 10*link.RoundTrip {
 			t.Errorf("%s: saved after %v", name, saved)
 		}
 	}

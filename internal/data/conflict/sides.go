@@ -156,7 +156,8 @@ func (r *versionReader) findAcrossKeys(ctx context.Context, l *table.Layout, sou
 		return row, err
 	}
 	own := rowops.Row{Key: sought.Key}
-	if own.Data, _, err = rows.Get(sought.Key); own.Is(sought.ID()) {
+	own.Data, _, err = rows.Get(sought.Key)
+	if own.Is(sought.ID()) {
 		return own, err
 	}
 	return row, err

@@ -24,7 +24,9 @@ func forced(site, table string) model.Traces {
 // Then an answer keeps the site for a new sample.
 func TestARevertedDeletionKeepsNoChildFromItsParent(t *testing.T) {
 	old, late := sample("C1", "S1"), sample("C2", "S1")
-	base, with, without := version(weir, marsh, old), version(weir, marsh, old, late), version(weir, marsh, late)
+	base := version(weir, marsh, old)
+	with := version(weir, marsh, old, late)
+	without := version(weir, marsh, late)
 	for name, c := range map[string]struct {
 		reverted bool
 		got      model.Version
@@ -40,7 +42,8 @@ func TestARevertedDeletionKeepsNoChildFromItsParent(t *testing.T) {
 		all := root | m.edit(seeing(root), base, version(marsh))
 		m.Trace(forced("S1", "S2"))
 		bob := m.edit(seeing(root), base, version(weir, marsh))
-		if all |= bob; c.reverted {
+		all |= bob
+		if c.reverted {
 			all |= m.edit(seeing(all), version(marsh), version(marsh))
 			facts, _ := old.Facts()
 			m.Trace(model.Traces{Orphaned: facts, Undone: bob})
