@@ -37,7 +37,7 @@ func setupFlags(cmd *cobra.Command) func(action) func(*cobra.Command, []string) 
 	f.StringVar(&s.Work, "work", "", "keep generated data and caches in this folder (default: keep nothing)")
 	f.StringVar(&s.Cache, "reuse", "", "use the cache of this name or build hash, not this build's own")
 	f.IntVar(&s.Writers, "writers", 4, "laptops that make the earlier syncs together")
-	f.StringVar(&s.Trace, "trace", "", "keep each laptop's commands and stderr in this folder, with TABLETRAIL_TRACE=1")
+	f.StringVar(&s.Trace, "trace", "", "keep each laptop's commands, steps, requests and use of the machine in this folder")
 	f.BoolVar(&s.Verify, "verify", false, "also run verify and verify --remote on the fresh clone")
 	minFree := f.Float64("min-free-gb", 2, "stop the laptops when less disk than this is free")
 	return func(act action) func(*cobra.Command, []string) error {

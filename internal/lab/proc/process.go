@@ -113,6 +113,9 @@ func (p *Process) wait() {
 	}
 }
 
+// ID returns the number by which the system knows the process.
+func (p *Process) ID() int { return p.cmd.Process.Pid }
+
 // Ended is closed once the process has ended, and all of its output has been passed on.
 func (p *Process) Ended() <-chan struct{} { return p.ended }
 
