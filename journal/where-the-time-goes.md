@@ -15,7 +15,7 @@ The laptops were on 20 virtual machines with 8 AMD EPYC cores, 32 GB and a disk 
     tabletrail bucket serve --dir data --listen 0.0.0.0:9000 --reads-per-second 5500 --writes-per-second 3500
     lab fleet prepare storm $at --part I/20 --scale 1 --writers 8 --cores 2 --deadline 120s \
         --survey-seed 801 --seed 801 --reads-per-second 0 --writes-per-second 0
-    lab fleet race $at --part I/20 --start-at UNIX-TIME --trace /dev/shm/trace
+    lab fleet race $at --part I/20 --start-at UNIX-TIME --trace /dev/shm/trace --timeline
     lab fleet judge $at
 
 The seeds were 801, 802 and 803, each with its own earlier syncs, and no run is left out. The first two were traced. The third was not, and took as long. The judge found every answer right: 772,000 rows and all 300 laptops in each, with 15 rows held for review.

@@ -37,7 +37,8 @@ func setupFlags(cmd *cobra.Command) func(action) func(*cobra.Command, []string) 
 	f.StringVar(&s.Work, "work", "", "keep generated data and caches in this folder (default: keep nothing)")
 	f.StringVar(&s.Cache, "reuse", "", "use the cache of this name or build hash, not this build's own")
 	f.IntVar(&s.Writers, "writers", 4, "laptops that make the earlier syncs together")
-	f.StringVar(&s.Trace, "trace", "", "keep each laptop's commands, steps, requests and use of the machine in this folder")
+	f.StringVar(&s.Trace, "trace", "", "keep each laptop's commands and stderr in this folder, with TABLETRAIL_TRACE=1")
+	f.BoolVar(&s.Timeline, "timeline", false, "add each request to the trace, and the state of the laptop's threads and link every 20 ms")
 	f.BoolVar(&s.Verify, "verify", false, "also run verify and verify --remote on the fresh clone")
 	minFree := f.Float64("min-free-gb", 2, "stop the laptops when less disk than this is free")
 	return func(act action) func(*cobra.Command, []string) error {
@@ -48,7 +49,7 @@ func setupFlags(cmd *cobra.Command) func(action) func(*cobra.Command, []string) 
 			cmd.SetContext(ctx)
 			s.Log = cmd.ErrOrStderr()
 			s.MinFree = int64(*minFree * 1e9)
-			if err := checkSetup(&s, f.Lookup("part") != nil); err != nil {
+			if err := errors.Join(checkSetup(&s, f.Lookup("part") != nil), checkTrace(s)); err != nil {
 				return err
 			}
 			temp, err := os.MkdirTemp("", "fleet-")
@@ -82,6 +83,13 @@ func checkSetup(s *fleet.Setup, isPart bool) error {
 		return fmt.Errorf("--url %q is not s3://BUCKET/PREFIX", s.URL)
 	}
 	return describeHost(s)
+}
+
+func checkTrace(s fleet.Setup) error {
+	if s.Timeline && s.Trace == "" {
+		return errors.New("--timeline is written to the trace: add --trace")
+	}
+	return nil
 }
 
 // describeHost tidies the addresses of a host that is running, and takes its key from the environment.

@@ -45,6 +45,10 @@ type Setup struct {
 	Trace   string // if set, a folder for each laptop's commands and stderr
 	Verify  bool   // the judge also runs `verify` and `verify --remote`
 
+	// Timeline adds each request and tick to the trace, to show where the time goes (journal/where-the-time-goes.md).
+	// It reads every thread's state fifty times a second, so turn it on only where cores are to spare.
+	Timeline bool
+
 	Log io.Writer // gets a line now and then about the run's progress
 }
 

@@ -15,9 +15,6 @@ const tickTime = 20 * time.Millisecond
 
 // addTimeline has a traced laptop's trace tell of each request, and of what its process and link do in each tick.
 func (m *member) addTimeline() (err error) {
-	if m.laptop.Trace == nil {
-		return nil
-	}
 	m.tap = &tap{note: func(r request) { m.laptop.Tracef("%v", r) }}
 	m.laptop.Endpoint, err = m.tap.open(m.laptop.Endpoint)
 	return err
