@@ -56,6 +56,26 @@ A command takes 26 ms of CPU just to start, which is likely about half of the sc
 - **Ports.** A script chose a free port, and bound it later. A link now claims it first.
 - **Releases.** Two steps could build the same one at once, and one could run a file that was half written. A lock and a rename end that.
 
+## The first full run, at a7b7a222
+
+It was stopped after 33 minutes, at a load of up to 180, and other work shared four of the cores. So 15 minutes has not been reached.
+
+| step | ended at | CPU | what it showed, and what changed |
+| --- | --- | --- | --- |
+| `browser` | 635 s | 3,487 | |
+| `tests` | 915 s | 1,943 | |
+| `faults` | 920 s | 5,761 | Nine long scripts ran out of their two minutes, since they started beside every build. Those that have taken a fifth of their limit now run after the timed ones. |
+| `merge-model` | 1,040 s | 1,716 | |
+| `mutations` | 1,057 s | 4,205 | Twenty witnesses were stale. |
+| `wine` | not by 1,980 s | | Six jobs left most cores idle, and the regions' sweeps came last. It now has twelve jobs, the slowest packages first, and a sample of those sweeps. |
+| `race` | | 659 | It failed on a package whose tests are all left out under the detector. |
+
+Eight of the nine scripts check shuffles. We suspected their new loop over refused answers, but in the one that we timed it had no table to try. Their checker opened an export anew for each query, and so read 200 definitions a thousand times. With one connection that script takes 8.5 s of CPU, and it took 44.
+
+**The storm with pushers** went two ways in two of four pairs of plays, each time with the same number of requests. The cause is not known.
+We guessed at garbage collection, since a play keeps 1.9 GB and its limit of 2 GiB starts about 40 collections. That was wrong: two plays also differed when they collected only while every goroutine was blocked. And one pair with those 40 collections had the same 171,196 events in the same order.
+Twelve plays of a storm of 65 laptops were all the same. The 50 replayed seeds stay under the limit. A play took 184 s on the busy machine, against a guard of 300, so the step now runs with the timed scripts.
+
 ## The README's test command
 
 These ran from an empty build cache with two threads, and with the modules downloaded.
