@@ -1,0 +1,64 @@
+# The verdicts on the model's open stories, and on fresh seeds
+
+This ends [M240](bugs/M240-stories-of-a-long-sweep.md). A model that had written none of the merge traced each story, so the verdicts are model-labelled. Every story named here is in `play/testdata/found.txt`.
+
+## The problem
+
+Fourteen stories failed on 0.6.0, and four more were found later. [The blunt rules for answers](answers-never-guess.md) and [for landed copies](landed-copies.md) ended eight of the fourteen and one of the four, and a correction of the model's `add` ended line 9. That left eight, and a sweep of fresh seeds added its own.
+
+## Faults of the product
+
+| story | cause | cure |
+| --- | --- | --- |
+| Line 10: two laptops import one export, and a row is doubled | A doubt names a row by the key that some work gave it. The base had that row under another key, so it got a stand-in with the same ID, and each of the two had its own `delete` conflict. | The doubt moves to the base's own version. There is one conflict row, with both keys. |
+| Line 7, and the swap under `by-code`: at once differs from one at a time | A turn looked for rewritten places in the head from before the review. One at a time, that head has the earlier answers. | A turn looks in the commit that it starts from. One word changed. |
+| Line 2: a spare column `u_dropped` | Two ancestors had each added `u`, and the joined base has the smaller ID. A side that had dropped just that one seemed to have a namesake. So it failed in 5 of 20 plays. | Columns that two ancestors added apart are no namesakes. |
+| Seed 1100001609: an addition does not return with its row | The deleted version was sought by the row's present values in the former primary key, which had changed too. | It is also sought under the present key. |
+| Seed 1100002565: a child's deletion lands without its parent's | One commit moved a sample to a site, and deleted both by hand. Its net change equals that of two unrelated deletions. | The deletion is recorded as a cascade's is, so it waits and is asked about. |
+
+All five fail on 0.6.0.
+
+For line 10, three other cures were weighed and not built:
+
+- Looking only under the row's first key misses a row that had moved before the base.
+- A scan of the base's table is sound, but would read all of it for each rejected deletion. The sides' changes are enough, since a row that both have left in place has no other key.
+- Taking the ID from every such stand-in gives a tangle, but shows the row twice in its base. That is kept for a key about which a second doubt asks.
+
+For seed 1100002565, holding every deletion in the child's table needs no record. But the review would then merge it unasked, and asking about all of them would make ordinary work clash. The record costs a look-up in the last commit for each deleted child, which was not timed. `DELETE FROM samples` with no condition reads no row, and so records none.
+
+The cure for line 7 makes both ways ask the same, and that question is needless. A doubt about a row's key makes all its cells unknown, so its children and a dropped column seem written too. That was left.
+
+## Faults of the model
+
+The model recorded a commit's net change, and the first four mistakes below come from that. Each corrected rule has a test in `traces_test.go` of what it allows and of what it still refuses.
+
+| story | the mistake | the rule now | effect |
+| --- | --- | --- | --- |
+| Line 13 | A reverted drop still counted as a deletion of the sample for its own sake. | If a revert leaves a row out only as an orphan, the reverted work has no more say about it. | The child may return with its parent, and must return or be asked about. |
+| Two reverts under `plots` | Keeping ours in a revert changes nothing, so it was no work. A tangle between two such answers had only bystanders. | A revert's answers are work on their rows. | It allows more. |
+| Seed 1100012918 | A column that one commit dropped and added again was no change. | It is new, and nobody else's drop removes it. | It must stay, where before it had to go. |
+| A variant of seed 1100002565 | A parent that a child had only within a commit was no fact. | It is one. | The child may return there, and must return or be asked about. |
+| `bob review 2` | A parent that came back for a child counted as chosen in every cell, against an edit that still waited. | It overrules only a deletion that waits. | The edit must land, where before it had to clash. |
+| Seed 1100004340 | An original may come back as a tangle showed it, but the copy's value in the same cell counted as lost. | That value yields to the one that was shown. | It allows more. |
+
+Two more were in the player, and changed no rule. For line 14, a copy of one table entered the other tables' rows as born again, so an old ID passed for the newest. For seed 1100004691, the rehearsal in SQL was refused an answer that `resolve --theirs` gave, so that went unrecorded.
+
+Line 2 first looked like a doubled UUID. That was only the player, which reads two columns of one first name as one.
+
+## The sweeps
+
+Each batch had 2,000 seeds, from 1100000001 on, and none was played twice.
+
+| first seed | kind | commit | failed |
+| --- | --- | --- | --- |
+| 1100000001 | plain | 6cf11303 | 1100001609, the product's |
+| 1100002001 | actions, collations, pairs | 6cf11303 | 1100002565, the product's |
+| 1100004001 | plain | 6cf11303 | 1100004340, the model's, and 1100004691, the player's |
+| 1100006001 | births, queries, repeats, sums | 6cf11303 | none |
+| 1100008001 | plain | 6cf11303 | none |
+| 1100010001 | plain | 6cf11303 | none |
+| 1100012001 | plain | 6cf11303 | 1100012918, the model's |
+
+The batch from 1100014001 was stopped early, with no failure, and is not counted.
+
+In the five plain batches, 17.1% of syncs held work (6,358 of 37,201), as on 0.6.0. Refused answers of `theirs` rose from 1 in 53 to 1 in 7 (328 of 2,241), and all but five of those named a way on. No story ended with a review that could not be finished. The player finishes a refused one by taking the other side, so the sweeps don't test the reverts that a refusal names.
