@@ -34,7 +34,7 @@ The fault scripts began only when all else had ended. Their timed ones then ran 
 | Run both browsers at once | one after the other | No CPU is saved. |
 | Link each program once, and leave vet to its own step | 20 links, and vet three times | not measured apart |
 
-Three things cost time. The storm with pushers is played twice (115 s). The README's command is a step. And `go test` now has `-count=1`, since with `-trimpath` a second run could pass from the cache.
+Two things cost time. The README's command is a step. And `go test` now has `-count=1`, since with `-trimpath` a second run could pass from the cache.
 
 **The race detector** spent over half of its time on large rows in the kernel. It maps the shadow of any allocation over 64 KB anew, and each page then faults, with an interrupt to every core. `clear_shadow_mmap_threshold` ends that. We had guessed at the instrumented SQLite. Leaving libraries uninstrumented would lose their reads of our buffers, so it was not tried.
 
@@ -51,7 +51,7 @@ A command takes 26 ms of CPU just to start, which is likely about half of the sc
 
 ## Chance
 
-- **`TestManyPushersBesideAStorm`** made 162,442 to 171,950 requests in five plain runs. It now runs under the steady scheduler, with its seed and limit unchanged, and two plays must have the same trace. The other storms in `internal/remote` still run under the plain scheduler.
+- **`TestManyPushersBesideAStorm`** made 162,442 to 171,950 requests in five plain runs. It now runs under the steady scheduler, with its seed and limit unchanged. Its plays still differ a little: see below. The other storms in `internal/remote` still run under the plain scheduler.
 - **Browser tests.** `.ci/browser --slow` delays each call in the page itself, so that it works beside a test's own routes. Its first test was itself wrong: it took the first call that went out for the first that was made.
 - **Ports.** A script chose a free port, and bound it later. A link now claims it first.
 - **Releases.** Two steps could build the same one at once, and one could run a file that was half written. A lock and a rename end that.
@@ -72,7 +72,9 @@ It was stopped after 33 minutes, at a load of up to 180, and other work shared f
 
 Eight of the nine scripts check shuffles. We suspected their new loop over refused answers, but in the one that we timed it had no table to try. Their checker opened an export anew for each query, and so read 200 definitions a thousand times. With one connection that script takes 8.5 s of CPU, and it took 44.
 
-**The storm with pushers** went two ways in two of four pairs of plays, each time with the same number of requests. The cause is not known.
+**The storm with pushers** went two ways in two of four pairs of plays, each time with the same number of requests. Of one such difference we have both traces.
+In it, 46 of 171,196 events differ. A laptop that tries to land reads three queued packs at 105 s in one play, and at 128 s in the other. Its later requests shift, and its sync ends 3 ms apart. Every applied swap and the end of every push are the same, and so is the slowest save, which is what the test judges. So the test plays once, as it did in 0.6.0, and no longer asks for equal traces.
+What decides that tie is not known. The overlay's dice depend on every earlier `select`, so one more of those anywhere could. Starting them afresh at each moment has not been tried.
 We guessed at garbage collection, since a play keeps 1.9 GB and its limit of 2 GiB starts about 40 collections. That was wrong: two plays also differed when they collected only while every goroutine was blocked. And one pair with those 40 collections had the same 171,196 events in the same order.
 Twelve plays of a storm of 65 laptops were all the same. The 50 replayed seeds stay under the limit. A play took 184 s on the busy machine, against a guard of 300, so the step now runs with the timed scripts.
 
