@@ -1,6 +1,6 @@
 # Work from before rows had IDs
 
-Commits of formats 1 to 4 left no mark in the rows that they moved or replaced. The merge traced them by their trees of moves and their lists of deleted keys, and tied those keys into groups. That still missed [Cav7](bugs/Cav7-stale-edit-lands-on-a-row-that-an-old-release-retyped.md): in 0.3.0 a retyped row and an edited row have the same bytes. Such work may still be unsent on a laptop, and must land.
+Commits of formats 1 to 4 left no mark in the rows that they moved or replaced. The merge traces them by their trees of moves and their lists of deleted keys, and ties those keys into groups. That misses [Cav7](bugs/Cav7-stale-edit-lands-on-a-row-that-an-old-release-retyped.md): in 0.3.0 a retyped row and an edited row have the same bytes. Such work may still be unsent on a laptop, and must land.
 
 ## Options
 
@@ -9,7 +9,7 @@ Commits of formats 1 to 4 left no mark in the rows that they moved or replaced. 
 | Merge only work of format 6, and have a curator with 0.6.0 take the rest | It would delete about 1,500 lines, but unsent work would be stranded. Not built. |
 | Take every old edit for a retyped row | Cav7 passed. But two edits of one row became a tangle, whose answers dropped the other side's additions. Three scripts and two tests failed, and it was undone. |
 | A conflict row only for the stale side's cells | Not built. The old side's name would merge unasked, so to keep the depth would still put it on the ford. |
-| One blunt rule | Chosen. |
+| One blunt rule | Built in 0438b186, and undone. The rest of this file is about it. |
 
 ## The rule
 
@@ -25,8 +25,26 @@ Commits of formats 1 to 4 left no mark in the rows that they moved or replaced. 
 - **A revert of an old deletion** used to mark its table as refilled, which would now clash whole. So did every table on the branch `before-upgrade`. Both now name only the tables whose keys changed.
 - **Uncommitted old edits** first made all changed rows one tangle, so an import's answer dropped an addition. That is now so only in a table with children.
 
-## What it costs
+## What it cost
 
 Of the 200 tables in `landed-shuffle-meets-stale-edits`, 105 have conflict rows, against 95 before. Of 98 other scripts that use an old release, four met a new question. A laptop that only adds a row, to a table whose keys an old commit has changed since its last sync, now waits as a whole table. So does one whose base is older than the hold of such a commit. An open merge of an old release may ask again about a tangle that it had settled.
 
 The code is no shorter: about 450 lines of tracing went, and as many came for the cells, the parents and the families. The trees of moves are still read, by `moves.Ties`, to tell which old answer or hold was about which row.
+
+## Why it was undone
+
+The tests of the archives in `testdata/released` had not been run with it. Eight of them failed, in two ways.
+
+**A table that clashes whole has no right answer.** One change of a key made all of `sites` clash, in reviews that the old release had left open over single cells.
+
+| archive | with the rule |
+| --- | --- |
+| `1.zip` | An open merge about one name asked about that site together with thousands of its counts. |
+| `2.zip` | The open review's tables had another hash. The curator's `theirs`, meant for one row, also undid colleagues' landed counts: Brook 4, Mill 2 and Weir 63 all became 0. An addition of 3 from another laptop waited. |
+| `3.zip`, `4.zip` | The open review's tables had another hash. After `theirs`, Mill's 7 was 0, and Ben's additions waited as a clash over the table. |
+
+Each of those was asked, but neither side had all the counts, and the tracing had merged them unasked. So the tests could not be given answers that led to the same values.
+
+**Rows that both sides changed asked more.** That alone failed the three tests of `2-reviews.zip`, and is what the rule meant to do. It is also the part that ends Cav7.
+
+The next try should keep the tracing of keys, and add only the rules for cells and parents (`old_rows.go` and `mayBeTwoRows` in 0438b186). That was not built.

@@ -85,7 +85,7 @@ func (w *Work) chooseAgain(ctx context.Context, sources []Source, old conflict.M
 }
 
 // keepOnBranch commits the working set on a new branch, first without its edits by hand. So its last commit shows just
-// those. Nothing says which row is which in those commits, so they are merged as work from before rows had IDs.
+// those. Nothing says which row is which in those commits, so a merge doubts their keys.
 func (w *Work) keepOnBranch(ctx context.Context, reopened *conflict.Open, who Authorship) (name string, err error) {
 	unedited, known, err := conflict.Unedited(ctx, w.Repo.Graph, w.Merge, reopened)
 	if err != nil {
@@ -100,7 +100,10 @@ func (w *Work) keepOnBranch(ctx context.Context, reopened *conflict.Open, who Au
 		d.Parents = []*history.Commit{head}
 		d.Author = who.Author
 		d.Time = who.Time
-		d.Fields = w.Facts.Tagged(history.TagRefilled).WithMark(history.TagUnmarked, "")
+		d.Fields = d.Fields.WithMark(history.TagUnmarked, "")
+		for _, l := range d.Data.Catalog.Tables {
+			d.Fields = d.Fields.WithMark(history.TagRefilled, l.ID)
+		}
 		if head, err = w.Repo.Graph.Write(ctx, d); err != nil {
 			return "", err
 		}

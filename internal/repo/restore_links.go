@@ -54,7 +54,8 @@ func (w *Work) auditParents(ctx context.Context, head, c *history.Commit, now, f
 			meant = from
 		}
 		check := parentCheck{data: data.Edit(), link: link}
-		if check.isUnmarked, err = w.mayPassKeys(ctx, old, link.Target); err == nil {
+		if check.isUnmarked, err = w.mayPassKeys(old, link.Target); err == nil {
+			check.isUnmarked = check.isUnmarked || w.Facts.Refilled(link.Target.ID)
 			err = check.run(ctx, meant, data)
 		}
 		if err != nil {
@@ -62,14 +63,6 @@ func (w *Work) auditParents(ctx context.Context, head, c *history.Commit, now, f
 		}
 	}
 	return nil
-}
-
-// mayPassKeys reports whether some commits, or the working set, may have given a key of a table to another row and left no mark.
-func (w *Work) mayPassKeys(ctx context.Context, commits []*history.Commit, l *table.Layout) (bool, error) {
-	if w.Facts.Marks(history.TagUnmarked, "") {
-		return true, nil
-	}
-	return w.unmarkedPast(commits).MayPassKeys(ctx, l)
 }
 
 // A parentCheck looks for children whose reference has passed from one parent to another.

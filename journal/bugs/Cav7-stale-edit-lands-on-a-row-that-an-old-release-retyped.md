@@ -1,7 +1,8 @@
-# Cav7: a stale edit landed on a row that 0.3.0 had retyped
+# Cav7: a stale edit lands on a row that 0.3.0 retyped (open)
 
 - **Found by** the model that listed the promises, as a caveat in the manual.
 - **How it showed.** With 0.3.0, one commit deleted the weir and entered the ford under its key. After the upgrade, a stale depth for the weir landed on the ford.
 - **Cause.** 0.3.0 records nothing of that. Its commit has the same snapshot, edits and fields as one that updates the name.
-- **Fix.** [One rule for work from before rows had IDs](../old-work.md).
-- **Tests.** `stale-edit-lands-on-a-row-that-an-old-release-retyped`, `row-that-an-old-release-retyped-gives-either-side-whole` and `sample-lands-at-a-site-that-an-old-release-retyped`.
+- **Why it is open.** No rule can tell the two apart, so a fix must doubt the plain edits of those releases too. That was built: `oldDeletions` took every commit from before format 4 for one that retypes. The script then passed. But edits of different cells became tangles, and so did clashes over one cell, whose answers then dropped the other side's additions. Three scripts of upgrades and two tests of format 2 failed, so it was undone. Doubting only an edit that changes every value was not built, since it misses a ford on the same river.
+- **A second try.** [One blunt rule](../old-work.md) ended it, and was undone too.
+- **Tests.** `stale-edit-lands-on-a-row-that-an-old-release-retyped` and `sample-lands-at-a-site-that-an-old-release-retyped`, which are expected to fail.

@@ -236,12 +236,18 @@ func (s *step) mayStrandChildren(ctx context.Context, p *tablePlan, side Side, l
 // mayHaveOtherIDs reports whether a side may still have children that it seems to have ended: as a query's copies, or under
 // the keys that an old commit gave them.
 func (s *step) mayHaveOtherIDs(ctx context.Context, child, parent *tablePlan, side Side) (bool, error) {
-	if moved, err := s.changedOldKeys(child.Table, side); moved || err != nil {
-		return moved, err
-	}
-	if child.Unmatched || !child.hasBase() || child == parent { // in one table, the ended rows and their copies are a tangle
+	if child.Unmatched || !child.hasBase() {
 		return false, nil
 	}
-	copies, err := child.copies(ctx, side)
-	return len(copies) > 0, err
+	if child != parent { // or its ended rows and its copies are one tangle
+		if copies, err := child.copies(ctx, side); len(copies) > 0 || err != nil {
+			return err == nil, err
+		}
+	}
+	past, err := s.pastOf(side)
+	if err != nil {
+		return false, err
+	}
+	moved, err := past.OldChanges(ctx, child.Layout, rowops.ListChanges())
+	return len(moved) > 0, err
 }

@@ -18,7 +18,7 @@
 //     count that both sides changed.
 //  5. Merge again, by their IDs, the rows whose keys changed and the children that depend on them (package moves, by
 //     way of rows_moved.go and past.go). After commits from before format 5, the table may clash whole instead
-//     (old_work.go).
+//     (untraced.go).
 //  6. Check what was written against the constraints, views and foreign keys (constraints.go).
 //
 // If theirs changed far more than ours, the step runs in the other direction (reverse.go).

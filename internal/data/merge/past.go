@@ -100,12 +100,15 @@ func (s *step) movesOf(ctx context.Context, p *definitions.Table, side Side) ([]
 	if err != nil {
 		return nil, err
 	}
-	doubted, err := past.OldReplacements(ctx, l, rows)
-	return append(list, doubted...), err
+	doubted, err := past.OldChanges(ctx, l, rows)
+	for _, c := range doubted {
+		list = append(list, table.Replacement(c.From), table.Replacement(c.To))
+	}
+	return list, err
 }
 
-// Moves returns, for each table of Changes, the rows that theirs moved or replaced. A row that old commits put in doubt
-// counts as replaced.
+// Moves returns, for each table of Changes, the rows that theirs moved or replaced. Of old commits it has every move,
+// so that one key may lead to several.
 func (in Input) Moves(ctx context.Context, g *history.Graph, changes table.Delta) (all [][]table.KeyChange, err error) {
 	past := moves.Past{Log: moves.NewLog(g, in.Brought...)}
 	for _, t := range changes.Tables {
@@ -113,7 +116,7 @@ func (in Input) Moves(ctx context.Context, g *history.Graph, changes table.Delta
 		if err != nil {
 			return nil, err
 		}
-		old, err := past.OldReplacements(ctx, t.Layout(), t.Rows)
+		old, err := past.OldChanges(ctx, t.Layout(), t.Rows)
 		if err != nil {
 			return nil, err
 		}

@@ -7,18 +7,17 @@ import (
 	"fmt"
 	"slices"
 
-	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
 )
 
-// This file says what becomes of a table in which it is unknown which row is which (see package moves).
+// This file says what becomes of a table in which old commits have left it unknown which row is which (see package moves).
 
 // isUntraced reports whether the rows that a side changed in a table may be any of the base's. If not even its unchanged
 // rows are known, and the other changed any row, or if the children are unmatched, the step gives up on the table instead.
 func (s *step) isUntraced(ctx context.Context, p *tablePlan, side Side) (bool, error) {
-	shuffled, err := s.changedOldKeys(p.Table, side)
+	untraced, err := s.lostTrack(ctx, p, side)
 	switch {
-	case err != nil || !shuffled && !s.lostTrack(p, side):
+	case !untraced || err != nil:
 		return false, err
 	case !p.Unmatched && s.hasUnmatchedChild(p):
 		return true, s.giveUpOn(p)
@@ -33,15 +32,27 @@ func (s *step) isUntraced(ctx context.Context, p *tablePlan, side Side) (bool, e
 }
 
 // lostTrack reports whether a side's rows may have other IDs than they had in the base. That is so after an old commit's new
-// key, on either side, and for the parents in old changes that are in no commit yet.
-func (s *step) lostTrack(p *tablePlan, side Side) bool {
-	isParent := slices.ContainsFunc(s.merged.Catalog().Links(), func(link *table.Link) bool { return link.Target == p.Layout })
-	if p.Rekeyed && !p.Layout.Pinned || isParent && s.version(side).Facts.Marks(history.TagUnmarked, "") {
-		return true
+// key, on either side. And a column that a side dropped can't be given back to rows that its old commits moved.
+func (s *step) lostTrack(ctx context.Context, p *tablePlan, side Side) (bool, error) {
+	if p.Rekeyed && !p.Layout.Pinned || p.Sides[side] != nil && s.version(side).Facts.Refilled(p.Sides[side].ID) {
+		return true, nil
 	}
-	// Another table may have its name, and their rows without marks may then have the same keys by chance.
-	was, now := p.Sides[Base], p.Sides[side]
-	return was != nil && now != nil && was.ID != now.ID && !now.Keyless()
+	if was, now := p.Sides[Base], p.Sides[side]; was != nil && now != nil && was.ID != now.ID && !now.Keyless() {
+		return true, nil // another table has its name, and their rows without marks may have the same keys by chance
+	}
+	past, err := s.pastOf(side)
+	if err != nil {
+		return false, err
+	}
+	if untraced, err := past.Untraces(p.Layout); untraced || err != nil || !p.Materialize {
+		return untraced, err
+	}
+	changes, err := s.mergedChanges(ctx, p, side)
+	if err != nil {
+		return false, err
+	}
+	old, err := past.OldChanges(ctx, p.Layout, changes)
+	return len(old) > 0, err
 }
 
 // giveUpIfChanged gives up on a table if a side changed any of its rows.

@@ -2,6 +2,7 @@ package split
 
 import (
 	"context"
+	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/moves"
@@ -13,17 +14,14 @@ import (
 // If only one of the two landed, the shared branch would have that row twice, or not at all.
 // So they wait together, with all the table's changes.
 
-// findOldKeyChanges notes the tables in which any changed row may be such a one, since work without marks has changed keys.
-func (s *selection) findOldKeyChanges(work []*history.Commit) error {
-	past := moves.Past{Log: moves.NewLog(s.graph, work...)}
+// findUnmarkedRefills notes the tables in which any changed row may be such a one, given the commits that people made.
+// A restore or a revert from before format 5 may not tell which row went to which key.
+func (s *selection) findUnmarkedRefills(work []*history.Commit) {
 	for _, p := range s.parts {
-		old, err := past.OldWork(p.Layout())
-		if err != nil {
-			return err
-		}
-		p.shuffled = old == moves.OldKeyChanges
+		p.shuffled = slices.ContainsFunc(work, func(c *history.Commit) bool {
+			return !c.KeepsIDs() && (c.Fields.Refilled(p.Layout().ID) || c.Fields.WentBack() && len(p.moves) > 0)
+		})
 	}
-	return nil
 }
 
 // followRefill picks a table once such a row waits.

@@ -67,8 +67,3 @@ judge_review() {
   done
   exit ${wrong:-0}
 }
-
-# keeps_both_edits NAME: says of each row that both sides changed before rows had IDs that it is one row, as the manual does.
-keeps_both_edits() {
-  must on "$1" sql "UPDATE trail_conflicts SET take = iif(ours IS base, 'theirs', 'ours') WHERE kind = 'cell' AND (ours IS base OR theirs IS base)"
-}

@@ -12,7 +12,6 @@ clash ben "UPDATE t SET n = 13 WHERE id = 2; UPDATE t SET c = c + $added WHERE i
 exits 3 on office review
 T=$new
 conflicts office
-keeps_both_edits office
 does office sql "UPDATE trail_conflicts SET value = ours + theirs - base WHERE column_name = 'c'"
 does office resolve --theirs
 want "the rows" "$(ask office "SELECT * FROM t")" "1,12,$((1 + added)) 2,13,0"

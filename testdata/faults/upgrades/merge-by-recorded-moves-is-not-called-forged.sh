@@ -11,7 +11,7 @@ joined ana ben
 send ana "UPDATE sites SET id = 9 WHERE id = 1; UPDATE sites SET id = 1 WHERE id = 2; UPDATE sites SET id = 2 WHERE id = 9"
 send ben "INSERT INTO samples VALUES ('S1', 1)"
 P=
-hears office; send office "INSERT INTO sites VALUES (3, 'ford')"
+send office "INSERT INTO sites VALUES (3, 'ford')"
 must as reader clone "$W/host" reader
 for name in office ana reader; do
   heard=$(on $name sync 2>&1 && on $name verify --merges 2>&1); code=$?

@@ -26,13 +26,11 @@ func (m *merger) clashFamilies(ctx context.Context) (err error) {
 			if !child.Unmatched && !parent.Unmatched || child.isKinOf(parent) {
 				continue
 			}
-			safe, errSafe := m.refersSafely(ctx, child, parent)
-			ours, errOurs := m.maySwapUnseen(ctx, child, parent, Ours)
-			theirs, err := m.maySwapUnseen(ctx, child, parent, Theirs)
-			if err := errors.Join(errSafe, errOurs, err); err != nil {
+			safe, err := m.refersSafely(ctx, child, parent)
+			if err != nil {
 				return err
 			}
-			if !safe || ours || theirs {
+			if !safe {
 				m.joinFamily(child, parent)
 				again = true
 			}
@@ -178,22 +176,6 @@ func (m *merger) refersSafely(ctx context.Context, child, parent *Table) (bool, 
 		}
 	}
 	return true, nil
-}
-
-// maySwapUnseen reports whether a side's old work has changed the parents' keys and its children's references, while the other
-// side changed children. Parents that are just alike may then have traded places.
-func (m *merger) maySwapUnseen(ctx context.Context, child, parent *Table, side Side) (bool, error) {
-	if moved, err := m.ChangedOldKeys(parent, side); !moved || child.Sides[side] == nil {
-		return false, err
-	}
-	if changed, err := m.changedRows(ctx, child, side.Other()); !changed {
-		return false, err
-	}
-	l := child.Sides[side]
-	return m.anyChange(ctx, child, side, func(was, now *table.Row) bool {
-		wrote := func(i int) bool { return l.Refers(i) && (now == nil && l.InKey(i) || rowops.Wrote(was, now, i)) }
-		return was != nil && slices.ContainsFunc(slices.Concat(l.KeyColumns, rowops.CellColumns(l)), wrote)
-	})
 }
 
 // changedChildren reports whether a side changed any row of a table. Those that are taken whole are all new.

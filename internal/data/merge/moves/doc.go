@@ -15,7 +15,7 @@
 //  5. A new row that only looks like an ended one makes a conflict, and never decides anything (guess.go, likeness.go).
 //
 // Our changes may be many, so they are read only if a [Log] of our commits names a key that theirs uses. Commits from
-// before format 5 left no IDs, and get one blunt rule (old.go).
+// before format 5 left no IDs, and get one wary rule (old.go, doubts.go).
 package moves
 
 import "tabletrail/internal/data/merge/record"

@@ -9,8 +9,7 @@ import (
 	"tabletrail/internal/storage/chunk"
 )
 
-// This file says which rows without a birth may not be those that their keys make them seem: all that a side changed in an
-// Untraced table, and the parents that old work may have replaced (old.go).
+// This file applies the rule for old commits (old.go) to one table.
 
 // listUntraced lists the keys of the unmarked rows that a side changed, if it is Untraced. It adds the other side's new
 // rows that equal one of those in all but a hidden key.
@@ -46,16 +45,19 @@ func (t *tracker) listUntraced(side Side) error {
 // isUnborn reports whether there is a row, and it has no birth. Any other is younger than every old commit.
 func isUnborn(cells []byte) bool { return cells != nil && table.BirthOf(cells) == 0 }
 
-// doubts reports whether a side may have moved the base's row under a key, or put another there, and left no mark.
+// doubts reports whether a side's old work may have moved the base's row under a key, or put another there.
 func (t *tracker) doubts(ctx context.Context, side Side, key []byte) (bool, error) {
-	if may, err := t.mayDoubt(ctx, side); !may || t.untraced[side][string(key)] {
-		return may, err
+	if !t.Traced[side] || t.untraced[side][string(key)] {
+		return t.Traced[side], nil
 	}
-	if replaced, err := t.past[side].mayReplace(ctx, key); !replaced {
+	if ties, err := t.past[side].oldTies(ctx, key); len(ties) > 0 || err != nil {
+		return err == nil, err
+	}
+	if deleted, err := t.past[side].oldDeleted(ctx, key); !deleted {
 		return false, err
 	}
-	changed, err := t.changedInPlace(side)
-	return changed[string(key)], err
+	refilled, err := t.changedInPlace(side)
+	return refilled[string(key)], err
 }
 
 // changedInPlace returns the keys under which a side has other cells than the base, or a row of its own that has moved.
@@ -79,36 +81,47 @@ func (t *tracker) changedInPlace(side Side) (map[string]bool, error) {
 	return t.changed[side], nil
 }
 
-// tieUntraced returns all the untraced keys of a side, the first time that it is given one of them.
-func (t *tracker) tieUntraced(side Side, key []byte) (keys [][]byte) {
-	if !t.untraced[side][string(key)] || t.tiedUntraced[side] {
-		return nil
+// doubtedWith returns the keys that a side's old work ties to one.
+func (t *tracker) doubtedWith(ctx context.Context, side Side, key []byte) (keys [][]byte, err error) {
+	if !t.Traced[side] {
+		return nil, nil
 	}
-	t.tiedUntraced[side] = true
-	for other := range t.untraced[side] {
-		keys = append(keys, []byte(other))
+	if t.untraced[side][string(key)] && !t.tiedUntraced[side] {
+		t.tiedUntraced[side] = true
+		for other := range t.untraced[side] {
+			keys = append(keys, []byte(other))
+		}
 	}
-	return keys
+	ties, err := t.past[side].oldTies(ctx, key)
+	for i := 0; i < len(bothSides) && len(ties) > 0 && err == nil; i++ { // the row may have gone on from there, with a mark
+		var s *shifts
+		if s, err = t.shiftsAt(ctx, bothSides[i], key); err == nil {
+			keys = append(keys, s.strays[string(key)]...)
+		}
+	}
+	return append(keys, ties...), err
 }
 
 // doubtedKeys returns, in order, at least the keys that a side doubts.
 func (t *tracker) doubtedKeys(ctx context.Context, side Side) ([]string, error) {
-	if may, err := t.mayDoubt(ctx, side); !may {
-		return nil, err
+	keys := slices.Collect(maps.Keys(t.untraced[side]))
+	if !t.Traced[side] {
+		return nil, nil
 	}
-	changed, err := t.changedInPlace(side)
-	keys := slices.AppendSeq(slices.Collect(maps.Keys(t.untraced[side])), maps.Keys(changed))
+	some, err := t.past[side].openOldKeys(ctx)
+	if some {
+		var changed map[string]bool
+		changed, err = t.changedInPlace(side)
+		keys = slices.AppendSeq(slices.AppendSeq(keys, maps.Keys(changed)), maps.Keys(t.past[side].moved))
+	}
 	slices.Sort(keys)
 	return slices.Compact(keys), err
 }
 
-// mayDoubt reports whether a side may doubt any key at all. Where no child can refer to a replaced row, its cells clash instead.
+// mayDoubt reports whether a side may doubt any key at all.
 func (t *tracker) mayDoubt(ctx context.Context, side Side) (bool, error) {
 	if !t.Traced[side] || t.Untraced[side] {
 		return t.Traced[side], nil
-	}
-	if len(t.referred) == 0 {
-		return false, nil
 	}
 	return t.past[side].openOldKeys(ctx)
 }

@@ -20,7 +20,7 @@ type Log struct {
 	commits []*history.Commit
 	entered map[chunk.Hash]bool
 	// old is the unmarked work in the first few commits, and that which they may take back (see old.go).
-	old     []oldCommit
+	old     []oldWork
 	scanned int
 	tables  map[table.KeySpace]*tableLog
 }
@@ -105,7 +105,6 @@ func (log *Log) Note(l *table.Layout, merged *history.Commit, digests []uint32) 
 func (log *Log) table(l *table.Layout) *tableLog {
 	if log.tables[l.KeySpace()] == nil {
 		log.tables[l.KeySpace()] = &tableLog{layout: l, versions: newVersions(log.graph, l), shifted: map[uint32][]*history.Commit{}}
-		log.tables[l.KeySpace()].oldTable = oldTable{edited: map[uint32][]*history.Commit{}, replaced: map[uint32][]*history.Commit{}}
 	}
 	return log.tables[l.KeySpace()]
 }

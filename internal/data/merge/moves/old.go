@@ -2,51 +2,51 @@ package moves
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/tree"
 )
 
 // A commit from before format 5 left no sign in the rows that it moved or replaced: each has the ID that its key gives it.
-// Nothing traces those rows. There is one rule for the old commits that a side has made since the base, or may have taken
-// back since:
+// So there is one wary rule for the old commits that a side has made since the base, or may have taken back since:
 //
-//   - If they changed keys in a table, its rows are not matched at all. It clashes whole if the other side used it too.
-//   - Otherwise a row that they changed may be another one. If the other side changed it too, the two clash wherever they differ.
-//   - So may a parent in whose place they may have put another. It is in a tangle with the children that the other side changed.
+//   - The keys between which they moved rows are one group, in which no row of the base is believed to be where it was.
+//   - Under a key that they deleted, the base's row is believed only if it is just as it was. One that typed a row in
+//     under a key which it had deleted names only the table, and so may have deleted any key that it edited there.
+//   - If they refilled the table, or rebuilt it and left no record of which row is which, all that the side changed is one group.
 //
-// A row that has a birth is younger than all this, and is never in doubt.
+// Any clash in such a group is a tangle. A row that has a birth is younger than all this, and is never in doubt.
 
-// OldWork is the most that a side's old commits did to a table.
-type OldWork int
-
-// The kinds of old work.
-const (
-	NoOldWork OldWork = iota
-	OldEdits
-	OldKeyChanges
-)
-
-// An oldCommit is one whose changes left no marks.
-type oldCommit struct {
+// oldWork is a commit whose changes left no marks.
+type oldWork struct {
 	*history.Commit
 	// by is that commit, or a later one that may take it back.
 	by *history.Commit
 }
 
-// An oldTable is what a log's old work did to one table. It names each commit by the one that has it or takes it back.
+// An oldMove ties one key to another, or to itself if a row took the place of the one there.
+type oldMove struct {
+	other []byte
+	// leaves says that the row went to the other key.
+	leaves bool
+	by     *history.Commit
+}
+
+// An oldTable is what a log's old work did to one table.
 type oldTable struct {
-	// work has those that did each kind of work.
-	work       [OldKeyChanges + 1][]*history.Commit
-	tablesRead int
-	// edited has, by the digests of keys, those that changed the row there, and replaced those that may have put another.
-	edited, replaced map[uint32][]*history.Commit
-	// unkeyed has those whose edits can't be found under today's keys.
-	unkeyed  []*history.Commit
+	// untraced are the commits since which no changed row is known, and copied those since which a query may have made any.
+	untraced, copied []*history.Commit
+	tablesRead       int
+
+	moved    map[string][]oldMove
+	deleted  map[uint32][]*history.Commit
 	keysRead int
 }
 
@@ -81,7 +81,7 @@ func (log *Log) findOldWork() error {
 		}
 		for _, own := range work {
 			if !own.KeepsIDs() {
-				log.old = append(log.old, oldCommit{own, c})
+				log.old = append(log.old, oldWork{own, c})
 			}
 		}
 		log.scanned++
@@ -125,83 +125,61 @@ func decidesRows(g *history.Graph, c *history.Commit) (bool, error) {
 	return false, nil
 }
 
-// OldWork returns what the side's old commits did to a table.
-func (p Past) OldWork(l *table.Layout) (OldWork, error) {
+// Untraces reports whether old work has left it unknown which rows of a table a side changed.
+func (p Past) Untraces(l *table.Layout) (bool, error) {
 	t := p.Log.table(l)
 	if err := p.Log.readOldTables(t); err != nil {
-		return NoOldWork, err
+		return false, err
 	}
-	for _, kind := range [...]OldWork{OldKeyChanges, OldEdits} {
-		if has, err := p.hasAny(t.work[kind]...); has || err != nil {
-			return kind, err
-		}
-	}
-	return NoOldWork, nil
+	return p.hasAny(t.untraced...)
 }
 
 // readOldTables brings up to date what a table's log says of old work on the table as a whole.
 func (log *Log) readOldTables(t *tableLog) error {
-	if err := log.findOldWork(); err != nil {
+	if err := log.findOldWork(); err != nil || t.tablesRead == len(log.old) {
 		return err
 	}
+	versions := newVersions(log.graph, t.layout)
 	for ; t.tablesRead < len(log.old); t.tablesRead++ {
 		c := log.old[t.tablesRead]
-		bears, errBears := t.versions.bearsOn(c)
-		kind, err := t.versions.oldWorkIn(c.Commit)
+		bears, errBears := versions.bearsOn(c)
+		untraces, err := versions.untraces(c.Commit)
 		if err := errors.Join(errBears, err); err != nil {
 			return err
 		}
-		if bears && kind != NoOldWork {
-			t.work[kind] = append(t.work[kind], c.by)
+		if !bears {
+			continue
+		}
+		if untraces {
+			t.untraced = append(t.untraced, c.by)
+		} else if _, now, _ := versions.around(c.Commit); now != nil && copiesOwnRows(c.Commit, now.From.ID) {
+			t.copied = append(t.copied, c.by)
 		}
 	}
 	return nil
 }
 
-// bearsOn reports whether old work counts in the table. A hold takes none back in a table of which nothing waits.
-func (v *versions) bearsOn(c oldCommit) (bool, error) {
-	holding := c.by.Holding()
-	if holding == nil || holding.Definitions > 0 || c.by == c.Commit {
-		return true, nil
-	}
-	own, err := v.in(c.by)
-	if own == nil {
-		return false, err
-	}
-	places := v.graph.Env.Trees.Open(holding.Reasons).Cursor()
-	place := record.TablePlace(own.From.Name)
-	return places.Seek(place) && bytes.HasPrefix(places.Key(), place), places.Err()
+func copiesOwnRows(c *history.Commit, id table.ID) bool {
+	return c.Fields.Marks(history.TagDerived, id) || c.Fields.Refilled(id)
 }
 
-// oldWorkIn returns what one old commit did to the table.
-func (v *versions) oldWorkIn(c *history.Commit) (OldWork, error) {
-	if changes, err := v.changesKeys(c); changes || err != nil {
-		return OldKeyChanges, err
-	}
-	if edits, err := v.graph.MayEdit(c, history.RefTo(v.layout)); !edits || onlyRepeats(c) {
-		return NoOldWork, err
-	}
-	return OldEdits, nil
+// replacesRows reports whether an old commit refilled a table from elsewhere, or took it whole from one side.
+func replacesRows(c *history.Commit, id table.ID) bool {
+	return slices.ContainsFunc(c.Fields, func(f history.Field) bool {
+		return f.Table == id && (f.Tag == history.TagRefilled && !f.IsOwnCopy() || f.Tag == history.TagTookWhole)
+	})
 }
 
-// onlyRepeats reports whether a commit is a merge that does no more than others did.
-func onlyRepeats(c *history.Commit) bool { return len(c.Parents) > 1 && !judges(c) }
-
-// changesKeys reports whether an old commit moved rows of the table, copied or refilled it, gave it another key, or dropped it.
-func (v *versions) changesKeys(c *history.Commit) (bool, error) {
+// untraces reports whether an old commit has changed the table in a way that its record of moves doesn't tell.
+func (v *versions) untraces(c *history.Commit) (bool, error) {
 	was, now, err := v.around(c)
 	if now == nil || err != nil {
 		return was != nil && len(c.Parents) == 1, err
 	}
-	marks := func(tag history.Tag) bool { return c.Fields.Marks(tag, now.From.ID) }
-	if slices.ContainsFunc([]history.Tag{history.TagRefilled, history.TagDerived, history.TagTookWhole}, marks) {
-		return true, nil
-	}
-	if moves, err := v.recordsMoves(c, was, now); moves || err != nil {
-		return moves, err
-	}
 	switch {
-	case onlyRepeats(c):
+	case replacesRows(c, now.From.ID) || v.putsRowsBackAnew(c, now.From):
+		return true, nil
+	case len(c.Parents) > 1 && !judges(c): // it only repeats what others did
 		return false, nil
 	case !now.SameKeyColumns():
 		return c.MayDelete(), nil
@@ -213,19 +191,17 @@ func (v *versions) changesKeys(c *history.Commit) (bool, error) {
 	return v.swapsInOlderTable(c, was.From, now.From)
 }
 
-// recordsMoves reports whether a commit has moves of its own in one of these versions of the table.
-func (v *versions) recordsMoves(c *history.Commit, versions ...*table.Converter) (bool, error) {
-	if !v.hasOwnMoves(c) {
-		return false, nil
+// putsRowsBackAnew reports whether an old restore or revert recorded a row as new. It did so where it lost track of a move.
+func (v *versions) putsRowsBackAnew(c *history.Commit, l *table.Layout) bool {
+	if !c.Fields.WentBack() {
+		return false
 	}
-	spaces, err := v.graph.Env.MovedSpaces(c.Fields.Moves())
-	return slices.ContainsFunc(versions, func(own *table.Converter) bool { return own != nil && slices.Contains(spaces, own.From.KeySpace()) }), err
-}
-
-// hasOwnMoves reports whether any moves that a commit records in the table may be its own. A merge repeats those of others,
-// and has its own only by an answer, or where a row's key follows its parent's.
-func (v *versions) hasOwnMoves(c *history.Commit) bool {
-	return !c.Fields.Moves().IsZero() && (!onlyRepeats(c) || slices.ContainsFunc(v.layout.KeyColumns, v.layout.Refers))
+	for move, err := range v.graph.Env.RecordedMoves(c.Fields.Moves(), l.KeySpace()) {
+		if err != nil || move.Replaced { // oldMoves meets the error too
+			return true
+		}
+	}
+	return false
 }
 
 // swapsInOlderTable reports whether a commit gave the table's name to one that was committed before.
@@ -239,4 +215,192 @@ func (v *versions) swapsInOlderTable(c *history.Commit, was, now *table.Layout) 
 	}
 	catalog, err := v.graph.Catalog(parent)
 	return err == nil && catalog.Has(now.ID), err
+}
+
+// readOldKeys brings up to date the keys that old work moved and deleted.
+func (log *Log) readOldKeys(ctx context.Context, t *tableLog) error {
+	if err := log.findOldWork(); err != nil || t.keysRead == len(log.old) {
+		return err
+	}
+	if t.moved == nil {
+		t.moved = map[string][]oldMove{}
+		t.deleted = map[uint32][]*history.Commit{}
+	}
+	versions := newVersions(log.graph, t.layout)
+	for ; t.keysRead < len(log.old); t.keysRead++ {
+		if err := t.readOld(ctx, versions, log.old[t.keysRead]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *oldTable) readOld(ctx context.Context, v *versions, c oldWork) error {
+	if bears, err := v.bearsOn(c); !bears {
+		return err
+	}
+	moves, errMoves := v.oldMoves(c.Commit)
+	for _, move := range moves {
+		t.moved[string(move.From)] = append(t.moved[string(move.From)], oldMove{move.To, true, c.by})
+		t.moved[string(move.To)] = append(t.moved[string(move.To)], oldMove{move.From, false, c.by})
+	}
+	digests, err := v.oldDeletions(ctx, c.Commit)
+	for _, digest := range digests {
+		t.deleted[digest] = append(t.deleted[digest], c.by)
+	}
+	return errors.Join(errMoves, err)
+}
+
+// bearsOn reports whether old work counts in the table. A hold takes none back in a table of which nothing waits.
+func (v *versions) bearsOn(c oldWork) (bool, error) {
+	holding := c.by.Holding()
+	if holding == nil || holding.Definitions > 0 || c.by == c.Commit {
+		return true, nil
+	}
+	own, err := v.in(c.by)
+	if own == nil {
+		return false, err
+	}
+	places := v.graph.Env.Trees.Open(holding.Reasons).Cursor()
+	place := record.TablePlace(own.From.Name)
+	return places.Seek(place) && bytes.HasPrefix(places.Key(), place), places.Err()
+}
+
+// oldMoves returns the moves that an old commit recorded. A merge repeats those of others, and has its own only by an
+// answer, or where a row's key follows its parent's.
+func (v *versions) oldMoves(c *history.Commit) (moves []table.KeyChange, err error) {
+	if c.Fields.Moves().IsZero() || len(c.Parents) > 1 && !judges(c) && !hasReferenceInKey(v.layout) {
+		return nil, nil
+	}
+	was, now, err := v.around(c)
+	if was != nil && now != nil && was.From.KeySpace() == now.From.KeySpace() {
+		was = nil
+	}
+	for _, own := range [...]*table.Converter{was, now} {
+		if own == nil || !own.SameKeyColumns() {
+			continue
+		}
+		for move, err := range v.graph.Env.RecordedMoves(c.Fields.Moves(), own.From.KeySpace()) {
+			if err != nil {
+				return nil, err
+			}
+			from, errFrom := rowops.ConvertKey(own, move.From)
+			to, errTo := rowops.ConvertKey(own, move.To)
+			if errFrom == nil && errTo == nil { // the table has no row under any other
+				moves = append(moves, table.KeyChange{From: from, To: to, Replaced: move.Replaced})
+			}
+		}
+	}
+	return moves, err
+}
+
+func hasReferenceInKey(l *table.Layout) bool {
+	return slices.ContainsFunc(l.ForeignKeys, func(fk table.ForeignKey) bool {
+		return slices.ContainsFunc(fk.Columns, func(name string) bool { return l.InKey(l.Position(name)) })
+	})
+}
+
+// oldDeletions returns the digests of the keys that an old commit may have deleted.
+func (v *versions) oldDeletions(ctx context.Context, c *history.Commit) (digests []uint32, err error) {
+	_, now, err := v.around(c)
+	if now == nil || !now.SameKeyColumns() || now.From.Keyless() {
+		return nil, err
+	}
+	retypes := c.Fields.Marks(history.TagRetyped, now.From.ID)
+	if !retypes && !mayDeleteItself(c) {
+		return nil, err
+	}
+	if digests, listed := c.DeletedKeys(now.From.ID); listed && now.SameKeys() && !retypes {
+		return digests, nil
+	}
+	for edit, err := range convertedEdits(ctx, v.graph, c, now) {
+		if err != nil {
+			return nil, err
+		}
+		if edit.New == nil || retypes && edit.Old != nil {
+			digests = append(digests, history.KeyDigest(edit.Key))
+		}
+	}
+	return digests, nil
+}
+
+func mayDeleteItself(c *history.Commit) bool { return c.MayDelete() || len(c.Parents) > 1 && judges(c) }
+
+// openOldKeys reports whether old work may have moved or deleted any key at all.
+func (p *tablePast) openOldKeys(ctx context.Context) (some bool, err error) {
+	if err = p.open(); err == nil {
+		err = p.Log.readOldKeys(ctx, p.tableLog)
+	}
+	return err == nil && len(p.moved)+len(p.deleted) > 0, err
+}
+
+// oldTies returns the keys from or to which old work moved a row of one key. That key is among them if a row was replaced.
+func (p *tablePast) oldTies(ctx context.Context, key []byte) (keys [][]byte, err error) {
+	if some, err := p.openOldKeys(ctx); !some {
+		return nil, err
+	}
+	for _, move := range p.moved[string(key)] {
+		has, err := p.hasAny(move.by)
+		if err != nil {
+			return nil, err
+		}
+		if has {
+			keys = append(keys, move.other)
+		}
+	}
+	return keys, nil
+}
+
+// oldDeleted reports whether old work may have deleted a key.
+func (p *tablePast) oldDeleted(ctx context.Context, key []byte) (bool, error) {
+	if some, err := p.openOldKeys(ctx); !some {
+		return false, err
+	}
+	return p.hasAny(p.deleted[history.KeyDigest(key)]...)
+}
+
+// oldCopies reports whether a query of old work made rows from the table's own.
+func (p *tablePast) oldCopies() (bool, error) {
+	err := p.open()
+	if err == nil {
+		err = p.Log.readOldTables(p.tableLog)
+	}
+	if err != nil {
+		return false, err
+	}
+	return p.hasAny(p.copied...)
+}
+
+// hasOldMoves reports whether the old work that has been read moved any row.
+func (p *tablePast) hasOldMoves() bool { return p.tableLog != nil && len(p.moved) > 0 }
+
+// OldChanges returns every move that old work made in a table, and a replacement for each key that it deleted, and under
+// which some changes lead from one row to another.
+func (p Past) OldChanges(ctx context.Context, l *table.Layout, changes tree.Changes) (list []table.KeyChange, err error) {
+	own := &tablePast{layout: l, find: func() (Past, error) { return p, nil }}
+	if some, err := own.openOldKeys(ctx); !some {
+		return nil, err
+	}
+	for _, key := range slices.Sorted(maps.Keys(own.moved)) {
+		for _, move := range own.moved[key] {
+			if has, err := p.hasAny(move.by); err != nil {
+				return nil, err
+			} else if has && move.leaves {
+				list = append(list, table.KeyChange{From: []byte(key), To: move.other, Replaced: key == string(move.other)})
+			}
+		}
+	}
+	for c, err := range changes {
+		deleted := false
+		if err == nil && isUnborn(c.Old) && table.SameID(c.Old, c.New) {
+			deleted, err = own.oldDeleted(ctx, c.Key)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if deleted {
+			list = append(list, table.Replacement(bytes.Clone(c.Key)))
+		}
+	}
+	return list, nil
 }

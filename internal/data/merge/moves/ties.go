@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"tabletrail/internal/data/history"
-	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 )
 
@@ -68,31 +67,4 @@ func (t *Ties) read(ctx context.Context, l *table.Layout) (map[string][][]byte, 
 		}
 	}
 	return neighbours, nil
-}
-
-// oldMoves returns the moves that a commit from before format 5 made in the table.
-func (v *versions) oldMoves(c *history.Commit) (moves []table.KeyChange, err error) {
-	if !v.hasOwnMoves(c) {
-		return nil, nil
-	}
-	was, now, err := v.around(c)
-	if was != nil && now != nil && was.From.KeySpace() == now.From.KeySpace() {
-		was = nil
-	}
-	for _, own := range [...]*table.Converter{was, now} {
-		if own == nil || !own.SameKeyColumns() {
-			continue
-		}
-		for move, err := range v.graph.Env.RecordedMoves(c.Fields.Moves(), own.From.KeySpace()) {
-			if err != nil {
-				return nil, err
-			}
-			from, errFrom := rowops.ConvertKey(own, move.From)
-			to, errTo := rowops.ConvertKey(own, move.To)
-			if errFrom == nil && errTo == nil { // the table has no row under any other
-				moves = append(moves, table.KeyChange{From: from, To: to, Replaced: move.Replaced})
-			}
-		}
-	}
-	return moves, err
 }

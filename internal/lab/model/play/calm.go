@@ -2,7 +2,6 @@ package play
 
 import (
 	"slices"
-	"strings"
 
 	"tabletrail/internal/base/must"
 )
@@ -89,27 +88,4 @@ func (in *inventor) calmStory() Story {
 		story.Steps = append(story.Steps, Step{who, in.fill(what), []string{none}})
 	}
 	return story
-}
-
-// calmBeforeIDs are the steps that must not clash even if a release that gave rows no IDs makes them.
-var calmBeforeIDs = []string{"insert", "sample", "tally", "sync"}
-
-// upgradedInTime returns a story that starts with such a release. If nothing may clash in it, each person upgrades before
-// their first edit of another kind.
-func (s Story) upgradedInTime() Story {
-	if !slices.Equal(s.End, []string{none}) {
-		return s
-	}
-	mayClash := func(edit string) bool { return !slices.Contains(calmBeforeIDs, strings.Fields(edit)[0]) }
-	var steps []Step
-	upgraded := map[string]bool{}
-	for _, step := range s.Steps {
-		if !upgraded[step.Who] && slices.ContainsFunc(strings.Split(step.What, ","), mayClash) {
-			upgraded[step.Who] = true
-			steps = append(steps, Step{step.Who, "upgrade", []string{none}})
-		}
-		steps = append(steps, step)
-	}
-	s.Steps = steps
-	return s
 }

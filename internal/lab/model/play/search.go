@@ -77,9 +77,6 @@ func (s *Search) Sweep(ctx context.Context, first uint64, seeds int, invent func
 // Play plays one story, and counts it.
 func (s *Search) Play(ctx context.Context, name string, story Story) Result {
 	story.Release = s.Release
-	if s.Release != "" {
-		story = story.upgradedInTime()
-	}
 	result := Play(ctx, s.Dir, story, false)
 	if ctx.Err() != nil || !s.count(result) {
 		return result
