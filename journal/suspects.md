@@ -49,7 +49,7 @@ With the product's rules `decisions-meet`, `rejections-meet`, `only-additions-ad
 Six of the first 2,000 seeds failed once that fix was in. Five were its new question, which the ledger didn't know. The sixth, 1896, was G60, which the audit missed since it told authors by name, while the simulation's curators share an address.
 
 - **A wrong first model.** It allowed the question only if the branch itself had decided about the deletion. But the branch may only have been built on it.
-- **A wrong second one** took a small deletion on that branch for one of the new rows. The program lets it land, since it is under the limit.
+- **A wrong second one** took a small deletion on that branch for one of the new rows. The program let it land then, since it is under the limit. It now waits with them.
 - **A wrong third one** counted the deletions that a split had held. A later split may hold the new rows alone, so the ledger now remembers which places a rule held.
 
 The first 2,000 seeds then passed, and so did 299 of 300 long stories. In the other, 12130, a small deletion landed though the rule's conflict row had been turned down. That row was about the new rows alone, which the ledger now reads from it. Its text had counted only the disputed rows, and so spoke of 3 where the limit was 5. It now counts all.

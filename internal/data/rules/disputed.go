@@ -11,9 +11,10 @@ import (
 )
 
 // Where two decisions about a deletion meet, the rows have no known base. They clash by themselves and can't be put back, so
-// most-rows does not hold them. It still holds the table's new rows, which may be the deleted ones, corrected.
+// most-rows does not hold them. It still holds the table's new rows, which may be the deleted ones, corrected. Its
+// other changes wait with those, or else an answer against the rule would leave neither the old rows nor the new.
 
-// BesideDisputedDeletions returns a breach that holds just a table's new rows, if a member's merge among some commits may have
+// BesideDisputedDeletions returns a breach that holds just those, if a member's merge among some commits may have
 // deleted too many in that way. delta gives what the commits change together, and shared the tables of their branch.
 func (r Rules) BesideDisputedDeletions(commits []*history.Commit, delta func() (table.Delta, error), shared func() (*table.Editor, error)) (breaches []Breach, _ error) {
 	if !slices.ContainsFunc(commits, func(c *history.Commit) bool { return len(c.Parents) > 1 && !r.Trusts(c.Author) }) {
@@ -61,27 +62,32 @@ func (r Rules) besideDisputed(t table.TableDelta, shared func() (*table.Editor, 
 	}
 	b = Breach{Rule: MostRows, From: t.From, To: t.To, Name: t.To.Name}
 	b.Reason = fmt.Sprintf("adds rows to %s beside %s that it deletes or overwrites, and %s is %d", b.Name, rows(there+others), MostRows, r.MostRows)
-	b.Keys, err = addedKeys(t)
+	b.Keys, err = undisputedKeys(t)
 	return b, err
 }
 
 // narrowToNewRows has a table's breach of MostRows, if it is among some, hold only the new rows.
 func narrowToNewRows(breaches []Breach, t table.TableDelta) (err error) {
 	if at := slices.IndexFunc(breaches, func(b Breach) bool { return b.Rule == MostRows && b.To == t.To && b.Keys == nil }); at >= 0 {
-		breaches[at].Keys, err = addedKeys(t)
+		breaches[at].Keys, err = undisputedKeys(t)
 	}
 	return err
 }
 
-// addedKeys returns, in order, those of a table's new rows.
-func addedKeys(t table.TableDelta) (keys []string, _ error) {
+// undisputedKeys returns, in order, those of a table's changes whose base is known. It returns none unless one is a new row.
+func undisputedKeys(t table.TableDelta) (keys []string, _ error) {
+	adds := false
 	for c, err := range t.Rows {
 		if err != nil {
 			return nil, err
 		}
-		if c.Old == nil {
+		adds = adds || c.Old == nil
+		if !rowops.HasUnknown(c.Old) {
 			keys = append(keys, string(c.Key))
 		}
+	}
+	if !adds {
+		return nil, nil
 	}
 	return keys, nil
 }

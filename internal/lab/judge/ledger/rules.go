@@ -77,7 +77,7 @@ func (m meeting) heldByRules(inReview bool) map[*story]Clash {
 		}
 	}
 	for s := range held {
-		if t := tables[s.Table]; !t.isSuspect || !m.rules.guards(s) && !t.mayExceed && !m.rules.isExceededBy(t.deletes) {
+		if t := tables[s.Table]; !t.isSuspect || !m.rules.guards(s) && !t.mayExceed && !m.rules.isExceededBy(t.deletes+m.disputedDeletes(s.Table)) {
 			delete(held, s)
 		}
 	}
