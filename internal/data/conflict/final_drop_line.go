@@ -140,19 +140,23 @@ func (l dropLine) revertsOf(ctx context.Context, needed []dropped) (reverts []Re
 			if err := errors.Join(errBefore, err); err != nil {
 				return nil, err
 			}
-			if name, isColumn := d.lostBetween(before, after); isColumn {
-				reverts = append(reverts, revertOf(step, name))
-				continue
-			}
-			revert := revertOf(step)
-			for i, other := range needed {
-				if name, isColumn := other.lostBetween(before, after); name != "" && !isColumn {
-					revert.Tables = append(revert.Tables, name)
-					isBack[i] = true
-				}
-			}
-			reverts = append(reverts, revert)
+			reverts = append(reverts, revertOf(step, d.namesToRevert(before, after, needed, isBack)...))
 		}
 	}
 	return reverts, nil
+}
+
+// namesToRevert returns its own name if it is a column, or else those of the needed tables that only the first of two catalogs
+// has. It marks these in isBack.
+func (d dropped) namesToRevert(before, after *table.Catalog, needed []dropped, isBack []bool) (names []string) {
+	if name, isColumn := d.lostBetween(before, after); isColumn {
+		return []string{name}
+	}
+	for i, other := range needed {
+		if name, isColumn := other.lostBetween(before, after); name != "" && !isColumn {
+			names = append(names, name)
+			isBack[i] = true
+		}
+	}
+	return names
 }
