@@ -1,6 +1,6 @@
 # The verdicts on the model's open stories, and on fresh seeds
 
-This ends [M240](bugs/M240-stories-of-a-long-sweep.md). A model that had written none of the merge traced each story, so the verdicts are model-labelled. Every story named here is in `play/testdata/found.txt`.
+This ends [M240](bugs/M240-stories-of-a-long-sweep.md). A model that had written none of the merge traced each story, so the verdicts are model-labelled. Every story named here but one is in `play/testdata/found.txt`.
 
 ## The problem
 
@@ -58,7 +58,10 @@ Each batch had 2,000 seeds, from 1100000001 on, and none was played twice.
 | 1100008001 | plain | 6cf11303 | none |
 | 1100010001 | plain | 6cf11303 | none |
 | 1100012001 | plain | 6cf11303 | 1100012918, the model's |
+| 1100016001 | plain | 8e53c74f, which has the cures | 1100017561, the model's, and open |
 
-The batch from 1100014001 was stopped early, with no failure, and is not counted.
+The batch from 1100014001 was stopped early, with no failure, and is not counted. That makes 16,000 of the 20,000 that were planned.
 
-In the five plain batches, 17.1% of syncs held work (6,358 of 37,201), as on 0.6.0. Refused answers of `theirs` rose from 1 in 53 to 1 in 7 (328 of 2,241), and all but five of those named a way on. No story ended with a review that could not be finished. The player finishes a refused one by taking the other side, so the sweeps don't test the reverts that a refusal names.
+In seed 1100017561 an answer accepts a row's new key. Its author, who has not heard of that, reverts the move and deletes the row. The row is kept, under its first key and with all its counts, as its conflict row shows. The model lets an unheard edit overtake an answer, but not once a deletion has hidden that edit. It fails on 0.6.0 too. The rule is not corrected, so the story is in `open.txt`.
+
+In the five plain batches at 6cf11303, 17.1% of syncs held work (6,358 of 37,201), as on 0.6.0. Refused answers of `theirs` rose from 1 in 53 to 1 in 7 (328 of 2,241), and all but five of those named a way on. No story ended with a review that could not be finished. The player finishes a refused one by taking the other side, so the sweeps don't test the reverts that a refusal names.
