@@ -14,7 +14,7 @@ A laptop that is up to date reads only the manifest. With every pack deleted and
 
 With 0.5 s added to each request, a one-row sync was saved in 1.06 and 1.07 s with 5 requests on 0.6.0, and in 1.12 and 1.14 s with 6 now, on a busy machine. One with a pack took 1.62 and 1.58 s.
 
-The laptop remembers the name, so a read of one byte goes out with the read of the manifest, and a refusal comes before anything is sent. If the name has changed, as it does once after a rewrite of the log, that sync takes one more round trip.
+The laptop remembers the name, so a read of one byte goes out with the read of the manifest, and a refusal comes before anything is sent. If the name has changed, as it does once after a rewrite of the log, that sync takes one more round trip. If that read stalls, a listing answers.
 
 The first version listed the file, let the upload go ahead, and had `saved` wait for the answer. Both were wrong. Where a listing takes 1.5 s, a simulated storm's p99 rose from 4.85 s to 6.25 s. And a laptop that slept in that wait, while the host was restored, then said `saved` of a swap that was gone.
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"time"
 
 	"tabletrail/internal/base/async"
 	"tabletrail/internal/remote/format"
@@ -13,8 +14,12 @@ import (
 // A laptop that is up to date reads no pack, and so would not notice that they are all gone. A sync or a push therefore
 // looks for the host's oldest file. It knows that from its last visit, and asks while it reads the manifest.
 
-// firstRecords is how many records are searched for the oldest file.
-const firstRecords = 32
+const (
+	// firstRecords is how many records are searched for the oldest file.
+	firstRecords = 32
+	// lookGrace is how long the look may take beyond two round trips, before it counts as stalled.
+	lookGrace = 500 * time.Millisecond
+)
 
 // A lookout is one command's search for the oldest file.
 type lookout struct {
@@ -55,6 +60,17 @@ func (client *Client) lookFor(ctx context.Context, name string) *async.Task[bool
 	return l.asked[name]
 }
 
+// awaitLook returns the answer of the look for a file. If that stalls it asks a listing, since saving waits for no download.
+func (client *Client) awaitLook(ctx context.Context, name string) (bool, error) {
+	look := client.lookFor(ctx, name)
+	select {
+	case <-look.Ended():
+		return look.Wait()
+	case <-time.After(lookGrace + 2*client.RoundTrip()):
+		return client.Link.Lists(ctx, name)
+	}
+}
+
 // RequireFiles returns an error that wraps ErrRewound if the host's oldest file is gone. A look that fails proves
 // nothing, and is left to the next command. The host's role must have been found, since a closed one needs no files.
 func (client *Client) RequireFiles(ctx context.Context) error {
@@ -62,7 +78,7 @@ func (client *Client) RequireFiles(ctx context.Context) error {
 	if name == "" || client.Refusal() != nil || client.mayWriteToClosed() {
 		return nil
 	}
-	if has, err := client.lookFor(ctx, name).Wait(); has || err != nil {
+	if has, err := client.awaitLook(ctx, name); has || err != nil {
 		return nil //nolint:nilerr // see above
 	}
 	// Cleanup deletes only what a manifest has stopped naming, and none names that again.
@@ -81,7 +97,7 @@ func (client *Client) RequireFiles(ctx context.Context) error {
 
 // stillLacked returns a file's name if the host lacks it, and the manifest that is read afterwards has it as its oldest.
 func (client *Client) stillLacked(ctx context.Context, name string) (string, error) {
-	if has, err := client.Link.Has(ctx, name); has || err != nil {
+	if has, err := client.Link.Lists(ctx, name); has || err != nil {
 		return "", err
 	}
 	if v, err := client.ReadManifest(ctx); err != nil || v.OldestFile() != name {

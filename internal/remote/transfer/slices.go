@@ -173,6 +173,11 @@ func (l *Link) Has(ctx context.Context, name string) (bool, error) {
 	if _, err := l.bucket.Get(ctx, name, bucket.GetOptions{Length: 1}); !errors.Is(err, bucket.ErrNotFound) {
 		return err == nil, err
 	}
+	return l.Lists(ctx, name)
+}
+
+// Lists is Has, by a listing alone.
+func (l *Link) Lists(ctx context.Context, name string) (bool, error) {
 	found, err := l.Find(ctx, name)
 	return len(found.Names) > 0, err
 }
