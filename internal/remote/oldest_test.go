@@ -36,13 +36,17 @@ func TestCleanupBesideTheLookForTheOldestFileIsNoLoss(t *testing.T) {
 	inOffice(t, func(t *testing.T, o *office) {
 		o.work(4)
 		oldest, ana := o.oldest(), o.Copy()
-		replace := sync.OnceFunc(func() {
+		var once sync.Once
+		replaced := make(chan struct{})
+		replace := func() {
+			defer close(replaced)
 			o.repack()
 			o.clean(0)
-		})
-		link := &sim.Tap{Bucket: o.Host, Before: func(kind, name string) error {
-			if kind == "get" && name == oldest {
-				replace()
+		}
+		link := &sim.Tap{Bucket: o.Host, Before: func(_, name string) error {
+			if name == oldest {
+				once.Do(func() { go replace() })
+				<-replaced
 			}
 			return nil
 		}}
