@@ -43,12 +43,13 @@ judge() {
   quiet office review --accept $(waiting)
   judge_review
 }
-# keeps_landed_copies NAME: takes ours in the conflict rows that are left. Each must refuse theirs, since that would delete landed copies.
+# keeps_landed_copies NAME: takes ours in the conflict rows that are left. Each must refuse theirs, since that would delete landed copies,
+# or since two branches of the review have rearranged its table.
 keeps_landed_copies() {
   local table
   for table in $(ask "$1" "SELECT DISTINCT table_name FROM trail_conflicts"); do
     exits 1 on "$1" resolve --theirs --table "$table"
-    grep -q "may be copies or new work" <<<"$said" || wrong "theirs leaves $table open: $said"
+    grep -qE "may be copies or new work|has rearranged that table too" <<<"$said" || wrong "theirs leaves $table open: $said"
     must on "$1" resolve --ours --table "$table"
   done
 }
