@@ -26,6 +26,8 @@ type lookout struct {
 	mu sync.Mutex
 	// asked has a task for each name, which reports whether the host has that file.
 	asked map[string]*async.Task[bool]
+	// stops ends each of those.
+	stops []context.CancelFunc
 	// lacked is a file that the log needs, and that the host has been found to lack.
 	lacked string
 }
@@ -55,6 +57,8 @@ func (client *Client) lookFor(ctx context.Context, name string) *async.Task[bool
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.asked[name] == nil {
+		ctx, stop := context.WithCancel(ctx)
+		l.stops = append(l.stops, stop)
 		l.asked[name] = async.Start(func() (bool, error) { return client.Link.Has(ctx, name) })
 	}
 	return l.asked[name]
@@ -67,8 +71,19 @@ func (client *Client) awaitLook(ctx context.Context, name string) (bool, error) 
 	case <-look.Ended():
 		return look.Wait()
 	case <-time.After(lookGrace + 2*client.RoundTrip()):
-		return client.Link.Lists(ctx, name)
+		return client.lookout.relist(name, func() (bool, error) { return client.Link.Lists(ctx, name) }).Wait()
 	}
+}
+
+// relist ends the looks that are under way, and puts another in the place of one.
+func (l *lookout) relist(name string, list func() (bool, error)) *async.Task[bool] {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, stop := range l.stops {
+		stop()
+	}
+	l.asked[name] = async.Start(list)
+	return l.asked[name]
 }
 
 // RequireFiles returns an error that wraps ErrRewound if the host's oldest file is gone. A look that fails proves
