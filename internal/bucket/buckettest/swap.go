@@ -54,6 +54,7 @@ func (s suite) swapConditions() {
 }
 
 // appendLines swaps in lines of its own until so many have been acknowledged, and stores the outcome of each.
+// Any server may leave a rival's swap unanswered, as by closing a connection that has just been taken up again.
 func (s suite) appendLines(b bucket.Bucket, rival, lines int, outcomes *sync.Map) {
 	for n, won := 0, 0; won < lines; n++ {
 		obj, err := b.Get(s.ctx, "log", bucket.GetOptions{})
@@ -66,7 +67,7 @@ func (s suite) appendLines(b bucket.Bucket, rival, lines int, outcomes *sync.Map
 		outcomes.Store(line, err)
 		if err == nil {
 			won++
-		} else if !errors.Is(err, bucket.ErrConflict) && !s.inDoubt(err) {
+		} else if bucket.NotApplied(err) && !errors.Is(err, bucket.ErrConflict) && !s.inDoubt(err) {
 			s.Error(err)
 			return
 		}
