@@ -110,6 +110,19 @@ func Init(ctx context.Context, dir string) (*DB, error) {
 // if there is none. A program that runs for days should reopen it now and then, so that old files can be removed.
 func Open(dir string) (*DB, error) { return opened(repo.Find(dir, repoOptions())) }
 
+// Reopener returns a function that calls Open on db's folder, and that outlasts db. The keys that are made up there go
+// on from db's, so that new rows stay in the order in which they were added.
+func (db *DB) Reopener() func() (*DB, error) {
+	dir, keys := db.Dir(), db.repo.Env.KeyMaker
+	return func() (*DB, error) {
+		again, err := Open(dir)
+		if err == nil {
+			again.repo.Env.KeyMaker = keys
+		}
+		return again, err
+	}
+}
+
 // Close closes the database, and the pools that SQL and At returned. Close their rows and transactions first.
 // If what this DB saved has left much garbage, Close first cleans up, which may take a while.
 func (db *DB) Close() error { return db.CloseContext(context.Background()) }

@@ -26,6 +26,7 @@ type reopener struct {
 
 	mu      sync.Mutex
 	dir     string
+	reopen  func() (*tabletrail.DB, error)
 	current *openDB
 }
 
@@ -48,7 +49,7 @@ func (r *reopener) adopt(db *tabletrail.DB) error {
 	if r.dir != "" {
 		return errors.Join(errors.New("this page has a database already: "+r.dir), db.Close())
 	}
-	r.dir = db.Dir()
+	r.dir, r.reopen = db.Dir(), db.Reopener()
 	r.begin(db)
 	return nil
 }
@@ -87,7 +88,7 @@ func (r *reopener) acquire() (*openDB, error) {
 		return nil, errNoDatabase
 	}
 	if r.current == nil {
-		db, err := tabletrail.Open(r.dir)
+		db, err := r.reopen()
 		if err != nil {
 			return nil, err
 		}

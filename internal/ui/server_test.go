@@ -140,6 +140,31 @@ func TestTheDatabaseIsClosedOnceItsTimeIsUp(t *testing.T) {
 	})
 }
 
+func TestNewRowsKeepTheirOrderAcrossOpenings(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		r := newReopener(reopenEvery)
+		defer r.close()
+		must.Do(r.adopt(must.Get(tabletrail.Init(t.Context(), dir))))
+		exec := func(script string) {
+			must.Do(r.use(func(db *tabletrail.DB) error {
+				_, err := db.Exec(t.Context(), script)
+				return err
+			}))
+			time.Sleep(2 * reopenEvery)
+		}
+		exec("CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER)")
+		for range 10 {
+			exec("INSERT INTO t (n) SELECT count(*) FROM t")
+		}
+		var order string
+		must.Do(r.use(func(db *tabletrail.DB) error {
+			return db.SQL().QueryRowContext(t.Context(), "SELECT group_concat(n, '') FROM (SELECT n FROM t ORDER BY id)").Scan(&order)
+		}))
+		equal(t, order, `"0123456789"`)
+	})
+}
+
 func TestSetUp(t *testing.T) {
 	ana := start(t, "CREATE TABLE t (a INTEGER)")
 	_, host := ana.share()

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/storage/chunk"
@@ -59,22 +58,19 @@ type Env struct {
 	NeedsCell func(value.File) (bool, error)
 	// Keys must be set before first use, or else no value fits a PRIVATE column.
 	Keys Keyring
+	// KeyMaker may be replaced before first use, by that of an earlier Env of the same database.
+	*KeyMaker
 
 	compileChecks CheckCompiler
 	catalogs      sync.Map // chunk.Hash to *Catalog
 	checks        sync.Map // *Layout to CheckFunc
 	brokenViews   sync.Map // a catalog's chunk.Hash to []string
 	carried       sync.Map // what Carry has made
-
-	series func() Series
-	// later takes the place of series for hidden keys, once a table has had keys beyond it.
-	later                atomic.Pointer[Series]
-	hiddenKeys, integers atomic.Int64
 }
 
 // NewEnv returns an Env with no indexes built yet. Without checks, a table that has a CHECK can't be written to.
 func NewEnv(chunks chunk.Store, tempDir func() string, checks CheckCompiler) *Env {
-	env := &Env{Trees: tree.NewStore(chunks), TempDir: tempDir, Keys: noKeys{}, compileChecks: checks, series: sync.OnceValue(NewSeries)}
+	env := &Env{Trees: tree.NewStore(chunks), TempDir: tempDir, Keys: noKeys{}, compileChecks: checks, KeyMaker: &KeyMaker{series: sync.OnceValue(NewSeries)}}
 	env.Indexes = &Indexes{env: env, built: map[string]*builtIndex{}}
 	return env
 }
@@ -129,26 +125,3 @@ func (env *Env) BrokenViews(c *Catalog) ([]string, error) {
 	}
 	return broken, err
 }
-
-// NewHiddenKey returns the encoded key for a new row of a table without a key. Rows keep the order in which they were added.
-func (env *Env) NewHiddenKey() []byte {
-	return env.hiddenSeries().AppendHiddenKey(nil, env.hiddenKeys.Add(1))
-}
-
-// StartHiddenKeysAfter has NewHiddenKey go on after the rows that a table has. A writer calls it before it adds any.
-func (env *Env) StartHiddenKeysAfter(rows *tree.Cursor) error {
-	s, err := env.hiddenSeries().After(rows)
-	env.later.Store(&s)
-	return err
-}
-
-func (env *Env) hiddenSeries() Series {
-	if s := env.later.Load(); s != nil {
-		return *s
-	}
-	return env.series()
-}
-
-// NewInteger makes up an integer key. Each process counts up from a random start, so its rows stay together and in
-// order. The caller asks again if the key is taken.
-func (env *Env) NewInteger() int64 { return env.series().Integer(env.integers.Add(1)) }
