@@ -51,6 +51,8 @@ There a rewritten key makes every row a new one, and so does any rewritten colum
 
 An update deletes nothing, and a list of new rows must go through. So it asks only if it adds over half as many rows as the table has, and most differ from lacked rows in their keys alone. Equal rows count as one, or a second night's list of zeros and ones would ask.
 
+That missed a part of the table, and a second rewritten column. A finer test of the cells would miss the next case, so the import uses a fact: if the file names its export, or lies where one was written, the exported rows that it lacks count as replaced, whatever its cells are. `--base REV` doesn't count, since scripts give it with lists of new rows.
+
 ## What is left
 
-Without labels, an update still adds rows whose keys were rewritten if they are under half of the table, or another column was rewritten too, or their other cells have under four distinct values. Such a file has the same bytes as a list of new rows.
+Without labels, and under another name than the export's, an update still adds rows whose keys were rewritten if they are under half of the table, or another column was rewritten too, or their other cells have under four distinct values. Such a file has the same bytes and the same place as a list of new rows, so no rule can treat the two differently. The manual states it as a limit.

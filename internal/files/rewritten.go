@@ -104,11 +104,11 @@ func (all columnEdits) question(o *ImportOptions, l *table.Layout, column int) *
 }
 
 // askRewritten returns a Question if most of a column differs in an export that has come back.
-func (im *importer) askRewritten(_ context.Context, d *draft) error {
+func (im *importer) askRewritten(ctx context.Context, d *draft) error {
 	if im.Verbatim || !im.isReturning() {
 		return nil
 	}
-	if err := d.askRewrittenRows(&im.ImportOptions); err != nil {
+	if err := im.askRewrittenRows(ctx, d); err != nil {
 		return err
 	}
 	exported := d.matchedRows()

@@ -226,3 +226,24 @@ func TestARewrittenKeyIsAskedAboutWithoutLabels(t *testing.T) {
 		d.expect("SELECT count(*), sum(n) FROM t", c.rows)
 	}
 }
+
+func TestRewrittenKeysAreAskedAboutInTheExportsOwnFile(t *testing.T) {
+	const sites = "CREATE TABLE t (id TEXT PRIMARY KEY, n INTEGER); INSERT INTO t SELECT 'S-' || value, value FROM generate_series(1, 10)"
+	const kept = "id,n|S-1,1|S-2,2|S-3,3|S-4,4|S-5,5|"
+	for _, c := range []struct {
+		file, rows string
+		isAsked    bool
+	}{
+		{"id,n|s_1,1|s_2,2|s_3,3|s_4,4", "14,65", true},
+		{"id,n|s_1,10|s_2,20|s_3,30|s_4,40|s_5,50|s_6,60", "16,265", true},
+		{kept + "S-11,1|S-12,1|S-13,1|S-14,1", "14,59", false},
+	} {
+		d := exported(t, sites)
+		name, o := d.write("t.csv", lines(c.file)), update
+		if c.isAsked {
+			o = d.choose(d.ask("t", name, o, AskRespelled, "may have been rewritten"), o, "are meant")
+		}
+		d.load("t", name, o)
+		d.expect("SELECT count(*), sum(n) FROM t", c.rows)
+	}
+}

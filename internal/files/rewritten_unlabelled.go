@@ -1,9 +1,12 @@
 package files
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 
+	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/grid"
 	"tabletrail/internal/files/origin"
@@ -12,8 +15,8 @@ import (
 // In a file without labels, a rewritten key makes every row a new one. So does any rewritten column, if there is no key.
 
 // askRewrittenRows returns a Question if such a file replaces most of its rows, or adds the table again under other keys.
-func (d *draft) askRewrittenRows(o *ImportOptions) error {
-	naming := d.layout.KeyColumns
+func (im *importer) askRewrittenRows(ctx context.Context, d *draft) error {
+	o, naming := &im.ImportOptions, d.layout.KeyColumns
 	if d.layout.Keyless() {
 		naming = d.given()
 	}
@@ -22,7 +25,11 @@ func (d *draft) askRewrittenRows(o *ImportOptions) error {
 		return nil
 	}
 	sign := "replaces most of its rows by new ones"
-	if min(d.Added, d.Deleted) <= max(fewEdits, d.matched) {
+	replaced, err := im.countReplaced(ctx, d)
+	if err != nil {
+		return err
+	}
+	if replaced <= max(fewEdits, d.matched) {
 		if repeats, err := d.repeatsUnderOtherKeys(); !repeats {
 			return err
 		}
@@ -31,6 +38,26 @@ func (d *draft) askRewrittenRows(o *ImportOptions) error {
 	why := fmt.Sprintf("a whole column of %s may have been rewritten, since the file %s. If a program did so, make the edits in an export that has %s",
 		d.layout.Name, sign, grid.LabelColumn)
 	return &Question{Kind: AskRespelled, Why: why, Choices: []Choice{{Text: "The new rows are meant", Answer: o.alsoRespelled(answerNewRows)}}}
+}
+
+// countReplaced returns how many of a file's new rows may stand in the place of others. A file that names its export, or
+// lies where one was written, may have replaced the exported rows that it lacks, even if it deletes none.
+func (im *importer) countReplaced(ctx context.Context, d *draft) (int64, error) {
+	export, err := im.exportAtPath()
+	if im.base.export != "" {
+		export = im.base.record
+	}
+	if err != nil || export == nil || im.sheet.labelAt >= 0 || d.Added <= d.Deleted {
+		return min(d.Added, d.Deleted), err
+	}
+	rows, err := export.Load(ctx, im.work, im.table)
+	if errors.Is(err, table.ErrRekey) {
+		return d.Added, nil
+	} else if err != nil {
+		return 0, err
+	}
+	count, err := rows.Count()
+	return min(d.Added, max(d.Deleted, count-d.matched)), err
 }
 
 // repeatsUnderOtherKeys reports whether a file adds over half as many rows as the table has, and most of them differ only in

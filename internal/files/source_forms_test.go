@@ -47,6 +47,12 @@ func TestARepeatThatHasMovedKeepsItsRowsWithoutAMark(t *testing.T) {
 	d.expect(allMembers, "'Ada',40 'Bo',8 'Di',7")
 }
 
+func TestARepeatThatHasMovedKeepsItsRowsBesideAnEditWithoutAMark(t *testing.T) {
+	d := withMembers(t, "KEY,village a,Oak")
+	d.load("", d.zipped(map[string]string{"h.csv": "KEY,village a,Elm c,Ash", "h-member.csv": memberHeadings + movedDi}), fromServer)
+	d.expect(allMembers, "'Ada',40 'Bo',8 'Di',7")
+}
+
 func TestTheOnlyRowOfARepeatNeverGoesUnasked(t *testing.T) {
 	for _, c := range []struct{ before, after, answer, rows string }{
 		{"KEY a", "KEY a", "its rows stay", "1"},
