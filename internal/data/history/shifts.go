@@ -2,6 +2,7 @@ package history
 
 import (
 	"encoding/binary"
+	"iter"
 	"slices"
 
 	"tabletrail/internal/data/table"
@@ -33,18 +34,27 @@ func readDigests(list []byte) (digests []uint32) {
 	return digests
 }
 
-// AppendShifted appends the digests of the keys that an edit shifts.
-func AppendShifted(digests []uint32, c tree.Change) []uint32 {
-	if table.SameID(c.Old, c.New) && !table.WasParted(c.Old, c.New) {
-		return digests
-	}
-	if c.Old != nil || len(table.FormerKey(c.New)) > 0 {
-		digests = append(digests, KeyDigest(c.Key))
-	}
-	for _, cells := range [...][]byte{c.Old, c.New} {
-		if first := table.FormerKey(cells); len(first) > 0 {
-			digests = append(digests, KeyDigest(first))
+// ShiftedBy yields the keys that an edit shifts.
+func ShiftedBy(c tree.Change) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		if table.SameID(c.Old, c.New) && !table.WasParted(c.Old, c.New) {
+			return
 		}
+		if (c.Old != nil || len(table.FormerKey(c.New)) > 0) && !yield(c.Key) {
+			return
+		}
+		for _, cells := range [...][]byte{c.Old, c.New} {
+			if first := table.FormerKey(cells); len(first) > 0 && !yield(first) {
+				return
+			}
+		}
+	}
+}
+
+// AppendShifted appends their digests.
+func AppendShifted(digests []uint32, c tree.Change) []uint32 {
+	for key := range ShiftedBy(c) {
+		digests = append(digests, KeyDigest(key))
 	}
 	return digests
 }

@@ -22,7 +22,10 @@ func readsToLand(t *testing.T, edited int) int64 {
 	}
 	l.exec("DELETE FROM sites WHERE id = 10; UPDATE sites SET id = 9011 WHERE id = 11; REPLACE INTO samples VALUES (12, 13, 'other')").commit()
 	l.exec("UPDATE sites SET n = n + 1 WHERE id = 2; INSERT INTO sites VALUES (9002, 'both', NULL)").commit()
+	return readsToMergeField(t, l)
+}
 
+func readsToMergeField(t *testing.T, l *lab) int64 {
 	b := &bench{Store: l.repo.Store, t: t}
 	b.forget()
 	m, err := merge.Start(t.Context(), b.graph, l.head("main"))
@@ -36,5 +39,19 @@ func readsToLand(t *testing.T, edited int) int64 {
 func TestOurChangesAreNotReadForMovesElsewhere(t *testing.T) {
 	if few, many := readsToLand(t, 100), readsToLand(t, 7000); many > 2*few {
 		t.Errorf("the lander read %d chunks beside 200 edits, and %d beside 14,000", few, many)
+	}
+}
+
+func TestOurChangesAreNotReadForADigestThatMatchesByChance(t *testing.T) {
+	reads := func(added string) int64 {
+		l := newLab(t).exec(`CREATE TABLE sites (id TEXT PRIMARY KEY, note TEXT);
+			INSERT INTO sites SELECT value, NULL FROM generate_series(1, 8000); INSERT INTO sites VALUES ('plumless', NULL)`).commit()
+		l.on("field").exec(fmt.Sprintf("INSERT INTO sites VALUES ('%s', NULL)", added)).commit()
+		l.on("main").exec("DELETE FROM sites WHERE id = 'plumless'").commit()
+		l.exec("UPDATE sites SET note = hex(randomblob(100)) WHERE id < '4'").commit()
+		return readsToMergeField(t, l)
+	}
+	if other, alike := reads("buckaroo"), reads("buckeroo"); alike > 3*other { // the second has the CRC-32 of the deleted key
+		t.Errorf("the lander read %d chunks for a key with the digest of a deleted one, and %d for another", alike, other)
 	}
 }

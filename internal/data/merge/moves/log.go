@@ -1,6 +1,7 @@
 package moves
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -32,6 +33,8 @@ type tableLog struct {
 	// shifted has the commits that shifted a key, by its digest, and anyKey those that may have shifted any.
 	shifted map[uint32][]*history.Commit
 	anyKey  []*history.Commit
+	// untold has the digests that don't come from a commit's own edits, so that those can't tell which key is meant.
+	untold map[uint32]bool
 	// large are the commits with so many edits that keys are looked up in those.
 	large []largeEdits
 	read  int
@@ -99,12 +102,12 @@ func (log *Log) Reach(base *history.Commit, heads func() []*history.Commit) (err
 
 // Note enters keys that were shifted while a commit was merged, as its rows followed their parents.
 func (log *Log) Note(l *table.Layout, merged *history.Commit, digests []uint32) {
-	log.table(l).enter(merged, digests)
+	log.table(l).enterUntold(merged, digests)
 }
 
 func (log *Log) table(l *table.Layout) *tableLog {
 	if log.tables[l.KeySpace()] == nil {
-		log.tables[l.KeySpace()] = &tableLog{layout: l, versions: newVersions(log.graph, l), shifted: map[uint32][]*history.Commit{}}
+		log.tables[l.KeySpace()] = &tableLog{layout: l, versions: newVersions(log.graph, l), shifted: map[uint32][]*history.Commit{}, untold: map[uint32]bool{}}
 	}
 	return log.tables[l.KeySpace()]
 }
@@ -112,6 +115,13 @@ func (log *Log) table(l *table.Layout) *tableLog {
 func (t *tableLog) enter(c *history.Commit, digests []uint32) {
 	for _, digest := range digests {
 		t.shifted[digest] = append(t.shifted[digest], c)
+	}
+}
+
+func (t *tableLog) enterUntold(c *history.Commit, digests []uint32) {
+	t.enter(c, digests)
+	for _, digest := range digests {
+		t.untold[digest] = true
 	}
 }
 
@@ -142,6 +152,8 @@ func (t *tableLog) readCommit(ctx context.Context, g *history.Graph, c *history.
 		listed = listed || !c.MayDelete() && !judges(c)
 	}
 	switch {
+	case listed && (len(digests) == 0 || own.SameKeys()) && (len(c.Parents) > 1 || c.IsBeforeIDs()):
+		t.enterUntold(c, digests)
 	case listed && (len(digests) == 0 || own.SameKeys()):
 		t.enter(c, digests)
 	case !own.SameKeyColumns() || len(c.Parents) > 1 && !c.IsBeforeIDs():
@@ -174,7 +186,7 @@ func (t *tableLog) readEdits(ctx context.Context, g *history.Graph, c *history.C
 		if err != nil {
 			return err
 		}
-		t.enter(c, history.AppendShifted(nil, edit))
+		t.enterUntold(c, history.AppendShifted(nil, edit))
 	}
 	return nil
 }
@@ -266,7 +278,37 @@ func (p *tablePast) mayShift(ctx context.Context, key []byte) (bool, error) {
 			return err == nil, err
 		}
 	}
-	return p.hasAny(p.shifted[history.KeyDigest(key)]...)
+	digest := history.KeyDigest(key)
+	for _, c := range slices.Backward(p.shifted[digest]) {
+		may, err := p.hasAny(c)
+		if may && err == nil && !p.untold[digest] {
+			may, err = p.shifts(ctx, c, key)
+		}
+		if may || err != nil {
+			return may, err
+		}
+	}
+	return false, nil
+}
+
+// shifts reports whether a commit's own edits shift a key. Among the digests of 10,000 syncs, one backlog in 200 finds one of
+// its keys by chance.
+func (p *tablePast) shifts(ctx context.Context, c *history.Commit, key []byte) (bool, error) {
+	_, own, err := p.versions.around(c)
+	if err != nil {
+		return false, err
+	}
+	for edit, err := range convertedEdits(ctx, p.Log.graph, c, own) {
+		if err != nil {
+			return false, err
+		}
+		for shifted := range history.ShiftedBy(edit) {
+			if bytes.Equal(shifted, key) {
+				return true, nil
+			}
+		}
+	}
+	return false, nil
 }
 
 // DeletedBesideHeld reports whether the work behind a held commit may have ended the row under a key of a table, and so
