@@ -47,12 +47,13 @@ Two things cost time. The README's command is a step. And `go test` now has `-co
 | Two threads for a command | It was no better than four. |
 | Computing in the background while the timed scripts run | It would use about 2,500 idle seconds, but brings chance back. |
 
-A command takes 26 ms of CPU just to start, which is likely about half of the scripts' time. That is the product's to mend.
+A command took 26 ms of CPU just to start, which is likely about half of the scripts' time. The libraries' tables fill 2.7 MB, which started a collection before `main` could put it off. A package that Go initializes before them now does so. In three turns of 150 short queries, the CPU went from 3.9, 4.9 and 4.7 s to 3.1, 4.0 and 2.8 s. Compiling our own patterns on first use would save a tenth of the start, and was not done.
 
 ## Chance
 
 - **`TestManyPushersBesideAStorm`** made 162,442 to 171,950 requests in five plain runs. It now runs under the steady scheduler, with its seed and limit unchanged. Its plays still differ a little: see below. The other storms in `internal/remote` still run under the plain scheduler.
 - **Browser tests.** `.ci/browser --slow` delays each call in the page itself, so that it works beside a test's own routes. Its first test was itself wrong: it took the first call that went out for the first that was made.
+- **The page's reopening.** One browser test failed with its three rows in another order. That was the product: the page opens the database again every 15 s, and each opening counted keys from a new random start. The openings now share their count.
 - **Ports.** A script chose a free port, and bound it later. A link now claims it first.
 - **Releases.** Two steps could build the same one at once, and one could run a file that was half written. A lock and a rename end that.
 

@@ -5,6 +5,7 @@ import (
 	"os"
 
 	"tabletrail/internal/cli"
+	_ "tabletrail/internal/cli/early"
 )
 
 func main() { os.Exit(cli.Start(os.Args[1:])) }
