@@ -334,6 +334,7 @@ linters:
             - tabletrail/internal/host
             - tabletrail/internal/bucket
             - tabletrail/internal/base/async
+            - tabletrail/internal/base/seq
             - tabletrail/internal/remote/format # to give a cached manifest its home
             - tabletrail/internal/storage/wire
 

@@ -16,6 +16,7 @@ func fleetCommand() *cobra.Command {
 		inParts     bool
 	}{
 		{fleet.Storm, "300 laptops with a backlog each, 1,000 syncs behind, start to sync within a minute", true},
+		{fleet.National, "50 laptops in a mean region, 125 syncs behind, start to sync within a minute, beside an exchange", true},
 		{fleet.BadDay, "The storm in an old survey, with delete markers, proved names, closed lids, photos and one returner", true},
 		{fleet.FreshStorm, "The storm with no laptop behind", true},
 		{fleet.BigStorm, "The storm with 1,200 laptops", true},

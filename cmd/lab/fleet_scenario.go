@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tabletrail/internal/lab/fleet"
+	"tabletrail/internal/lab/survey"
 )
 
 func surveyFlags(cmd *cobra.Command, sc *fleet.Scenario) {
@@ -36,11 +37,49 @@ func workFlags(cmd *cobra.Command, sc *fleet.Scenario) {
 	f.BoolVar(&shape.SchemaChange, "schema-change", false, "a curator syncs a new column in the middle of the window")
 }
 
-func raceFlags(cmd *cobra.Command, sc *fleet.Scenario) {
+func nationalFlags(cmd *cobra.Command, sc *fleet.Scenario) {
+	f := cmd.Flags()
+	f.IntVar(&sc.Survey.Regions, "regions", sc.Survey.Regions, "how many of the 200 regions take part; the host's caps are scaled to match")
+	f.IntVar(&sc.Shape.Laptops, "laptops", sc.Shape.Laptops, "laptops that sync in a mean region")
+	f.IntVar(&sc.Shape.Earlier, "behind", sc.Shape.Earlier, "earlier syncs that they lack in a mean region")
+	f.IntVar(&sc.Shape.Days, "days", sc.Shape.Days, "days in a backlog, at two commits and 200 changes each")
+	f.IntVar(&sc.OfficeCores, "office-cores", sc.OfficeCores, "cores that the exchange may use; 0 is all")
+	f.StringVar((*string)(&sc.Failure), "failure", "", fmt.Sprint("what happens in the middle of the window, among ", fleet.Failures()))
+	stormFlags(cmd, sc)
+}
+
+// withNationalShares gives the regions that take part their share of each cap that no flag has set.
+func withNationalShares(sc fleet.Scenario, isSet func(flag string) bool) fleet.Scenario {
+	share := float64(sc.Survey.Regions) / survey.AllRegions
+	if !isSet("reads-per-second") {
+		sc.Rates.Reads *= share
+	}
+	if !isSet("writes-per-second") {
+		sc.Rates.Writes *= share
+	}
+	sc.Shape.Moves = sc.Failure == fleet.Reshaped
+	return sc
+}
+
+// stormFlags are those of every run in which laptops sync.
+func stormFlags(cmd *cobra.Command, sc *fleet.Scenario) {
 	f := cmd.Flags()
 	f.DurationVar(&sc.Window, "window", sc.Window, "laptops start at random moments within this time")
 	f.DurationVar(&sc.Deadline, "deadline", sc.Deadline, "stop a laptop this long after its own start")
 	f.IntVar(&sc.Cores, "cores", sc.Cores, "cores that each laptop may use while it syncs; 0 is all")
+	f.Float64Var(&sc.Lids, "lids", sc.Lids, "share of laptops that are switched off for good once they are saved")
+	f.IntVar(&sc.EdgeEvery, "edge-every", sc.EdgeEvery, "put one laptop in this many on EDGE")
+	f.Float64Var(&sc.Rates.Reads, "reads-per-second", sc.Rates.Reads, "the host's cap on reads and listings; 0 is none")
+	f.Float64Var(&sc.Rates.Writes, "writes-per-second", sc.Rates.Writes, "the host's cap on writes; 0 is none")
+	f.Float64Var(&sc.Rates.Swaps, "swaps-per-second", sc.Rates.Swaps, "the host's cap on swaps; 0 is none")
+	f.DurationVar(&sc.Link.Drops.Every, "drop-every", sc.Link.Drops.Every, "each laptop's link drops after working for this long; 0 is never")
+	f.DurationVar(&sc.Link.Drops.For, "drop-for", 2*time.Second, "how long it is then down")
+	f.StringVar((*string)(&sc.Link.Drops.Kind), "drop", "", "what a drop is: reset, silence or kill (default: the laptops have each in turn)")
+}
+
+func raceFlags(cmd *cobra.Command, sc *fleet.Scenario) {
+	stormFlags(cmd, sc)
+	f := cmd.Flags()
 	f.BoolVar(&sc.Stale, "stale", false, "put each laptop a different number of syncs behind, up to --behind")
 	f.BoolVar(&sc.HoldBacklog, "hold-backlog", false, "set the rule under which a clash holds all of a sync")
 	f.BoolVar(&sc.NamesProved, "names-proved", sc.NamesProved, "give each laptop a key of its own, list 1,200 members or more, and have names proved")
@@ -48,19 +87,11 @@ func raceFlags(cmd *cobra.Command, sc *fleet.Scenario) {
 	f.BoolVar(&sc.NewKey, "new-key", sc.NewKey, "revoke a member while the laptops are away, so that each must get the host's new key; needs --encrypted")
 	f.IntVar(&sc.Markers, "markers", sc.Markers, "tickets that were deleted before the run, each of which slows listings of its folder")
 	f.BoolVar(&sc.Returner, "returner", sc.Returner, "make one laptop the absent one of the old survey that --reuse names")
-	f.Float64Var(&sc.Lids, "lids", sc.Lids, "share of laptops that are switched off for good once they are saved")
 	f.BoolVar(&sc.Office, "office", false, "add a caught-up machine on a quick link, which runs sync --watch --land")
 	f.IntVar(&sc.Photos.Every, "photos-every", sc.Photos.Every, "give one laptop in this many photos to send")
 	f.IntVar(&sc.Photos.Each, "photos", 20, "photos of each such laptop")
 	f.Int64Var(&sc.Photos.Bytes, "photo-bytes", 3e6, "size of each photo")
-	f.IntVar(&sc.EdgeEvery, "edge-every", sc.EdgeEvery, "put one laptop in this many on EDGE")
-	f.Float64Var(&sc.Rates.Reads, "reads-per-second", sc.Rates.Reads, "the host's cap on reads and listings; 0 is none")
-	f.Float64Var(&sc.Rates.Writes, "writes-per-second", sc.Rates.Writes, "the host's cap on writes; 0 is none")
-	f.Float64Var(&sc.Rates.Swaps, "swaps-per-second", sc.Rates.Swaps, "the host's cap on swaps; 0 is none")
 	f.DurationVar(&sc.KillEvery, "kill-every", sc.KillEvery, "kill the laptop that made the last swap this often")
-	f.DurationVar(&sc.Link.Drops.Every, "drop-every", sc.Link.Drops.Every, "each laptop's link drops after working for this long; 0 is never")
-	f.DurationVar(&sc.Link.Drops.For, "drop-for", 2*time.Second, "how long it is then down")
-	f.StringVar((*string)(&sc.Link.Drops.Kind), "drop", "", "what a drop is: reset, silence or kill (default: the laptops have each in turn)")
 	f.DurationVar(&sc.Grace, "gc", sc.Grace, "run gc --remote in a loop, with this grace")
 }
 
@@ -71,12 +102,15 @@ func scenarioFlags(cmd *cobra.Command, run string) func() (fleet.Scenario, error
 	usualLink := "loopback"
 	f.SortFlags = false
 	surveyFlags(cmd, &sc)
-	if run != fleet.FirstDay {
+	if run != fleet.FirstDay && run != fleet.National {
 		usualLink = "field"
 		workFlags(cmd, &sc)
 		raceFlags(cmd, &sc)
 	}
 	switch run {
+	case fleet.National:
+		usualLink = "field"
+		nationalFlags(cmd, &sc)
 	case fleet.BadLinks:
 		usualLink = "poor"
 	case fleet.Queue:
@@ -107,6 +141,9 @@ func scenarioFlags(cmd *cobra.Command, run string) func() (fleet.Scenario, error
 		sc.Survey.Counter = sc.Survey.Counter || sc.Shape.HotCounts
 		sc.Survey.Photos = sc.Survey.Photos || sc.Photos.Every > 0
 		sc.GC = sc.GC || f.Changed("gc")
+		if run == fleet.National {
+			return withNationalShares(sc, f.Changed), nil
+		}
 		return sc, nil
 	}
 }

@@ -73,6 +73,16 @@ type Stats struct {
 	Accidents                    int64 // failures that nobody injected
 }
 
+// Minus returns what has crossed since some earlier counts.
+func (s Stats) Minus(old Stats) Stats {
+	return Stats{
+		Requests: s.Requests - old.Requests, BytesUp: s.BytesUp - old.BytesUp, BytesDown: s.BytesDown - old.BytesDown,
+		Writes: s.Writes - old.Writes, Listings: s.Listings - old.Listings, Throttled: s.Throttled - old.Throttled,
+		SwapsTried: s.SwapsTried - old.SwapsTried, SwapsWon: s.SwapsWon - old.SwapsWon,
+		Faults: s.Faults - old.Faults, Accidents: s.Accidents - old.Accidents,
+	}
+}
+
 // A shaping is how a link behaves.
 type shaping struct {
 	Settings

@@ -41,6 +41,11 @@ func (r *run) firstDay(ctx context.Context, settings link.Settings) (Result, err
 	if err := r.measureAll(ctx, s, settings, steps, &result); err != nil {
 		return result, err
 	}
+	if r.isNational() {
+		if err := r.makeRegions(ctx, office, clone); err != nil {
+			return result, err
+		}
+	}
 	if err := r.check(ctx, s, clone, newTrial(r.survey, nil, nil, 0), &result); err != nil {
 		return result, err
 	}
@@ -113,6 +118,9 @@ func (r *run) importSurvey(ctx context.Context, office *proc.Laptop, data string
 		if err := office.Do(ctx, "import", t.Name, filepath.Join(data, t.Name+".csv")); err != nil {
 			return err
 		}
+	}
+	if r.isNational() {
+		return declareRegions(ctx, office)
 	}
 	return nil
 }

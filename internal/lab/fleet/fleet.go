@@ -55,7 +55,7 @@ type Setup struct {
 // A run is one scenario under way on this machine.
 type run struct {
 	// admitted are the members if names are proved, and keyed is held while a laptop is given its key.
-	admitted []string
+	admitted []person
 	keyed    sync.Mutex
 	Setup
 	Scenario
@@ -127,13 +127,10 @@ func (r *run) storm(ctx context.Context) (Result, error) {
 	}
 	c := newCrew(r, s, whole, filepath.Join(r.scratch, "laptops"))
 	defer c.wires.close()
-	if err := c.prepare(ctx, seed.clone()); err != nil {
+	if err := c.getReady(ctx, seed.clone(), alone{}); err != nil {
 		return Result{}, err
 	}
-	if err := c.addEarlier(ctx, seed.clone()); err != nil {
-		return Result{}, err
-	}
-	report, err := c.race(ctx, time.Time{}, func(context.Context) error { return nil })
+	report, err := c.race(ctx, time.Time{}, alone{})
 	if err != nil {
 		return Result{}, err
 	}

@@ -28,10 +28,6 @@ type Verdict struct {
 // judge joins the reports of all parts, and checks them against a fresh clone.
 func (r *run) judge(ctx context.Context, s *site, reports []Report, skew time.Duration) (Result, error) {
 	result := Result{Scenario: r.Scenario, Build: reports[0].Build}
-	plan, err := r.plan()
-	if err != nil {
-		return result, err
-	}
 	for _, report := range reports {
 		result.Samples = append(result.Samples, report.Samples...)
 		result.Machines = append(result.Machines, report.Machine)
@@ -39,20 +35,31 @@ func (r *run) judge(ctx context.Context, s *site, reports []Report, skew time.Du
 	}
 	r.logf("checking a fresh clone")
 	clone := r.laptop(s, r.scratch, "judge")
-	err = clone.Clone(ctx, s.url, "")
-	if err == nil && slices.ContainsFunc(result.Samples, func(s Sample) bool { return s.Done == never }) {
-		// The host may still be applying the last swap of a stopped laptop. One sync must then merge all that is saved.
-		async.Pause(ctx, time.Second)
-		err = clone.Do(ctx, "sync")
-	}
-	if err == nil {
-		err = r.check(ctx, s, clone, newTrial(r.survey, plan, reports, skew), &result)
+	err := clone.Clone(ctx, s.url, "")
+	if err == nil && r.isNational() {
+		err = r.checkNation(ctx, s, clone, reports, skew, &result)
+	} else if err == nil {
+		err = r.checkSurvey(ctx, s, clone, reports, skew, &result)
 	}
 	if err != nil && ctx.Err() == nil { // a host that can't be read back is a wrong answer, and the times still tell something
 		result.Wrong = append(result.Wrong, err.Error())
 		return result, nil
 	}
 	return result, err
+}
+
+// checkSurvey adds to result the verdict on a run without regions.
+func (r *run) checkSurvey(ctx context.Context, s *site, clone *proc.Laptop, reports []Report, skew time.Duration, result *Result) error {
+	plan, err := r.plan()
+	if err == nil && slices.ContainsFunc(result.Samples, func(s Sample) bool { return s.Done == never }) {
+		// The host may still be applying the last swap of a stopped laptop. One sync must then merge all that is saved.
+		async.Pause(ctx, time.Second)
+		err = clone.Do(ctx, "sync")
+	}
+	if err != nil {
+		return err
+	}
+	return r.check(ctx, s, clone, newTrial(r.survey, plan, reports, skew), result)
 }
 
 // check adds to result the verdict of a trial against a clone.
@@ -181,6 +188,14 @@ func (t *trial) wrong(format string, args ...any) {
 
 // hold fills in the verdict. An error means that it couldn't tell.
 func (t *trial) hold(ctx context.Context, clone freshClone) error {
+	if err := t.holdHistory(ctx, clone); err != nil {
+		return err
+	}
+	return t.checkRows(ctx, clone)
+}
+
+// holdHistory is hold for all but the clone's rows.
+func (t *trial) holdHistory(ctx context.Context, clone freshClone) error {
 	if err := t.readHistory(ctx, clone); err != nil {
 		return err
 	}
@@ -192,13 +207,13 @@ func (t *trial) hold(ctx context.Context, clone freshClone) error {
 	for _, v := range judge.Check(&t.record) {
 		t.Wrong = append(t.Wrong, v.Broken...)
 	}
-	return t.checkRows(ctx, clone)
+	return nil
 }
 
 // checkBehind checks that no laptop had the earlier syncs before the race. Stale ones have only to lack some.
 func (t *trial) checkBehind() {
 	graph := judge.NewGraph(&t.record)
-	earlier := slices.DeleteFunc(slices.Clone(t.plan), func(b *survey.Backlog) bool { return b.Role != survey.Earlier })
+	earlier := earlierIn(t.plan)
 	for _, laptop := range slices.Sorted(maps.Keys(t.had)) {
 		had := 0
 		for _, b := range earlier {

@@ -5,9 +5,11 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
+	"path"
 	"path/filepath"
 	"strings"
 
+	"tabletrail/internal/base/seq"
 	"tabletrail/internal/lab/proc"
 	"tabletrail/internal/lab/survey"
 )
@@ -24,8 +26,14 @@ const (
 
 func writerName(n int) string { return fmt.Sprint("writer-", n) }
 
-// staff returns the names of all members but the office.
-func (r *run) staff() ([]string, error) {
+// A person is a member of one region, or with none of the whole survey.
+type person struct{ name, region string }
+
+// staff returns all members but the office.
+func (r *run) staff() ([]person, error) {
+	if r.isNational() {
+		return r.nationalStaff(), nil
+	}
 	plan, err := r.plan()
 	names := []string{janitor, "judge", "founder"}
 	if r.Office {
@@ -42,7 +50,7 @@ func (r *run) staff() ([]string, error) {
 	for len(names) < leastStaff {
 		names = append(names, fmt.Sprint("absent-", len(names)))
 	}
-	return names, err
+	return seq.Map(names, func(name string) person { return person{name: name} }), err
 }
 
 // cacheSuffix tells apart the first days that list different members.
@@ -50,7 +58,8 @@ func (r *run) cacheSuffix() string {
 	if !r.NamesProved {
 		return ""
 	}
-	suffix := fmt.Sprintf("-members-%.4x", sha256.Sum256([]byte(strings.Join(r.admitted, " "))))
+	names := seq.Map(r.admitted, func(p person) string { return p.name })
+	suffix := fmt.Sprintf("-members-%.4x", sha256.Sum256([]byte(strings.Join(names, " "))))
 	if r.Encrypted {
 		suffix += "-encrypted"
 	}
@@ -83,9 +92,9 @@ func (r *run) proveNames(ctx context.Context, office *proc.Laptop) error {
 		return err
 	}
 	var rows []string
-	for _, name := range r.admitted {
-		key := keyOf(name).Public()
-		rows = append(rows, fmt.Sprintf("('%s@example.invalid', '%x', '%[1]s', 'admitted', 0)", name, key))
+	for _, p := range r.admitted {
+		kind := path.Join("admitted", p.region)
+		rows = append(rows, fmt.Sprintf("('%s@example.invalid', '%x', '%[1]s', '%[3]s', 0)", p.name, keyOf(p.name).Public(), kind))
 	}
 	return office.Exec(ctx, "INSERT INTO trail_keys (email, key, name, kind, revoked) VALUES "+strings.Join(rows, ", "))
 }

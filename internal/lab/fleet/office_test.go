@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"context"
 	"io"
 	"testing"
 	"testing/synctest"
@@ -24,8 +23,9 @@ func officeStays(t *testing.T, reports ...time.Duration) (stayed time.Duration) 
 			}).Stop()
 		}
 		r := &race{crew: crew{run: &run{Setup: Setup{Log: io.Discard}, Scenario: Scenario{Window: time.Minute, Deadline: 2 * time.Minute}}}}
+		r.offices = []*office{{}}
 		opened := time.Now()
-		r.keepOfficeOpen(t.Context(), opened, func(ctx context.Context) error { return b.awaitOthers(ctx, first, ".report") })
+		r.keepOfficesOpen(t.Context(), opened, seat{b, first})
 		stayed = time.Since(opened)
 	})
 	return stayed

@@ -13,7 +13,7 @@ import (
 	"tabletrail/internal/bucket"
 )
 
-// A Part is one machine's share of a fleet: every Of-th laptop. Number counts from 1.
+// A Part is one machine's share of a fleet: every Of-th laptop, or in a national programme some regions. Number counts from 1.
 type Part struct {
 	Number int `json:"number"`
 	Of     int `json:"of"`
@@ -97,25 +97,52 @@ func (b board) await(ctx context.Context, name string, value any) error {
 	}
 }
 
-// awaitOthers waits until every part but one has posted its note of a kind.
-func (b board) awaitOthers(ctx context.Context, own Part, kind string) error {
-	for i := 1; i <= own.Of; i++ {
-		if i == own.Number {
+// peers are the other parts of a run, as one part knows them.
+type peers interface {
+	// tell posts this part's note of some kind.
+	tell(ctx context.Context, kind string, value any) error
+	// hear waits for every other part's note of that kind. Part 1's goes into first, unless that is nil or this is part 1.
+	hear(ctx context.Context, kind string, first any) error
+}
+
+// alone has no other parts.
+type alone struct{}
+
+func (alone) tell(context.Context, string, any) error { return nil }
+func (alone) hear(context.Context, string, any) error { return nil }
+
+// A seat is one part's place at the board.
+type seat struct {
+	board
+	own Part
+}
+
+func (s seat) tell(ctx context.Context, kind string, value any) error {
+	return s.post(ctx, s.own.name()+"."+kind, value)
+}
+
+func (s seat) hear(ctx context.Context, kind string, first any) error {
+	for i := 1; i <= s.own.Of; i++ {
+		if i == s.own.Number {
 			continue
 		}
-		if err := b.await(ctx, Part{i, own.Of}.name()+kind, new(json.RawMessage)); err != nil {
+		into := first
+		if i > 1 || first == nil {
+			into = new(json.RawMessage)
+		}
+		if err := s.await(ctx, Part{i, s.own.Of}.name()+"."+kind, into); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// addEarlier adds the earlier syncs once the other parts have made their laptops, which must lack them.
-func (b board) addEarlier(ctx context.Context, c crew, seed string) error {
-	if err := b.awaitOthers(ctx, c.part, ".prepared"); err != nil {
+// meet tells the other parts that this one has come so far, and waits until they all have.
+func meet(ctx context.Context, p peers, kind string, note any) error {
+	if err := p.tell(ctx, kind, note); err != nil {
 		return err
 	}
-	return c.addEarlier(ctx, seed)
+	return p.hear(ctx, kind, note)
 }
 
 func (b board) crew(r *run, part Part) crew {
@@ -144,11 +171,7 @@ func Prepare(ctx context.Context, setup Setup, sc Scenario, part Part) error {
 			if err := os.RemoveAll(c.dir); err != nil {
 				return err
 			}
-			err = c.prepare(ctx, seed)
-			if err == nil && part.Number == 1 {
-				err = b.addEarlier(ctx, c, seed)
-			}
-			if err != nil {
+			if err := c.getReady(ctx, seed, seat{b, part}); err != nil {
 				return errors.Join(err, os.RemoveAll(c.dir))
 			}
 			return b.post(ctx, part.name()+".prepared", r.build)
@@ -185,6 +208,9 @@ func (b board) join(ctx context.Context, r *run, want notice) (seed string, err 
 	if got != want {
 		return "", fmt.Errorf("part 1 was given other flags: it has %+v, and this part has %+v", got, want)
 	}
+	if r.isNational() { // each area has its own
+		return "", nil
+	}
 	first := r.laptop(b.site, r.scratch, "seed")
 	return first.Dir, first.Clone(ctx, b.site.url, "")
 }
@@ -208,8 +234,7 @@ func Race(ctx context.Context, setup Setup, part Part, zero time.Time) (report R
 			if !exists(c.dir) {
 				return fmt.Errorf("%s is missing: the part was prepared in another work folder, or has raced already", c.dir)
 			}
-			awaitOthers := func(ctx context.Context) error { return b.awaitOthers(ctx, part, ".report") }
-			if report, err = c.race(ctx, zero, awaitOthers); err != nil {
+			if report, err = c.race(ctx, zero, seat{b, part}); err != nil {
 				return err
 			}
 			return errors.Join(b.post(ctx, part.name()+".report", report), os.RemoveAll(c.dir))

@@ -42,10 +42,24 @@ func (c crew) plays(position int, b *survey.Backlog) bool {
 	if c.returns(position) {
 		return c.part.Number == 1 // which has the old survey
 	}
-	return b.Role != survey.Earlier && position%c.part.Of == c.part.Number-1
+	return b.Role != survey.Earlier && (c.isNational() || position%c.part.Of == c.part.Number-1)
 }
 
 func (c crew) cleansHost() bool { return c.GC && c.part.Number == 1 }
+
+// getReady makes the laptops. Part 1 adds the earlier syncs once the other parts have made theirs, which must lack them.
+func (c crew) getReady(ctx context.Context, seed string, others peers) error {
+	if c.isNational() {
+		return c.prepareNation(ctx, seed, others)
+	}
+	if err := c.prepare(ctx, seed); err != nil || c.part.Number > 1 {
+		return err
+	}
+	if err := others.hear(ctx, "prepared", nil); err != nil {
+		return err
+	}
+	return c.addEarlier(ctx, seed)
+}
 
 // prepare makes the laptops, from a copy in seed. If they are to be stale, it plays the earlier syncs on the way.
 func (c crew) prepare(ctx context.Context, seed string) error {
@@ -167,15 +181,14 @@ func (c crew) addEarlierSyncs(ctx context.Context, seed string) error {
 // playEarlier has a few writers sync the earlier backlogs side by side. It
 // clones the laptop of each stale backlog at an even step along the way.
 func (c crew) playEarlier(ctx context.Context, seed string, earlier, stale []*survey.Backlog) error {
-	dir := filepath.Join(c.scratch, "writers")
-	defer func() { _ = os.RemoveAll(dir) }() // the race needs the room
-	w := &writers{crew: c, idle: make(chan *proc.Laptop, max(1, c.Writers)), earlier: earlier}
-	for i := range cap(w.idle) {
-		writer := c.run.laptop(c.site, dir, writerName(i))
-		if err := writer.Clone(ctx, c.site.url, seed); err != nil {
-			return err
-		}
-		w.idle <- writer
+	var names []string
+	for i := range max(1, c.Writers) {
+		names = append(names, writerName(i))
+	}
+	w, err := c.newWriters(ctx, names, seed, earlier)
+	defer w.dismiss()
+	if err != nil {
+		return err
 	}
 	for i, b := range stale {
 		if err := w.playUpTo(ctx, i*len(earlier)/len(stale)); err != nil {
@@ -195,11 +208,33 @@ type writers struct {
 	idle    chan *proc.Laptop
 	earlier []*survey.Backlog
 	done    int
+	dirs    []string
+}
+
+// newWriters clones some from a copy in seed. The caller must dismiss them, also after an error.
+func (c crew) newWriters(ctx context.Context, names []string, seed string, earlier []*survey.Backlog) (*writers, error) {
+	w := &writers{crew: c, idle: make(chan *proc.Laptop, len(names)), earlier: earlier}
+	for _, name := range names {
+		writer := c.run.laptop(c.site, filepath.Join(c.scratch, "writers"), name)
+		w.dirs = append(w.dirs, writer.Dir)
+		if err := writer.Clone(ctx, c.site.url, seed); err != nil {
+			return w, err
+		}
+		w.idle <- writer
+	}
+	return w, nil
+}
+
+// dismiss deletes the writers, since the race needs the room.
+func (w *writers) dismiss() {
+	for _, dir := range w.dirs {
+		_ = os.RemoveAll(dir)
+	}
 }
 
 func (w *writers) playUpTo(ctx context.Context, end int) error {
 	for batch := range slices.Chunk(w.earlier[w.done:end], 100) {
-		if w.done%100 == 0 {
+		if w.done%100 == 0 && !w.isNational() {
 			w.logf("playing earlier syncs: %d of %d", w.done, len(w.earlier))
 		}
 		w.done += len(batch)

@@ -21,6 +21,9 @@ func (s Summary) String() string {
 			g.describeStep(&out, i == 0 || len(s.Groups[i-1].Outcomes) > 0)
 		}
 	}
+	if s.Nation != nil {
+		s.Nation.describe(&out)
+	}
 	if s.Correct {
 		return out.String() + "\ncorrect\n"
 	}
@@ -73,9 +76,7 @@ func (g Group) describeLaptops(out *strings.Builder) {
 	review := g.Outcomes[InReview]
 	fmt.Fprintf(out, "\n%s: %d of %d saved, %d in review (%.1f%%)\n", g.Name, g.Samples-g.Unsaved, g.Samples,
 		review, 100*float64(review)/float64(g.Samples))
-	row := func(name string, cells [3]string) {
-		fmt.Fprintf(out, "  %-12s%10s%10s%10s\n", name, cells[0], cells[1], cells[2])
-	}
+	row := rowsTo(out)
 	row("", [3]string{"p50", "p99", "max"})
 	row("saved", g.Saved.spell(Seconds.String))
 	if g.Photos.Max > 0 {
@@ -91,6 +92,12 @@ func (g Group) describeLaptops(out *strings.Builder) {
 	row("CPU", g.CPU.spell(Seconds.String))
 	row("peak memory", g.PeakRSS.spell(byteCount))
 	row("written", g.Written.spell(byteCount))
+}
+
+func rowsTo(out *strings.Builder) func(name string, cells [3]string) {
+	return func(name string, cells [3]string) {
+		fmt.Fprintf(out, "  %-12s%10s%10s%10s\n", name, cells[0], cells[1], cells[2])
+	}
 }
 
 // describeStep prints medians, and the longest time.

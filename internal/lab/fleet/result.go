@@ -48,14 +48,17 @@ const (
 // Waits count from the laptop's own start, and cover all its attempts.
 type Sample struct {
 	Laptop    string     `json:"laptop"`
+	Region    string     `json:"region,omitempty"`
 	Group     string     `json:"group"`             // samples are compared within a group
 	Outcome   Outcome    `json:"outcome,omitempty"` // empty for a step
 	Had       string     `json:"had,omitempty"`     // the shared branch's head, as the laptop knew it before the race
 	Start     Seconds    `json:"start_s"`
+	Began     Seconds    `json:"began_s,omitempty"` // when it did start, from the time that all parts share
 	Saved     Seconds    `json:"saved_s"`
 	Photos    Seconds    `json:"photos_s,omitempty"` // until they were saved too, if it has any
 	Merged    Seconds    `json:"merged_s"`
-	Done      Seconds    `json:"done_s"` // for a sync: it is up to date
+	Done      Seconds    `json:"done_s"`               // for a sync: it is up to date
+	InWhole   Seconds    `json:"in_whole_s,omitempty"` // in a national programme
 	CPU       Seconds    `json:"cpu_s"`
 	PeakRSS   int64      `json:"peak_rss"`
 	Written   int64      `json:"written"`
@@ -91,6 +94,7 @@ func (r Result) Correct() bool { return len(r.Wrong) == 0 }
 type Summary struct {
 	Correct bool     `json:"correct"`
 	Groups  []Group  `json:"groups"`
+	Nation  *Nation  `json:"nation,omitempty"`
 	Results []Result `json:"results"`
 }
 
@@ -121,6 +125,9 @@ type Spread[T Seconds | int64] struct {
 }
 
 func spreadOf[T Seconds | int64](samples []Sample, field func(Sample) T) Spread[T] {
+	if len(samples) == 0 {
+		return Spread[T]{}
+	}
 	values := make([]T, len(samples))
 	for i, s := range samples {
 		values[i] = field(s)
@@ -139,6 +146,9 @@ func Summarize(results []Result) Summary {
 		all = append(all, r.Samples...)
 	}
 	summary.Groups = groupsOf(all)
+	if len(results) > 0 && results[0].Scenario.isNational() {
+		summary.Nation = nationOf(results, all)
+	}
 	return summary
 }
 

@@ -48,6 +48,11 @@ type Scenario struct {
 	// Office adds a machine that is caught up, and runs `sync --watch --land`.
 	Office bool `json:"office,omitempty"`
 
+	// OfficeCores are those of the machine that runs `exchange --watch` in a national programme.
+	OfficeCores int `json:"office_cores,omitempty"`
+	// Failure is what befalls a national programme in the middle of the window.
+	Failure Failure `json:"failure,omitempty"`
+
 	// LoseLeader freezes the leader of the bucket's nodes in the middle of the window, if the run has started them.
 	LoseLeader bool `json:"lose_leader,omitempty"`
 
@@ -58,6 +63,7 @@ type Scenario struct {
 // The names of the runs.
 const (
 	Storm        = "storm"
+	National     = "national"
 	BadDay       = "bad-day"
 	FreshStorm   = "fresh-storm"
 	BigStorm     = "big-storm"
@@ -91,6 +97,9 @@ func Standard(run string) Scenario {
 		sc.Shape.RecodeAll = true
 		sc.Cores = 2
 	}
+	if run == National {
+		return sc.national()
+	}
 	if run == Queue {
 		sc.Shape.Laptops = 400
 		sc.Cores = 2
@@ -98,6 +107,21 @@ func Standard(run string) Scenario {
 	}
 	return sc.varied()
 }
+
+// national returns the national storm at full scale, in a sixth of its regions. Its shape is a mean region's.
+func (sc Scenario) national() Scenario {
+	sc.Survey.Scale = 1
+	sc.Survey.Regions = survey.AllRegions / 6
+	sc.Shape.Laptops = 50
+	sc.Shape.Earlier = 125
+	sc.NamesProved = true
+	sc.Lids = 0.5
+	sc.Cores = 2
+	sc.OfficeCores = 8
+	return sc
+}
+
+func (sc Scenario) isNational() bool { return sc.Survey.Regions > 0 }
 
 // varied returns the scenario with what sets its run apart.
 func (sc Scenario) varied() Scenario {
@@ -188,7 +212,19 @@ func (sc Scenario) newSurvey() (*survey.Survey, error) {
 	case sc.Deadline <= 0:
 		return nil, fmt.Errorf("the deadline %v is not in the future", sc.Deadline)
 	}
-	return s, errors.Join(sc.checkAbsences(), sc.checkEncryption(), s.Check(sc.Shape), sc.Link.Validate(), sc.Rates.Validate())
+	return s, errors.Join(sc.checkNation(), sc.checkAbsences(), sc.checkEncryption(), s.Check(sc.Shape), sc.Link.Validate(), sc.Rates.Validate())
+}
+
+func (sc Scenario) checkNation() error {
+	switch {
+	case sc.isNational() != (sc.Run == National):
+		return errors.New("the national storm needs regions, and no other run has any")
+	case sc.Failure != "" && !slices.Contains(Failures(), sc.Failure):
+		return fmt.Errorf("there is no failure %q: choose among %v", sc.Failure, Failures())
+	case sc.isNational() && (sc.Shape.Laptops < 1 || sc.OfficeCores < 0):
+		return errors.New("a mean region needs a laptop, and the office's cores can't be negative")
+	}
+	return nil
 }
 
 func (sc Scenario) checkEncryption() error {

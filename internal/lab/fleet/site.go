@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -111,8 +112,9 @@ func (s *site) upload(ctx context.Context, dir string) error {
 	if err != nil {
 		return err
 	}
-	delete(sizes, format.ManifestName)
-	err = forEach(ctx, slices.Collect(maps.Keys(sizes)), func(ctx context.Context, name string) error {
+	names := slices.Collect(maps.Keys(sizes))
+	manifests := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !isManifest(name) })
+	err = forEach(ctx, slices.DeleteFunc(names, isManifest), func(ctx context.Context, name string) error {
 		data, err := os.ReadFile(filepath.Join(dir, name))
 		if err != nil {
 			return err
@@ -122,17 +124,39 @@ func (s *site) upload(ctx context.Context, dir string) error {
 	if err != nil {
 		return err
 	}
-	manifest, err := os.ReadFile(filepath.Join(dir, format.ManifestName))
-	if err == nil && s.encrypted {
-		return s.rehomeEncrypted(ctx, manifest)
+	return forEach(ctx, manifests, func(ctx context.Context, name string) error {
+		manifest, err := os.ReadFile(filepath.Join(dir, name))
+		if err != nil {
+			return err
+		}
+		host, err := s.under(path.Dir(name))
+		if err != nil {
+			return err
+		}
+		return host.storeManifest(ctx, manifest)
+	})
+}
+
+// isManifest reports whether a file is the manifest of the survey or of a region.
+func isManifest(name string) bool { return path.Base(name) == format.ManifestName }
+
+// under returns the remote in one of this one's folders. It must not be closed.
+func (s *site) under(folder string) (_ *site, err error) {
+	if folder == "." {
+		return s, nil
 	}
-	if err == nil {
-		manifest, err = s.rehome(ctx, manifest)
+	inner := *s
+	inner.url += "/" + folder
+	inner.files, err = s.open(inner.url)
+	return &inner, err
+}
+
+// region returns the remote of one, or with no name this one.
+func (s *site) region(name string) (*site, error) {
+	if name == "" {
+		return s, nil
 	}
-	if err != nil {
-		return err
-	}
-	return replace(ctx, s.files, format.ManifestName, manifest)
+	return s.under("regions/" + name)
 }
 
 // replace stores a file that may be there already, which Put would leave as it is.
@@ -144,14 +168,14 @@ func replace(ctx context.Context, b bucket.Bucket, name string, data []byte) err
 	return err
 }
 
-// download writes the remote's files under dir, but for those in have: only the manifest ever changes.
+// download writes the remote's files under dir, but for those in have: only manifests ever change.
 func (s *site) download(ctx context.Context, dir string, have map[string]int64) error {
 	listing, err := s.files.List(ctx, "")
 	if err != nil {
 		return err
 	}
 	return forEach(ctx, listing.Files, func(ctx context.Context, f bucket.File) error {
-		if size, had := have[f.Name]; had && size == f.Size && f.Name != "manifest" {
+		if size, had := have[f.Name]; had && size == f.Size && !isManifest(f.Name) {
 			return nil
 		}
 		object, err := s.files.Get(ctx, f.Name, bucket.GetOptions{})

@@ -67,3 +67,16 @@ func readThreads(pid int) (t threads) {
 	}
 	return t
 }
+
+// cpuOf returns how long a process has computed so far. Only Linux tells.
+func cpuOf(pid int) time.Duration {
+	const userTime, tick = 11, 10 * time.Millisecond // the field after the name, and its unit
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))
+	if len(fields) <= userTime+1 {
+		return 0
+	}
+	var user, system int64
+	_, _ = fmt.Sscan(fields[userTime]+" "+fields[userTime+1], &user, &system)
+	return time.Duration(user+system) * tick
+}

@@ -20,6 +20,13 @@ func ledgerKeeps(p ledger.Promise) func(*judge) {
 	}
 }
 
+// onlyClashesWait needs every side of a clash, and so can't be told from a region's record.
+func (j *judge) onlyClashesWait() {
+	if !j.IsRegion {
+		ledgerKeeps(ledger.OnlyClashesWait)(j)
+	}
+}
+
 // Of the cells that merges bring, the ledger may leave at most mostLeeway to the product's choice, once there are enough.
 const (
 	mostLeeway  = 0.25

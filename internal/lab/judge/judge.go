@@ -46,7 +46,7 @@ var checks = []check{
 	{"refused work never lands", (*judge).refusedNeverLands},
 	{"the call after a doubt says which", onEachLane((*judge).doubtsEnd)},
 	{"work in review truly clashes", onEachLane((*judge).reviewsClash)},
-	{"only rows that clash are held or asked about", ledgerKeeps(ledger.OnlyClashesWait)},
+	{"only rows that clash are held or asked about", (*judge).onlyClashesWait},
 	{"the ledger leaves little to choice", (*judge).leeway},
 	{"held rows wait in plain sight", (*judge).heldRowsWait},
 	{"no decision is put back, and main loses nothing", ledgerKeeps(ledger.DecisionsStay)},

@@ -33,6 +33,9 @@ type Record struct {
 	Faults   map[string]int // how often each kind was injected
 	Skew     time.Duration  // how far apart the laptops' clocks may be
 
+	// IsRegion says that the host is a region's. The whole survey may hold rows there against work that the record lacks,
+	// so its maker must check for itself that those clash.
+	IsRegion bool `json:",omitempty"`
 	// HoldsRows says that a clash holds back only its rows. Otherwise it holds all of a sync.
 	HoldsRows bool
 	Rules     ledger.Rules

@@ -42,6 +42,7 @@ type Command struct {
 	OnStart  func(*Process) // gets the process, before any of its lines
 	OnLine   func(string)   // sees each line of stderr as it is written
 	OnOutput func(string)   // if set, takes each line of stdout, which is then not kept
+	Stdout   io.Writer      // if set, takes all of stdout instead
 }
 
 // An Exit is how a command ended.
@@ -67,7 +68,9 @@ func (l *Laptop) Run(ctx context.Context, c Command) (Exit, error) {
 	}}
 	spec := l.spec(c)
 	spec.Stdout = &stdout
-	if c.OnOutput != nil {
+	if c.Stdout != nil {
+		spec.Stdout = c.Stdout
+	} else if c.OnOutput != nil {
 		spec.Stdout = &lineWriter{onLine: func(line string) {
 			<-started
 			c.OnOutput(line)

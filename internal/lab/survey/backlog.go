@@ -42,6 +42,7 @@ const (
 // A Backlog is the work that one laptop has done offline.
 type Backlog struct {
 	Name    string
+	Region  string // of its laptop, unless that has a full copy
 	Role    Role
 	Commits [][]Change // no cell but a COUNTER changes twice
 	Bulk    *Bulk      // a Curator's one commit

@@ -97,8 +97,8 @@ func (s *Survey) recodeAll(plan []*Backlog) *Bulk {
 	return bulk
 }
 
-// schemaChange adds a column to a table that every backlog changes.
-func schemaChange() *Bulk {
+// SchemaChange adds a column to a table that every backlog changes.
+func SchemaChange() *Bulk {
 	return &Bulk{
 		SQL:    "ALTER TABLE samples ADD COLUMN checked_by VARCHAR(80);\n",
 		Query:  "SELECT * FROM samples LIMIT 0",

@@ -110,7 +110,7 @@ func notes(share float64) Column {
 // or to the row that the table's starts function names.
 func reference(parent *Table) Column {
 	key := parent.Columns[0]
-	c := uniform(key.Name, 1, parent.Rows)
+	c := uniform(key.Name, parent.first+1, parent.first+parent.Rows)
 	c.Type = key.Type
 	c.parent = parent
 	return c

@@ -25,6 +25,8 @@ type Spec struct {
 	Counter bool    `json:"counter,omitempty"` // adds a COUNTER table that every laptop bumps
 	Photos  bool    `json:"photos,omitempty"`  // adds PhotosTable
 	Codes   bool    `json:"codes,omitempty"`   // visits and samples are keyed by a crew's code and a serial number, not by UUIDs
+	// Regions, if set, makes it a national programme of which that many regions take part. At AllRegions it has the rows of its scale.
+	Regions int `json:"regions,omitempty"`
 }
 
 // PhotosTable has a FILE for each laptop and number. It starts empty, and is no part of the model.
@@ -51,6 +53,9 @@ func (s Spec) String() string {
 	}
 	if s.Codes {
 		name += "-codes"
+	}
+	if s.Regions > 0 {
+		name += fmt.Sprintf("-%d-regions", s.Regions)
 	}
 	return name
 }
@@ -95,13 +100,21 @@ type Table struct {
 	Rows     int
 	Families int
 
+	first   int      // its rows are numbered from the one after
+	parts   []*Table // of a table that is divided among regions, each one's
 	stream  stream
 	indexed string                          // the column of the secondary index, if any
 	starts  func(f int, r *rand.Rand) []Row // the first cells of each row of a family
 }
 
-// Family returns the rows of family f, in key order.
+// Family returns the rows of family f, in key order. A divided table has one region's families after another's.
 func (t *Table) Family(f int) []Row {
+	for _, part := range t.parts {
+		if f < part.Families {
+			return part.Family(f)
+		}
+		f -= part.Families
+	}
 	r := t.stream.at(f)
 	rows := t.starts(f, r)
 	for i, start := range rows {
@@ -138,7 +151,15 @@ type Survey struct {
 	Spec   Spec
 	Tables []*Table // parents before children
 
-	species, visits, samples, counts, readings, tallies *Table
+	// Regions are those of a national programme, the largest first. Each is a survey too, with a Name and the same shared tables.
+	Regions []*Survey
+	Name    string
+
+	sites, species, visits, samples, counts, readings, tallies *Table
+	// A region has a whole, a position in that, and a size as a multiple of the mean.
+	whole    *Survey
+	position int
+	weight   float64
 }
 
 // New returns the survey that spec picks.
@@ -152,10 +173,10 @@ func New(spec Spec) (*Survey, error) {
 	} else {
 		s.addSurvey()
 	}
-	if spec.Counter {
+	if spec.Counter || spec.Regions > 0 {
 		s.addTallies()
 	}
-	return s, nil
+	return s, s.divide()
 }
 
 // Schema returns the SQL that makes the empty tables.

@@ -12,15 +12,22 @@ const lifeStages = "larva|adult|nymph|juvenile|egg"
 
 // scaled returns the size of a table that has n rows at scale 1.
 func (s *Survey) scaled(n, least int) int {
+	if s.whole != nil {
+		least = max(2, least/10)
+	}
 	return max(least, int(math.Round(float64(n)*s.Spec.Scale)))
 }
 
-// add adds a table whose rows are numbered from 1.
+// add adds a table whose rows are numbered from 1. A region has numbers of its own, or else the whole's table.
 func (s *Survey) add(name string, rows int, columns ...Column) *Table {
+	first := s.position * numbersInRegion
 	t := &Table{
-		Name: name, Columns: columns, KeyLen: 1, Rows: rows, Families: rows,
+		Name: name, Columns: columns, KeyLen: 1, Rows: rows, Families: rows, first: first,
 		stream: newStream(s.Spec.Seed, name),
-		starts: func(f int, _ *rand.Rand) []Row { return []Row{{strconv.Itoa(f + 1)}} },
+		starts: func(f int, _ *rand.Rand) []Row { return []Row{{strconv.Itoa(first + f + 1)}} },
+	}
+	if s.whole != nil && !t.isRegional() {
+		t = s.whole.table(name)
 	}
 	s.Tables = append(s.Tables, t)
 	return t
@@ -45,6 +52,10 @@ func (s *Survey) addSurvey() {
 		varchar("name", 80, phrase(properName, " ", choice("Beck|Stream|Pool|Sluice|Fen|Tarn"))),
 		reading("latitude", 50, 58, 5), reading("longitude", -6, 2, 5), reading("elevation_m", 0, 600, 1),
 		dateColumn("opened_on"))
+	s.sites = sites
+	if s.Spec.Regions > 0 {
+		sites.Columns = append(sites.Columns, Column{Name: regionColumn, Type: "TEXT", draw: func(*rand.Rand) string { return s.Name }})
+	}
 	s.species = s.add("species", s.scaled(12000, 100), number("species_id"),
 		varchar("genus", 40, properName), varchar("epithet", 40, word),
 		varchar("taxon_group", 20, choice("insect|snail|crustacean|leech|fish|moss|alga")), uniform("tolerance", 1, 10))
