@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"tabletrail/internal/bucket"
+	"tabletrail/internal/host/link"
 	"tabletrail/internal/lab/judge"
 	"tabletrail/internal/lab/proc"
 	"tabletrail/internal/lab/survey"
@@ -252,7 +253,7 @@ func (r *race) endNation(ctx context.Context) {
 		return
 	}
 	o := r.offices[len(r.offices)-1]
-	o.laptop.Endpoint = r.site.direct
+	o.wire.Reset(link.Settings{}, nil)
 	o.laptop.Cores = 0
 	if exit, err := o.laptop.Run(ctx, proc.Command{Args: []string{"exchange"}}); err != nil || exit.Code != judge.Done && exit.Code != judge.Conflict {
 		o.err = errors.Join(o.err, err, fmt.Errorf("the last exchange exited %d: %s", exit.Code, exit.Stderr))

@@ -1,0 +1,7 @@
+# The national storm
+
+## The question
+
+Ten thousand laptops in 200 regions start to sync within a minute. How long are their four waits, and which of the bucket's caps, the exchange's CPU or the laptops' round trips is the limit?
+
+A busy shared machine gives counts and no waits. A sixth of the regions needs about 20 cores on average, so one quiet machine of 32 answers for the laptops. It can't answer for the exchange, whose one process must keep up with six times as many regions and rows. That needs the whole storm, on about 200 cores.
