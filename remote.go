@@ -11,6 +11,7 @@ import (
 	"tabletrail/internal/laptop/committing"
 	"tabletrail/internal/laptop/hosts"
 	"tabletrail/internal/laptop/syncing"
+	"tabletrail/internal/regions"
 	"tabletrail/internal/remote/dial"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
@@ -194,7 +195,11 @@ type PushResult struct {
 // Push saves a branch or a tag on a remote, without merging; an empty name stands for the current branch. The error
 // may wrap ErrNotFastForward, ErrNotCurator, ErrPlainValues, ErrUnknownOutcome, ErrUnreachable or ErrFilesUnsent.
 func (db *DB) Push(ctx context.Context, remoteName, name string) (PushResult, error) {
+	before := db.dividedHead()
 	done, err := syncing.Push(ctx, db.laptop, remoteName, name)
+	if after := db.dividedHead(); done.Moved && after != nil && after.Hash.String() == done.Commit {
+		err = errors.Join(err, untold(regions.TellOfPrivacy(ctx, db.laptop, before, after.Hash, repoOptions())))
+	}
 	return PushResult(done), err
 }
 

@@ -203,7 +203,7 @@ func (a *app) sync(ctx context.Context, db *tabletrail.DB, o tabletrail.SyncOpti
 	if errors.Is(err, tabletrail.ErrUncommitted) {
 		return fmt.Errorf("%w. 'sync -m MESSAGE' commits and syncs in one step", err)
 	}
-	isSent := err == nil || errors.Is(err, tabletrail.ErrFilesUnsent) || errors.Is(err, tabletrail.ErrLinkClash)
+	isSent := err == nil || errors.Is(err, tabletrail.ErrFilesUnsent) || errors.Is(err, tabletrail.ErrLinkClash) || errors.Is(err, tabletrail.ErrRegionsUntold)
 	if !isSent && errors.Is(err, tabletrail.ErrConflicts) { // its exit code would say that the work is saved
 		err = errors.New("nothing was sent: " + explain(err))
 		if db.Changed() { // it has opened the merge

@@ -34,14 +34,10 @@ func loadBasis(local, whole *history.Graph, inRegion, inWhole chunk.Hash) (*basi
 
 // outside returns the cells of the row that the whole had under a key, if the region did not have that row.
 func (b *basis) outside(ctx context.Context, name string, key []byte) ([]byte, error) {
-	cells, err := b.all.get(ctx, name, key)
-	if cells == nil {
-		return nil, err
-	}
 	if own, err := b.part.get(ctx, name, key); own != nil || err != nil {
 		return nil, err
 	}
-	return cells, nil
+	return b.all.get(ctx, name, key)
 }
 
 // commitRows looks rows up in a commit's tables, which it builds when the first is asked for.

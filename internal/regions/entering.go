@@ -7,39 +7,52 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
 )
 
-// Main also has commits whose tables it never had: work that was held or turned down, and the holds themselves. A move
-// there, or a key that is taken from another region, would show a region rows that were never its own. So rows enter a
-// region only by a commit that main has gone through, or by a review.
+// Main also has commits whose tables it never had: work that was held or turned down, the holds themselves, and all but the
+// last commit of a sync. A move there, or a key that is taken from another region, would show a region rows that were never
+// its own. So rows enter a region only by a commit that has been main's head, or by a review.
 
-// A spine is the commits that main has gone through.
+// A spine is the commits that have been main's head. The home's log says which, so it is the same for every exchange.
 type spine struct {
-	graph *history.Graph
-	// next is the newest that is not in found yet, or nil.
-	next  *history.Commit
-	found map[chunk.Hash]bool
+	// lowest is the height from which found has them all.
+	lowest   uint64
+	found    map[chunk.Hash]bool
+	head     *history.Commit
+	copy     *repo.Repo
+	landings chunk.Hash
 }
 
-func spineOf(g *history.Graph, head *history.Commit) *spine {
-	return &spine{graph: g, next: head, found: map[chunk.Hash]bool{}}
+func spineOf(r *repo.Repo, w *whole) *spine {
+	return &spine{lowest: w.head.Height, found: map[chunk.Hash]bool{w.head.Hash: true}, head: w.head, copy: r, landings: w.home.Landings}
 }
 
-func (s *spine) has(c *history.Commit) (_ bool, err error) {
-	for s.next != nil && s.next.Height >= c.Height && err == nil {
-		last := s.next
-		s.found[last.Hash] = true
-		s.next = nil
-		if len(last.Parents) > 0 {
-			s.next, err = s.graph.Load(last.Parents[last.SharedParent()])
-		}
+func (s *spine) has(c *history.Commit) (bool, error) {
+	if c.Height >= s.lowest {
+		return s.found[c.Hash], nil
 	}
-	return s.found[c.Hash], err
+	w, err := s.copy.View()
+	if err != nil {
+		return false, err
+	}
+	lowest := c.Height - min(c.Height, s.head.Height-c.Height) // so that the log is read only a few times
+	for landing, err := range w.Timeline(s.landings, repo.MainBranch) {
+		if err != nil {
+			return false, err
+		}
+		if head, err := s.copy.Graph.Load(landing.Commit); err == nil && head.Height < lowest { // one that is not here is not asked about
+			break
+		}
+		s.found[landing.Commit] = true
+	}
+	s.lowest = lowest
+	return s.found[c.Hash], nil
 }
 
-// mayHide reports whether a commit is a full copy's work, or its hold, that main has gained by a merge.
+// mayHide reports whether a commit is a full copy's work, or its hold, that has never been main's head.
 func (l *lowerer) mayHide(c *history.Commit, f family) (bool, error) {
 	if f.isOwn || c.IsChosen() || c.IsLanders() {
 		return false, nil
@@ -48,7 +61,7 @@ func (l *lowerer) mayHide(c *history.Commit, f family) (bool, error) {
 	return !through, err
 }
 
-// hide gives a commit the image of one beneath it. What it changes in the region arrives with the merge that has brought it.
+// hide gives a commit the image of one beneath it. What it changes in the region arrives with the next head.
 func (l *lowerer) hide(ctx context.Context, c *history.Commit, f family) (*history.Commit, error) {
 	l.hidden[c.Hash] = f.beneath
 	return l.image(ctx, f.beneath.Hash)

@@ -105,11 +105,12 @@ func TestNationalReadersReadWhatARegionHasSealed(t *testing.T) {
 	w.addColumn("phone PRIVATE(staff)")
 	w.do("hub", "ALTER TABLE visits ALTER COLUMN note TYPE PRIVATE(staff)")
 	const write, read = "UPDATE visits SET phone = '%s' WHERE id = 'v11'", "SELECT reveal(phone) FROM visits WHERE id = 'v11'"
-	w.do("ana", fmt.Sprintf(write, "07700 900123")+"; UPDATE visits SET note = 'too soon' WHERE id = 'v22'")
+	w.do("ana", fmt.Sprintf(write, "07700 900123")+"; UPDATE visits SET note = '_north_soon1_' WHERE id = 'v22'")
 	w.exchange()
-	w.review("hub", "theirs", w.waiting("hub")...)
-	w.exchange()
-	w.want("hub", "SELECT reveal(note) FROM visits WHERE id = 'v22'", "too soon")
+	if w.marksAt("north")["_north_soon1_"] {
+		t.Error("the north's host can read a value that was saved after its column was made private")
+	}
+	w.want("hub", "SELECT reveal(note) FROM visits WHERE id = 'v22'", "_north_soon1_")
 	w.want("office", read, "07700 900123")
 	w.want("ben", read, "<nil>")
 
@@ -135,4 +136,23 @@ func TestNationalReadersReadWhatARegionHasSealed(t *testing.T) {
 	}
 	w.end()
 	w.wantAllProved()
+}
+
+func TestARevocationEndsAGroupsKeyInEveryRegion(t *testing.T) {
+	w := newProvedWorld(t)
+	w.sync("hub")
+	must.Get(w.db("hub").AddReader(t.Context(), "staff", "hub@example.org", filepath.Join(w.dir, "spare.invitation")))
+	w.addColumn("phone PRIVATE(staff)")
+	must.Get(w.db("office").Revoke(t.Context(), "ana@example.org", "")) // she may have had the spare, and the office can make no key
+	w.share("office")
+	const write = "UPDATE visits SET phone = '07700 900123' WHERE id = 'v31'"
+	w.sync("cy")
+	_, err := w.db("cy").Exec(t.Context(), write)
+	apitest.WantError(t, err, "staff")
+	w.sync("hub")
+	w.exchange()
+	w.sync("cy")
+	w.do("cy", write)
+	w.exchange()
+	w.want("hub", "SELECT reveal(phone) FROM visits WHERE id = 'v31'", "07700 900123")
 }

@@ -233,6 +233,11 @@ var leakStories = map[string]func(*world){
 		w.do("office", "UPDATE visits SET depth = 15 WHERE id = 'v11'")
 		w.sync("ana")
 	},
+	"a move that its own sync takes back": func(w *world) {
+		w.edit("office", moveSouth+"; UPDATE counts SET n = n + 1 WHERE visit = 'v31'")
+		w.edit("office", "UPDATE counts SET n = n + 1 WHERE visit = 'v31'")
+		w.do("office", moveNorth)
+	},
 	"a move that waits": func(w *world) {
 		w.edit("office", moveSouth+"; UPDATE counts SET n = n + 1 WHERE visit = 'v31'")
 		w.do("tom", "UPDATE sites SET region = 'west' WHERE id = 1")
@@ -254,4 +259,14 @@ func TestWorkThatWaitsShowsARegionNothing(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAMoveThatEndsItsSyncArrivesUnderItsAuthorsName(t *testing.T) {
+	withRegions(t, func(w *world) {
+		w.do("office", moveSouth)
+		w.sync("tom")
+		w.do("tom", "UPDATE visits SET depth = 1 WHERE site = 1")
+		w.exchange()
+		w.want("cy", "SELECT message FROM trail_log LIMIT 2", "Work of tom, Work of office")
+	})
 }

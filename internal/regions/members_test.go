@@ -167,6 +167,7 @@ func TestASurveyWithRegionsBeginsToInvite(t *testing.T) {
 	w.exchange()
 	w.want("tom", "SELECT id FROM visits WHERE depth < 10", "v11, v31, v32")
 	w.want("rita", listed, "hub, rita")
+	w.want("eve", "SELECT count(*) FROM trail_log WHERE message LIKE '%rita%'", "0")
 	if report := w.sync("eve"); len(report.Warnings) > 0 || fmt.Sprint(w.member("eve").Regions) != "[south]" {
 		t.Errorf("%+v, %+v", report.Warnings, w.member("eve"))
 	}

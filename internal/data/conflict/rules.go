@@ -85,6 +85,15 @@ func (t *turn) applyRules(ctx context.Context) (*history.Commit, error) {
 	return rest, t.findEmptied(ctx, branch, holds, out, rest)
 }
 
+// refuseUnseenOverwrites is for a turn that has been merged, whether or not in a review.
+func (t *turn) refuseUnseenOverwrites(ctx context.Context) error {
+	row, err := split.UnseenOverwrite(ctx, t.series.graph, t.Input)
+	if row == "" {
+		return err
+	}
+	return refuse("that would overwrite %s, which is outside its author's region: turn the work down, or accept it on a copy of that region and give its rows free keys before you sync", row)
+}
+
 // findEmptied notes the accepted holds of which nothing is left in rest, since it all goes with those that are out.
 func (t *turn) findEmptied(ctx context.Context, branch split.Branch, holds, out []split.Hold, rest *history.Commit) error {
 	for i, h := range holds {

@@ -72,6 +72,8 @@ type Wait struct {
 	Keys []string
 	// Definitions says that the changes to definitions wait.
 	Definitions bool
+	// Overwrites says that the changes are to rows which their author could not see. No review may put others in their place.
+	Overwrites bool
 	// Reason follows the words "the sync", as in "changes rows of sites that are not its region's".
 	Reason string
 }
@@ -83,6 +85,7 @@ const mostWaitingKeys = 4096
 func (w Wait) Field() Field {
 	var out wire.Writer
 	out.Bool(w.Definitions)
+	out.Bool(w.Overwrites)
 	out.Text(w.Reason)
 	for i := 0; i < len(w.Keys) && len(w.Keys) <= mostWaitingKeys; i++ {
 		out.Text(w.Keys[i])
@@ -94,7 +97,7 @@ func (w Wait) Field() Field {
 func (fields Fields) Waits() (waits []Wait, err error) {
 	for _, f := range fields.Tagged(TagMustWait) {
 		r := wire.NewReader(f.Bytes)
-		w := Wait{Table: f.Table, Definitions: r.Bool(), Reason: r.Text()}
+		w := Wait{Table: f.Table, Definitions: r.Bool(), Overwrites: r.Bool(), Reason: r.Text()}
 		for r.More() {
 			w.Keys = append(w.Keys, r.Text())
 		}

@@ -11,15 +11,7 @@ import (
 // RecordedWaits returns a Breach of Regions for what the work in some commits says must wait, as far as their change
 // still has that. It holds whoever made them, and whether or not a curator is named.
 func RecordedWaits(ctx context.Context, g *history.Graph, commits []*history.Commit, change func() (table.Delta, error)) (breaches []Breach, err error) {
-	work, err := g.WorkIn(commits)
-	if err != nil {
-		return nil, err
-	}
-	var fields history.Fields
-	for _, c := range work {
-		fields = append(fields, c.Fields.Tagged(history.TagMustWait)...)
-	}
-	waits, err := fields.Waits()
+	waits, err := WaitsIn(g, commits)
 	if len(waits) == 0 {
 		return nil, err
 	}
@@ -30,6 +22,19 @@ func RecordedWaits(ctx context.Context, g *history.Graph, commits []*history.Com
 		breaches = Union(breaches, own...)
 	}
 	return breaches, err
+}
+
+// WaitsIn returns those that the work in some commits records.
+func WaitsIn(g *history.Graph, commits []*history.Commit) ([]history.Wait, error) {
+	work, err := g.WorkIn(commits)
+	if err != nil {
+		return nil, err
+	}
+	var fields history.Fields
+	for _, c := range work {
+		fields = append(fields, c.Fields.Tagged(history.TagMustWait)...)
+	}
+	return fields.Waits()
 }
 
 func breachesOfWait(ctx context.Context, w history.Wait, delta table.Delta) (breaches []Breach, err error) {

@@ -1,0 +1,139 @@
+package regions
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/rules"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/laptop"
+	"tabletrail/internal/members"
+	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/tree"
+)
+
+// What a region saves before it has heard of a change to the members, or to who reads a column, can't be taken out of its
+// history. So the command that lands such a change also exchanges with the regions concerned.
+// since is the home's main before that change. It is nil if the survey has no regions, and nothing is then done.
+
+// TellOfMembers is for what the members have gained. It concerns the regions of those
+// people, and all if a national member has been revoked or needs their keys, or a group's keys have changed.
+func TellOfMembers(ctx context.Context, l *laptop.Laptop, since *history.Commit, o repo.Options) error {
+	if since == nil {
+		return nil
+	}
+	w, _ := lastKnown(ctx, l) // an exchange says what is wrong with a declaration
+	if w == nil {
+		return nil
+	}
+	names, errNames := concerned(ctx, l.Repo.Graph, since, w)
+	all, err := hidesMore(ctx, l.Repo.Graph, since, w.head)
+	if err := errors.Join(errNames, err); err != nil {
+		return err
+	}
+	if all {
+		names = w.made
+	}
+	return tell(ctx, l, names, o)
+}
+
+// TellOfPrivacy is for work that the home has just saved. It concerns all regions if that makes a column private, or changes a group's keys.
+func TellOfPrivacy(ctx context.Context, l *laptop.Laptop, since *history.Commit, saved chunk.Hash, o repo.Options) error {
+	if since == nil {
+		return nil
+	}
+	tip, err := l.Repo.Graph.Load(saved)
+	if err != nil {
+		return err
+	}
+	if hides, err := hidesMore(ctx, l.Repo.Graph, since, tip); !hides {
+		return err
+	}
+	w, _ := lastKnown(ctx, l)
+	if w == nil {
+		return nil
+	}
+	if landed, err := l.Repo.Graph.IsAncestor(tip, w.head); !landed {
+		return errors.Join(err, errors.New("the home has yet to merge it"))
+	}
+	return tell(ctx, l, w.made, o)
+}
+
+func tell(ctx context.Context, l *laptop.Laptop, names []string, o repo.Options) error {
+	if len(names) == 0 {
+		return nil
+	}
+	x := New(l, o)
+	x.Only = names
+	report, err := x.Run(ctx)
+	return errors.Join(err, report.Err(), x.Close(ctx))
+}
+
+// The positions of the two tables in a rules.Charter.
+const (
+	charterRules = iota
+	charterKeys
+)
+
+// charterChange returns one of those tables, as two commits have it.
+func charterChange(ctx context.Context, g *history.Graph, position int, from, to *history.Commit) (before, after tree.Tree, err error) {
+	charter, err := rules.NewCharter(g)
+	if err != nil {
+		return before, after, err
+	}
+	before, errBefore := charter[position].At(ctx, from)
+	after, err = charter[position].At(ctx, to)
+	return before, after, errors.Join(errBefore, err)
+}
+
+// hidesMore reports whether one commit has a private column or a row of a group that another lacks.
+func hidesMore(ctx context.Context, g *history.Graph, from, to *history.Commit) (bool, error) {
+	was, errWas := g.Catalog(from)
+	is, err := g.Catalog(to)
+	if err := errors.Join(errWas, err); err != nil || is.Table(table.RulesTable) == nil {
+		return false, err
+	}
+	if len(table.MadePrivate(was, is)) > 0 {
+		return true, nil
+	}
+	before, after, err := charterChange(ctx, g, charterRules, from, to)
+	if err != nil {
+		return false, err
+	}
+	row := is.Table(table.RulesTable).NewRow()
+	for c, err := range tree.Diff(before, after) {
+		if err := errors.Join(err, row.Reset(c.Key, nil)); err != nil {
+			return false, err
+		}
+		if c.New != nil && strings.HasPrefix(string(row.Column(0).Bytes()), rules.ReadersPrefix) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+func concerned(ctx context.Context, g *history.Graph, since *history.Commit, w *whole) (regions []string, err error) {
+	before, after, err := charterChange(ctx, g, charterKeys, since, w.head)
+	if err != nil {
+		return nil, err
+	}
+	for c, err := range tree.Diff(before, after) {
+		if c.New == nil && err == nil {
+			continue
+		}
+		row, errRow := members.DecodeRow(c.Key, c.New)
+		person, errPerson := members.RosterIn(after).Person(row.Address)
+		if err := errors.Join(err, errRow, errPerson); err != nil {
+			return nil, err
+		}
+		if (row.Revoked || w.home.Encrypted) && person.BelongsTo("") {
+			return w.made, nil
+		}
+		regions = append(regions, person.Regions()...)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(regions))), nil
+}
