@@ -135,6 +135,7 @@ linters:
             - tabletrail/internal/data/table
             - tabletrail/internal/data/history
             - tabletrail/internal/data/merge
+            - tabletrail/internal/data/rules/checks
             - tabletrail/internal/data/rules/fence
             - tabletrail/internal/members$
             - tabletrail/internal/members/signature

@@ -24,13 +24,13 @@ type Rule struct {
 	Set   bool   `json:"set"`
 }
 
-// RuleNames returns those of all rules: "hold", "curators", "locked", "frozen", "most-rows" and "names".
+// RuleNames returns those of all rules: "hold", "curators", "locked", "frozen", "most-rows", "names" and "viewers".
 func RuleNames() []string { return rules.All() }
 
 // RegionCuratorsPrefix and a region's name are the name of the rule that lists that region's own curators.
 const RegionCuratorsPrefix = rules.CuratorsPrefix
 
-// Rules returns every rule, in the order of RuleNames, and then each "curators/REGION" that is set.
+// Rules returns every rule, in the order of RuleNames, and then each "check/NAME" and "curators/REGION" that is set.
 func (s *Snapshot) Rules() ([]Rule, error) {
 	set, err := rules.Stored(s.data)
 	if err != nil {
@@ -38,7 +38,7 @@ func (s *Snapshot) Rules() ([]Rule, error) {
 	}
 	names := rules.All()
 	for _, name := range slices.Sorted(maps.Keys(set)) {
-		if strings.HasPrefix(name, RegionCuratorsPrefix) {
+		if strings.HasPrefix(name, RegionCuratorsPrefix) || rules.IsCheck(name) {
 			names = append(names, name)
 		}
 	}
@@ -120,6 +120,18 @@ func (s *State) TrustsAuthor() (bool, error) {
 	}
 	inForce, err := rules.Of(s.work.Data)
 	return inForce.Trusts(author), err
+}
+
+// OnlyViews reports whether this copy's author is a viewer, as far as it has heard from the survey's home.
+func (s *State) OnlyViews(ctx context.Context) (bool, error) {
+	author, err := s.Author()
+	if err == nil {
+		err = s.work.RequireNoViewer(ctx, author)
+	}
+	if errors.Is(err, ErrViewer) {
+		return true, nil
+	}
+	return false, err
 }
 
 // MayReview reports whether this copy's author is a curator, or nobody is, as far as it has heard from the survey's home.

@@ -15,6 +15,7 @@ import (
 
 // remedyAdvice is the command line's wording of each remedy. SUBJECT stands for the remedy's subject.
 var remedyAdvice = map[tabletrail.Remedy]string{
+	tabletrail.RemedyRestore:         ": drop any changes with restore, and then sync",
 	tabletrail.RemedyCommitOrRestore: ": commit them first, or drop them with restore",
 	tabletrail.RemedyFinishMerge:     "; finish it with commit, or drop it with merge --abort",
 	tabletrail.RemedyResolveOrAbort:  ": take a side with resolve, or drop the merge with merge --abort",

@@ -50,6 +50,7 @@ that it began as, the error lists the flags that settle it.`,
 			if !f.all { // which holds every edited row, so that a limit would only keep the collector busy
 				suitAnImport()
 			}
+			defer a.watchForDoubts(ctx, db)()
 			return a.runImport(ctx, db, strings.Join(args[:len(args)-1], ""), args[len(args)-1], &f)
 		}),
 	}

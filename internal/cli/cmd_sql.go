@@ -38,11 +38,12 @@ func (a *app) sqlCommand() *cobra.Command {
 			}
 			session := db.Session(tabletrail.SessionOptions{At: at, Files: true})
 			defer session.Close()
+			if len(args) == 0 && isTerminal(a.stdin) {
+				return a.shell(ctx, db, session, format, verbatim)
+			}
+			defer a.watchForDoubts(ctx, db)()
 			if len(args) > 0 {
 				return a.runScript(ctx, session, args[0], format, verbatim)
-			}
-			if isTerminal(a.stdin) {
-				return a.shell(ctx, db, session, format, verbatim)
 			}
 			script, err := readScript(a.input(ctx))
 			if err != nil {

@@ -96,6 +96,9 @@ func (p page) uncommitted(s *tabletrail.Status, links []tabletrail.Link) {
 }
 
 func (p page) waiting(s *tabletrail.Status) {
+	for _, line := range doubtLines(s.Doubts) {
+		p.line("%s", line)
+	}
 	if len(s.WouldBeHeld) > 0 {
 		p.line("%s", wouldBeHeldLine(s.WouldBeHeld))
 	}

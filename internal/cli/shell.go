@@ -47,6 +47,7 @@ func (a *app) shell(ctx context.Context, db *tabletrail.DB, session *tabletrail.
 	}
 	s.terminal.History = history
 	a.tell("Type .help for help. Changes go to the working set; commit them afterwards.")
+	warnOfDoubts := a.watchForDoubts(ctx, db)
 	for {
 		input, err := s.read()
 		if errors.Is(err, io.EOF) || slices.Contains([]string{".quit", ".exit"}, strings.TrimSpace(input)) {
@@ -65,6 +66,7 @@ func (a *app) shell(ctx context.Context, db *tabletrail.DB, session *tabletrail.
 			a.tell("error: %s", explain(err))
 		}
 		stop()
+		warnOfDoubts()
 	}
 }
 

@@ -48,8 +48,11 @@ func Declare(ctx context.Context, l *laptop.Laptop, column string) (d Declaratio
 		if d, err = describe(m, w.Data); err != nil {
 			return err
 		}
-		w.Data, err = rules.PutRow(ctx, w.Data, rules.Regions, m.String())
-		return err
+		before := w.Data
+		if w.Data, err = rules.PutRow(ctx, w.Data, rules.Regions, m.String()); err != nil {
+			return err
+		}
+		return rules.VetChecks(before, w.Data)
 	})
 	return d, err
 }

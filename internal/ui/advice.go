@@ -31,6 +31,8 @@ func explain(err error) string {
 		switch remedy {
 		case tabletrail.RemedyCommitOrRestore:
 			return ": commit them first, or discard them under Changes"
+		case tabletrail.RemedyRestore:
+			return ": discard any changes under Changes, and then sync"
 		case tabletrail.RemedyFinishMerge:
 			return "; finish it or abort it under Review"
 		case tabletrail.RemedyResolveOrAbort:

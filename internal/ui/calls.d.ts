@@ -13,7 +13,7 @@ interface Reference { table: string; key: string; sighting: string; title: strin
 type References = Record<number, Reference | undefined>;
 interface Row {
   key: string; place: string; seen: string; sighting: string; name: string; cells: Cell[];
-  clipped?: ByPosition; changed?: number[]; new?: boolean; frozen?: boolean; title?: string; titles?: ByPosition; references?: References;
+  clipped?: ByPosition; changed?: number[]; new?: boolean; frozen?: boolean; doubts?: Check[]; title?: string; titles?: ByPosition; references?: References;
   /** The page sets this on a row that keeps its place after it was deleted from elsewhere. */
   gone?: boolean;
   /** Names a row that has no key yet, among the edits that the program keeps. */
@@ -63,7 +63,7 @@ interface Status extends DiffSummary {
   branch: string; head: string; clean: boolean; upstream: string; ahead: number; behind: number; unsaved: number;
   emptied?: boolean; doubted?: boolean; unsaved_links?: string[];
   shared: boolean; merging: string[]; conflicts: number; reviews: string[]; rescued?: string[]; rewound: boolean; unshared_tags: string[] | null; queued: number; held_rows: number;
-  home: string; on_carrier: number; to_carry: number; carriers: string[]; waits_on?: string; would_be_held?: string[];
+  home: string; on_carrier: number; to_carry: number; carriers: string[]; waits_on?: string; would_be_held?: string[]; doubts?: Doubt[];
   unsent_files: number; unsent_bytes: number; files_on_carrier: number; warnings?: { commit: string; text: string }[];
 }
 interface PageStatus {
@@ -106,7 +106,9 @@ interface Member {
 }
 interface MemberChange { shared: boolean }
 interface Locks { whole: boolean; columns: string[] | null; may_freeze: boolean }
-interface Rules { values: Record<string, string>; locks: Record<string, Locks | undefined>; may_review: boolean }
+interface Check { name: string; rows: string; why: string; problem?: string }
+interface Doubt { check: Check; table: string; rows: number; first: string[] }
+interface Rules { values: Record<string, string>; locks: Record<string, Locks | undefined>; checks: Check[]; only_views: boolean; may_review: boolean }
 interface ClashFilter { parts?: { id: string; seen: string }[]; facets?: Record<string, string>; text?: string }
 interface Clash {
   id: string; seen: string; row: string; source: string; table: string; column: string; kind: string; about: string; revised: boolean; overtaken: boolean; row_clashes: number;

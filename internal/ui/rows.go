@@ -2,6 +2,7 @@ package ui
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -70,6 +71,8 @@ type shownRow struct {
 	New     bool  `json:"new,omitempty"`
 	// Frozen says that others' changes to it wait for a curator.
 	Frozen bool `json:"frozen,omitempty"`
+	// Doubts are the checks that it meets, if it is not yet committed as it is.
+	Doubts []tabletrail.Check `json:"doubts,omitempty"`
 	// Name is what messages call the row. Title is a few words from it, and Titles those of the rows that its cells refer to, by position.
 	Name   string         `json:"name"`
 	Title  string         `json:"title,omitempty"`
@@ -245,8 +248,9 @@ func showRows(ctx context.Context, state *tabletrail.State, t *tabletrail.Table,
 	if err != nil {
 		return nil, err
 	}
-	frozen, err := state.Frozen(ctx, t, rows...)
-	if err != nil {
+	frozen, errFrozen := state.Frozen(ctx, t, rows...)
+	doubts, err := doubtsAbout(ctx, state, t, rows, statuses)
+	if err := errors.Join(errFrozen, err); err != nil {
 		return nil, err
 	}
 	witness, err := state.Witness(t.Name)
@@ -268,7 +272,7 @@ func showRows(ctx context.Context, state *tabletrail.State, t *tabletrail.Table,
 		shown[n] = shownRow{
 			Key: row.ID, Place: row.Cursor, Seen: digestValues(row.Values), Cells: clipAll(row.Values, limit), Clipped: map[int]string{},
 			Changed: statuses[n].Changed, New: statuses[n].New, Name: nameOf(t.Schema, row.Values, titles), Title: titleOf(t.Schema, row), Titles: titles,
-			Frozen: frozen[n],
+			Frozen: frozen[n], Doubts: doubts[n],
 		}
 		if shown[n].Sighting, err = witness.See(row.ID); err != nil {
 			return nil, err

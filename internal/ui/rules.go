@@ -13,6 +13,10 @@ type surveyRules struct {
 	Values map[string]string `json:"values"`
 	// Locks has what they guard, by table.
 	Locks map[string]tabletrail.Locks `json:"locks"`
+	// Checks are among the values too.
+	Checks []tabletrail.Check `json:"checks"`
+	// OnlyViews says that this laptop's author is a viewer.
+	OnlyViews bool `json:"only_views"`
 	// MayReview is false if curators are named, and this laptop's author is none of them.
 	MayReview bool `json:"may_review"`
 }
@@ -27,6 +31,12 @@ func rulesOf(ctx context.Context, state *tabletrail.State) (surveyRules, error) 
 		shown.Values[r.Name] = r.Value
 	}
 	if shown.Locks, err = state.Locks(ctx); err != nil {
+		return shown, err
+	}
+	if shown.Checks, err = state.Checks(ctx); err != nil {
+		return shown, err
+	}
+	if shown.OnlyViews, err = state.OnlyViews(ctx); err != nil {
 		return shown, err
 	}
 	shown.MayReview, err = state.MayReview(ctx)
@@ -47,4 +57,15 @@ func setRules(ctx context.Context, db *tabletrail.DB, in struct{ Values, Seen ma
 		return nothing{}, fmt.Errorf("the rules were changed while this was open, so %w. Open it again", tabletrail.ErrStale)
 	}
 	return nothing{}, db.SetRules(ctx, in.Values)
+}
+
+// doubtsAbout returns the checks that each of some rows meets, unless it is committed as it is.
+func doubtsAbout(ctx context.Context, state *tabletrail.State, t *tabletrail.Table, rows []*tabletrail.Row, statuses []tabletrail.RowStatus) ([][]tabletrail.Check, error) {
+	met, err := state.ChecksMet(ctx, t, rows...)
+	for n, status := range statuses {
+		if !status.New && len(status.Changed) == 0 {
+			met[n] = nil
+		}
+	}
+	return met, err
 }

@@ -10,6 +10,7 @@ type Code string
 // The remedies.
 const (
 	CommitOrRestore Code = "commit-or-restore"
+	Restore         Code = "restore"
 	FinishMerge     Code = "finish-merge"
 	ResolveOrAbort  Code = "resolve-or-abort"
 	Resolve         Code = "resolve"

@@ -32,6 +32,7 @@ func (r Rules) Since(ctx context.Context, g *history.Graph, base *history.Commit
 		versions[i].NamesProved = versions[i].NamesProved && !r.NamesProved
 		versions[i].Members = r.Members
 		versions[i].main = r.main
+		versions[i].Checks = versions[i].checksFitting(g.Env, r.catalog)
 		versions[i].catalog = r.catalog
 	}
 	return slices.DeleteFunc(versions, r.holdsAllOf), nil
@@ -39,12 +40,15 @@ func (r Rules) Since(ctx context.Context, g *history.Graph, base *history.Commit
 
 // holdsAllOf reports whether these rules hold whatever an earlier version did.
 func (r Rules) holdsAllOf(earlier Rules) bool {
+	if earlier.hasMoreViewersThan(r) {
+		return false
+	}
 	if earlier.NamesProved || !earlier.Guarded() {
 		return !earlier.NamesProved
 	}
 	isNewCurator := func(address string) bool { return !slices.Contains(earlier.Curators, address) }
 	isUnlocked := func(name string) bool { return !has(r.Locked, name) }
-	if earlier.freezesMoreThan(r) {
+	if earlier.freezesMoreThan(r) || earlier.doubtsMoreThan(r) {
 		return false
 	}
 	return r.Guarded() && r.MostRows <= earlier.MostRows && !slices.ContainsFunc(r.Curators, isNewCurator) && !slices.ContainsFunc(earlier.Locked, isUnlocked)

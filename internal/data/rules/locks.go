@@ -68,7 +68,11 @@ func (change renaming) text(rule, text string) string {
 }
 
 // Locks finds what had the names on one branch, and remembers it. Its zero value is ready.
-type Locks struct{ locked, frozen origin }
+type Locks struct {
+	locked, frozen origin
+	// checks has, by its rule, the origin of each check that has been found not to fit.
+	checks map[string]*origin
+}
 
 // An origin has the catalogs for which a rule was written, the latest first, and the tables that it locked whole there.
 type origin struct {
@@ -85,6 +89,9 @@ func (locks *Locks) Follow(ctx context.Context, g *history.Graph, r Rules, heads
 	r.frozenFor = locks.frozen.catalogs
 	if err == nil {
 		r.heirs, err = r.findHeirs(g, heads)
+	}
+	if err == nil {
+		r.Checks, err = locks.followChecks(ctx, g, r, heads)
 	}
 	return r, err
 }

@@ -21,7 +21,7 @@ func isDecision(c *history.Commit) bool { return c.IsChosen() && (c.IsReview() |
 
 // notTakenBy is unvouched, where only some of the curators' merges count.
 func (r Rules) notTakenBy(ctx context.Context, g *history.Graph, commits []*history.Commit, names nameCheck, counts func(*history.Commit) bool) (suspects []*history.Commit, err error) {
-	if !r.Guarded() {
+	if !r.HoldsAny() {
 		return nil, nil
 	}
 	landed := map[chunk.Hash]bool{}

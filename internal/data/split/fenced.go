@@ -8,11 +8,12 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
 	"tabletrail/internal/data/rules"
+	"tabletrail/internal/data/rules/checks"
 	"tabletrail/internal/data/rules/fence"
 	"tabletrail/internal/data/table"
 )
 
-// Locked columns and frozen rows are judged by what a merge would do to the shared tables. The part of a split that is
+// Locked columns, frozen rows and checks are judged by what a merge would do to the shared tables. The part of a split that is
 // to land is judged again, so a mistake in telling which rows are at fault only makes more of them wait.
 
 // A Target is the branch that a backlog is judged for.
@@ -20,12 +21,14 @@ type Target struct {
 	heads func() ([]*history.Commit, error)
 	// start is called only if the backlog must be merged on trial.
 	start starter
+	// rehearses says that the backlog will be added to that very merger, unless a rule holds it.
+	rehearses bool
 }
 
 // TargetAt returns the branch that has a head.
 func TargetAt(ctx context.Context, g *history.Graph, head *history.Commit) Target {
 	heads := func() ([]*history.Commit, error) { return []*history.Commit{head}, nil }
-	return Target{heads, startOnce(ctx, g, head)}
+	return Target{heads: heads, start: startOnce(ctx, g, head)}
 }
 
 // targetOf returns the branch that a merger has so far.
@@ -37,7 +40,7 @@ func targetOf(merger func() (*merge.Merger, error)) Target {
 		}
 		return m.Heads(), nil
 	}
-	return Target{heads, merger}
+	return Target{heads: heads, start: merger}
 }
 
 // trial returns the rules' way to merge a commit into the branch, which stays as it is.
@@ -59,6 +62,29 @@ func (t Target) trial(ctx context.Context) rules.Trial {
 		}
 		return e, err
 	}
+}
+
+// withoutClearedChecks returns some rules without their checks, if no row that a backlog's merge writes meets any. So most
+// syncs are merged only once, and no tree is built for them: see journal/checks.md.
+func (t Target) withoutClearedChecks(ctx context.Context, inForce rules.Rules, commits []*history.Commit, change func() (table.Delta, error)) (rules.Rules, error) {
+	isMembers := func(c *history.Commit) bool { return !inForce.Trusts(c.Author) }
+	if !t.rehearses || len(inForce.Checks) == 0 || !slices.ContainsFunc(commits, isMembers) {
+		return inForce, nil
+	}
+	delta, errDelta := change()
+	m, err := t.start()
+	if err := cmp.Or(errDelta, err); err != nil || !inForce.MayDoubt(delta) {
+		return inForce, err
+	}
+	merged, writes, err := m.Rehearse(ctx, commits[len(commits)-1])
+	if merged == nil {
+		return inForce, err
+	}
+	cleared, err := checks.NewSieve(inForce.Checks, merged).ClearsAll(ctx, writes)
+	if cleared {
+		inForce.Checks = nil
+	}
+	return inForce, err
 }
 
 func (b *backlog) target() Target {

@@ -75,7 +75,7 @@ func HoldsOn(ctx context.Context, g *history.Graph, shared, head *history.Commit
 
 // MayHaveHolds reports whether it is worth asking for the Holds of a branch.
 func MayHaveHolds(inForce rules.Rules, head *history.Commit) bool {
-	return inForce.Guarded() || inForce.NamesProved || head.WaitsForReview() && len(head.Holding().Rules) > 0
+	return inForce.HoldsAny() || inForce.NamesProved || head.WaitsForReview() && len(head.Holding().Rules) > 0
 }
 
 // Holds returns what the rules hold of the branch, and what they held when it was saved.

@@ -63,7 +63,7 @@ type Env struct {
 
 	compileChecks CheckCompiler
 	catalogs      sync.Map // chunk.Hash to *Catalog
-	checks        sync.Map // *Layout to CheckFunc
+	checks        sync.Map // what Once has made
 	brokenViews   sync.Map // a catalog's chunk.Hash to []string
 	carried       sync.Map // what Carry has made
 }
@@ -101,14 +101,7 @@ func (env *Env) CompileChecks(l *Layout) (CheckFunc, error) {
 }
 
 func (env *Env) checksOf(l *Layout) (CheckFunc, error) {
-	if check, ok := env.checks.Load(l); ok {
-		return check.(CheckFunc), nil
-	}
-	check, err := env.CompileChecks(l)
-	if err == nil {
-		env.checks.Store(l, check)
-	}
-	return check, err
+	return Once(env, l, func() (CheckFunc, error) { return env.CompileChecks(l) })
 }
 
 // BrokenViews names the views of a catalog that can't be read.

@@ -16,14 +16,14 @@ import (
 // Followed returns the rules of some tables of the current branch, with what they named before any rename.
 func Followed(ctx context.Context, w *repo.Work, data table.Snapshot) (rules.Rules, error) {
 	inForce, err := rules.Of(data)
-	if !inForce.HasFence() || err != nil {
+	if !inForce.HasFence() && len(inForce.Checks) == 0 || err != nil {
 		return inForce, err
 	}
 	heads := func() ([]*history.Commit, error) { return []*history.Commit{w.Head}, nil }
 	return new(rules.Locks).Follow(ctx, w.Repo.Graph, inForce, heads)
 }
 
-// WouldCross returns the reasons for which locked columns and frozen rows would hold the uncommitted changes and, if
+// WouldCross returns the reasons for which locked columns, frozen rows and checks would hold the uncommitted changes and, if
 // withCommits is set, the commits that the shared branch lacks.
 func WouldCross(ctx context.Context, l *laptop.Laptop, w *repo.Work, withCommits bool) ([]string, error) {
 	if w.Branch != repo.MainBranch || w.Data.Catalog.Table(table.RulesTable) == nil {

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -37,7 +38,7 @@ func SetRules(ctx context.Context, l *laptop.Laptop, values map[string]string) e
 		if err != nil {
 			return err
 		}
-		return rules.CheckWayIn(before, w.Data)
+		return cmp.Or(rules.CheckWayIn(before, w.Data), rules.CheckViewers(before, w.Data, who.Author))
 	})
 }
 

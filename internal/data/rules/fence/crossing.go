@@ -27,6 +27,11 @@ type Crossing struct {
 	layout *table.Layout
 }
 
+// CrossingBy returns the crossing of another rule, by some rows of a shared table that have a layout of their own.
+func CrossingBy(shared, layout *table.Layout, rows []table.RowChange) Crossing {
+	return Crossing{Table: shared, Rows: rows, layout: layout}
+}
+
 // Crossings returns where an effect crosses the fence, which must be around the catalog before it.
 func (f *Fence) Crossings(ctx context.Context, e Effect) (all []Crossing, err error) {
 	delta, err := table.Diff(ctx, e.Before, e.After)

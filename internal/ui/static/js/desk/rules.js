@@ -5,6 +5,7 @@ import { address, button, h, labelled, select } from "../dom.js";
 import { count, person, visible, when } from "../format.js";
 import { icon } from "../icons.js";
 import { changing, now } from "../state.js";
+import { checkRows, doubtedBy } from "./checks.js";
 
 /** @param {string} list with commas between */
 const spaced = (list) => list.replaceAll(",", ", ");
@@ -60,16 +61,19 @@ export function lockChip(table) {
   return Object.hasOwn(now.rules.locks, table) && h("span", "chip held", icon("lock"), `${what}: ${whoWaits()}`);
 }
 
-/** Warns of the changes to locked columns and frozen rows that have yet to be synced. */
+/** Warns of what the rules have against the work that has yet to be synced. */
 export function heldCallout() {
-  const reasons = now.status.would_be_held;
-  return reasons && h("p", "callout", `Part of your work will wait for a curator, since it ${visible(reasons.join("; "))}.`);
+  const { would_be_held: reasons, doubts } = now.status;
+  if (now.rules.only_views) return h("p", "callout", "You are a viewer of this survey, so you can't commit. Drop any changes before you sync.");
+  if (reasons) return h("p", "callout", `Part of your work will wait for a curator, since it ${visible(reasons.join("; ")).replace(/\.$/, "")}.`);
+  return doubts?.map(({ check, rows, table }) => h("p", "callout", `${count(rows, "row")} of ${visible(table)}: ${doubtedBy(check)}`));
 }
 
 /** @param {Rules} rules */
 function askRules({ values, may_review }) {
   const fields = {
     curators: h("input", { value: spaced(values.curators), placeholder: "ines@example.org, tom@example.org" }),
+    viewers: h("input", { value: spaced(values.viewers), placeholder: "dashboard@example.org" }),
     locked: h("input", { value: spaced(values.locked), placeholder: "species, visits.approved" }),
     frozen: h("input", { value: values.frozen.replace(/[\r\n]+/g, " "), placeholder: "visits WHERE approved" }),
     "most-rows": h("input", { value: values["most-rows"], inputMode: "numeric" }),
@@ -88,6 +92,7 @@ function askRules({ values, may_review }) {
     title: "The survey's rules", confirm: "Save", action,
     body: [
       labelled("Curators", fields.curators, "Mail addresses. Once any is named, only they review, and others' changes to the tables' design wait for them."),
+      labelled("Viewers", fields.viewers, "Mail addresses. Their laptops refuse to commit, and any work of theirs waits."),
       labelled("Locked tables and columns", fields.locked, "Others' changes to these wait for a curator. A lock holds only once a curator is named."),
       labelled("Frozen rows", fields.frozen, "Others' changes to the rows that match, and to all rows under them, wait for a curator. Put semicolons between several."),
       labelled("Most rows", fields["most-rows"], "A sync that deletes or overwrites more rows of one table waits for a curator, once one is named."),
@@ -100,15 +105,16 @@ function askRules({ values, may_review }) {
 
 /** @param {Rules} rules */
 export function rulesCard(rules) {
-  const { curators, locked, frozen, hold, "most-rows": most } = rules.values;
+  const { curators, viewers, locked, frozen, hold, "most-rows": most } = rules.values;
   const said = curators
     ? [`Curators: ${visible(spaced(curators))}. `, locked && `Locked: ${visible(spaced(locked))}. `, frozen && `Frozen: ${visible(frozen)}. `,
       `A sync may delete or overwrite ${count(Number(most), "row")} of a table.`]
     : ["No curator is named, so any laptop can empty or drop a table for everyone.", locked && ` The lock on ${visible(spaced(locked))} does nothing until one is.`,
       frozen && " No row is frozen until one is."];
   return h("section", { className: "card waiting", "aria-label": "Rules" },
-    h("div", "row", h("div", {}, h("b", {}, "Rules"), h("small", {}, said, hold === "backlog" && " A clash holds back all of its sync.")),
-      h("span", "spacer"), button("Change the rules…", () => askRules(rules), "quiet")));
+    h("div", "row", h("div", {}, h("b", {}, "Rules"), h("small", {}, said, viewers && ` Viewers: ${visible(spaced(viewers))}.`, hold === "backlog" && " A clash holds back all of its sync.")),
+      h("span", "spacer"), button("Change the rules…", () => askRules(rules), "quiet")),
+    checkRows(rules));
 }
 
 /**

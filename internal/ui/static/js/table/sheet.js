@@ -1,4 +1,5 @@
 // Draws a grid's rows, with what was typed into them and what is wrong with it.
+import { doubtedBy } from "../desk/checks.js";
 import { lockedColumns, whoWaits } from "../desk/rules.js";
 import { address, button, fill, h } from "../dom.js";
 import { isNumber, showCell, showTitled, visible } from "../format.js";
@@ -89,7 +90,7 @@ export function sheet(table, listing, on) {
     const problem = edits.findLast((edit) => edit.problem)?.problem;
     const waits = held.get(row.key);
     const unsavedParts = edits.map((edit) => [edit.cells, edit.problem, Boolean(edit.fill)]);
-    if (!differs(line, row.cells, row.titles, row.changed, row.new, row.frozen, row.gone, !row.key, waits, unsavedParts)) return line;
+    if (!differs(line, row.cells, row.titles, row.changed, row.new, row.frozen, row.doubts, row.gone, !row.key, waits, unsavedParts)) return line;
     line.className = row.gone ? "gone" : !row.key && problem ? "unadded" : waits ? "held" : row.new ? "added" : "";
     columns.forEach(({ type }, c) => {
       const { value, title } = latestCell(row, c, edits);
@@ -111,6 +112,7 @@ export function sheet(table, listing, on) {
   /** @param {Row} row */
   function remarkOn(row) {
     if (row.gone) return h("div", {}, "Deleted meanwhile");
+    if (row.doubts) return h("div", "doubt-note", row.doubts.map(doubtedBy).join(" "));
     return row.frozen && h("div", {}, `Frozen: ${whoWaits()}`);
   }
 

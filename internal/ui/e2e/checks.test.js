@@ -1,0 +1,52 @@
+// A check warns while a row is typed, and a viewer is told that she can't commit.
+import { test } from "node:test";
+import { rig, run } from "./rig.js";
+
+const rodents = `CREATE TABLE species (code TEXT PRIMARY KEY, most REAL); CREATE TABLE captures (id INTEGER PRIMARY KEY, wgt REAL, kind TEXT REFERENCES species);
+  INSERT INTO species VALUES ('PP', 30); INSERT INTO captures VALUES (1, 20, 'PP'), (2, 21, 'PP')`;
+
+test("a curator adds a check, and a volunteer is warned as she types", async (t) => {
+  const { database, share, open } = await rig(t);
+  const dir = database("Ines", rodents);
+  run(dir, "config", "user.email", "ines@example.org");
+  run(dir, "rule", "curators", "ines@example.org");
+  const ines = await open(dir, "#/review");
+  await ines.press("Add a check…");
+  await ines.page.getByLabel("Name").fill("Heavy");
+  await ines.page.getByLabel("Reason").fill("Weigh <b>it</b> again");
+  await ines.page.getByLabel("Doubtful rows").fill("captures WHERE wgt > species.mass");
+  await ines.press("Save");
+  await ines.see("no such column: species.mass");
+  await ines.page.getByLabel("Doubtful rows").fill("captures WHERE wgt > species.most");
+  await ines.confirm("Save");
+  await ines.see("captures WHERE wgt > species.most: Weigh <b>it</b> again");
+  run(dir, "commit", "-m", "Rules");
+
+  const [ana] = share(dir, "Ana");
+  const { page, cell, type, see, go, shot } = await open(ana, "#/table?name=captures");
+  await cell(0, 1).click();
+  await type("9000{Enter}");
+  await see("Doubted by the check heavy: Weigh <b>it</b> again", page.locator(".grid tbody tr").first());
+  await shot("doubted");
+  await go("Changes");
+  await see("Part of your work will wait for a curator, since it has 1 row of captures that the check heavy doubts");
+
+  await ines.press("Remove…");
+  await ines.confirm("Remove");
+  await ines.page.getByText("Check heavy").waitFor({ state: "detached" });
+});
+
+test("a viewer is told that she can't commit", async (t) => {
+  const { database, share, open } = await rig(t);
+  const dir = database("Ines", rodents);
+  const ines = await open(dir, "#/review");
+  await ines.press("Change the rules…");
+  await ines.page.getByLabel("Viewers").fill("dash@example.org");
+  await ines.confirm("Save");
+  await ines.see("Viewers: dash@example.org.");
+  run(dir, "commit", "-m", "Rules");
+  const [dash] = share(dir, "Dash");
+  run(dash, "config", "user.email", "dash@example.org");
+  run(dash, "sql", "DELETE FROM captures");
+  await (await open(dash, "#/changes")).see("You are a viewer of this survey, so you can't commit.");
+});
