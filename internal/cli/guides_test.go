@@ -34,7 +34,9 @@ func TestTheExamplesOfTheReference(t *testing.T) {
 		"history.md", "keys.md", "merging.md", "sql.md"} {
 		(&guideReader{T: t, dir: t.TempDir(), env: append(testEnv(), "TABLETRAIL_AUTHOR=Carla")}).read(page)
 	}
-	(&guideReader{T: t, dir: t.TempDir(), env: testEnv()}).read("review.md")
+	for _, page := range []string{"review.md", "guides/checks.md"} {
+		(&guideReader{T: t, dir: t.TempDir(), env: testEnv()}).read(page)
+	}
 	(&guideReader{T: t, dir: t.TempDir(), env: append(testEnv(), "TABLETRAIL_AUTHOR=Carla")}).read("regions.md")
 	(&guideReader{T: t, dir: t.TempDir(), env: append(testEnv(), "TABLETRAIL_AUTHOR=Carla <carla@example.org>", "HOME="+t.TempDir(), "LocalAppData="+t.TempDir())}).read("private.md")
 }

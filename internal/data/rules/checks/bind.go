@@ -14,6 +14,8 @@ type hop struct {
 	from []int
 	to   *table.Layout
 	key  []int
+	// goal is the same for all hops to that key.
+	goal string
 	// toParent says that a foreign key does the same.
 	toParent bool
 }
@@ -67,6 +69,9 @@ func bind(c Check, catalog *table.Catalog) (*binding, error) {
 		}
 		if err != nil {
 			return nil, err
+		}
+		for n, h := range in.hops {
+			in.hops[n].goal = fmt.Sprint(h.to.Name, h.key)
 		}
 		in.start = t.Pos
 		in.end = end

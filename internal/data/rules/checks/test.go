@@ -71,7 +71,7 @@ func compile(env *table.Env, catalog *table.Catalog, c Check) (*Test, error) {
 
 func (in input) is(other input) bool {
 	return in.column == other.column && slices.EqualFunc(in.hops, other.hops, func(a, b hop) bool {
-		return a.to == b.to && slices.Equal(a.from, b.from) && slices.Equal(a.key, b.key)
+		return a.goal == b.goal && slices.Equal(a.from, b.from)
 	})
 }
 
@@ -126,18 +126,18 @@ func (t *Test) Strangers() (names []string) {
 // A reader gives tests their inputs from one version of the tables. It is not safe for concurrent use.
 type reader struct {
 	tables *table.Editor
-	// known has, for the first place in a test where a hop is made, the rows that it has led to.
-	known  map[*hop]map[string][]value.Value
+	// known has, by each hop's goal, the rows that have been looked up.
+	known  map[string]map[string][]value.Value
 	values []value.Value
 	from   []value.Value
 	key    []byte
 }
 
-// mostKnown bounds the rows that a reader keeps for one hop.
+// mostKnown bounds the rows that a reader keeps for one goal.
 const mostKnown = 1 << 14
 
 func newReader(tables *table.Editor) *reader {
-	return &reader{tables: tables, known: map[*hop]map[string][]value.Value{}}
+	return &reader{tables: tables, known: map[string]map[string][]value.Value{}}
 }
 
 // inputs returns those of a test for a row. They are valid until the next call.
@@ -169,13 +169,13 @@ func (r *reader) follow(ctx context.Context, h *hop, cell func(int) value.Value)
 		r.from = append(r.from, cell(i))
 		r.key = value.AppendCell(r.key, r.from[n])
 	}
-	known := r.known[h]
+	known := r.known[h.goal]
 	if found, ok := known[string(r.key)]; ok {
 		return found, nil
 	}
 	if known == nil || len(known) >= mostKnown {
 		known = map[string][]value.Value{}
-		r.known[h] = known
+		r.known[h.goal] = known
 	}
 	found, err := r.find(ctx, h)
 	known[string(r.key)] = found
