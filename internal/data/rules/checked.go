@@ -36,7 +36,8 @@ func (r Rules) checkText(rule string) string {
 
 func (r *Rules) parseCheck(rule, text string) error {
 	c, err := checks.Parse(rule[len(CheckPrefix):], text)
-	if at, _ := r.findCheck(rule); err == nil {
+	if err == nil {
+		at, _ := r.findCheck(rule)
 		r.Checks = slices.Insert(r.Checks, at, c)
 	}
 	return err

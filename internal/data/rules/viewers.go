@@ -78,7 +78,8 @@ func (r Rules) ofViewers(ctx context.Context, g *history.Graph, change table.Del
 	}
 	written, err := writtenBy(ctx, g, work)
 	for _, b := range Changes(change) {
-		if b.Rule = Viewers; written.haveMade(b) && !slices.ContainsFunc(breaches, b.Is) {
+		b.Rule = Viewers
+		if written.haveMade(b) && !slices.ContainsFunc(breaches, b.Is) {
 			b.Reason = "has a viewer's changes to " + b.Name
 			breaches = append(breaches, b)
 		}
