@@ -2,10 +2,12 @@ package remote
 
 import (
 	"context"
+	"fmt"
 
 	"golang.org/x/sync/semaphore"
 
 	"tabletrail/internal/base/async"
+	"tabletrail/internal/bucket"
 	"tabletrail/internal/remote/format"
 )
 
@@ -28,16 +30,33 @@ func (client *Client) LacksMarkerOf(ctx context.Context, home *Client) (bool, er
 	return !has && err == nil, err
 }
 
-// askOfMarker returns the stamps of a home's marker. A command asks only once for each record of the home.
-func (client *Client) askOfMarker(ctx context.Context, home format.Home) (_ []string, err error) {
-	stored, _ := client.markers.LoadOrStore(string(home.Encode()), &markerQuestion{turn: semaphore.NewWeighted(1)})
+// askOfMarker returns the stamps of a home's marker.
+func (client *Client) askOfMarker(ctx context.Context, home format.Home) ([]string, error) {
+	return client.askOnce(ctx, string(home.Encode()), func() ([]string, error) { return client.stamps(ctx, home.MarkerName()) })
+}
+
+// glanceAtMarker is askOfMarker for a bucket. It reads the marker, since listings are slow and dear, and lists it only if
+// that doesn't bear out the record. A read tells only the second, which OutwaitStamp makes enough.
+func (client *Client) glanceAtMarker(ctx context.Context, home format.Home) ([]string, error) {
+	return client.askOnce(ctx, fmt.Sprint(home.MarkerName(), home.Stamps), func() ([]string, error) {
+		got, err := client.Bucket.Get(ctx, home.MarkerName(), bucket.GetOptions{})
+		if err == nil && len(home.Stamps) == 1 && got.Modified.Unix() == timeIn(home.Stamps[0]).Unix() {
+			return home.Stamps, nil
+		}
+		return client.askOfMarker(ctx, home)
+	})
+}
+
+// askOnce has a command ask only once for each key.
+func (client *Client) askOnce(ctx context.Context, key string, ask func() ([]string, error)) (_ []string, err error) {
+	stored, _ := client.markers.LoadOrStore(key, &markerQuestion{turn: semaphore.NewWeighted(1)})
 	question := stored.(*markerQuestion)
 	if err := question.turn.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer question.turn.Release(1)
 	if !question.answered {
-		question.stamps, err = client.stamps(ctx, home.MarkerName())
+		question.stamps, err = ask()
 		question.answered = err == nil
 	}
 	return question.stamps, err

@@ -4,30 +4,25 @@ import (
 	"cmp"
 	"context"
 	"sync"
-	"time"
 
-	"tabletrail/internal/base/async"
 	"tabletrail/internal/remote/format"
+	"tabletrail/internal/remote/transfer"
 	"tabletrail/internal/repo"
 )
 
 // A laptop that is up to date reads no pack, and so would not notice that they are all gone. A sync or a push therefore
 // looks for the host's oldest file. It knows that from its last visit, and asks while it reads the manifest.
 
-const (
-	// firstRecords is how many records are searched for the oldest file.
-	firstRecords = 32
-	// lookGrace is how long the look may take beyond two round trips, before it counts as stalled.
-	lookGrace = 500 * time.Millisecond
-)
+// firstRecords is how many records are searched for the oldest file.
+const firstRecords = 32
 
 // A lookout is one command's search for the oldest file.
 type lookout struct {
+	link *transfer.Link
+
 	mu sync.Mutex
-	// asked has a task for each name, which reports whether the host has that file.
-	asked map[string]*async.Task[bool]
-	// stops ends each of those.
-	stops []context.CancelFunc
+	// looks are by the file's name.
+	looks map[string]look
 	// lacked is a file that the log needs, and that the host has been found to lack.
 	lacked string
 }
@@ -40,50 +35,38 @@ func (client *Client) noteOldest(ctx context.Context, next *format.Manifest) {
 	}
 }
 
-// LookAhead starts to look for the file that was the host's oldest at the last visit. That goes on until it or ctx ends.
+// LookAhead starts to look for the file that was the host's oldest at the last visit, and drops the answers of earlier
+// calls. The look goes on until it or ctx ends.
 func (client *Client) LookAhead(ctx context.Context) {
 	notes, err := client.Repo.Metadata()
 	if err != nil { // the command meets that error again
 		return
 	}
+	client.lookout.forget()
 	stored := notes.Remotes[client.Name]
 	if name := cmp.Or(stored.Lacks, stored.Oldest); name != "" {
-		client.lookFor(ctx, name)
+		client.lookout.lookFor(ctx, name)
 	}
 }
 
-func (client *Client) lookFor(ctx context.Context, name string) *async.Task[bool] {
-	l := &client.lookout
+func (l *lookout) forget() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.asked[name] == nil {
-		ctx, stop := context.WithCancel(ctx)
-		l.stops = append(l.stops, stop)
-		l.asked[name] = async.Start(func() (bool, error) { return client.Link.Has(ctx, name) })
-	}
-	return l.asked[name]
+	l.looks = nil
 }
 
-// awaitLook returns the answer of the look for a file. If that stalls it asks a listing, since saving waits for no download.
-func (client *Client) awaitLook(ctx context.Context, name string) (bool, error) {
-	look := client.lookFor(ctx, name)
-	select {
-	case <-look.Ended():
-		return look.Wait()
-	case <-time.After(lookGrace + 2*client.RoundTrip()):
-		return client.lookout.relist(name, func() (bool, error) { return client.Link.Lists(ctx, name) }).Wait()
-	}
-}
-
-// relist ends the looks that are under way, and puts another in the place of one.
-func (l *lookout) relist(name string, list func() (bool, error)) *async.Task[bool] {
+// lookFor returns the look for a file, given its name or that of a slice.
+func (l *lookout) lookFor(ctx context.Context, stored string) look {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, stop := range l.stops {
-		stop()
+	name := transfer.FileOf(stored)
+	if _, asked := l.looks[name]; !asked {
+		if l.looks == nil {
+			l.looks = map[string]look{}
+		}
+		l.looks[name] = startLook(ctx, l.link, stored)
 	}
-	l.asked[name] = async.Start(list)
-	return l.asked[name]
+	return l.looks[name]
 }
 
 // RequireFiles returns an error that wraps ErrRewound if the host's oldest file is gone. A look that fails proves
@@ -93,7 +76,7 @@ func (client *Client) RequireFiles(ctx context.Context) error {
 	if name == "" || client.Refusal() != nil || client.mayWriteToClosed() {
 		return nil
 	}
-	if has, err := client.awaitLook(ctx, name); has || err != nil {
+	if found, err := client.lookout.lookFor(ctx, name).await(client.RoundTrip()); len(found.Names) > 0 || err != nil {
 		return nil //nolint:nilerr // see above
 	}
 	// Cleanup deletes only what a manifest has stopped naming, and none names that again.
@@ -112,7 +95,7 @@ func (client *Client) RequireFiles(ctx context.Context) error {
 
 // stillLacked returns a file's name if the host lacks it, and the manifest that is read afterwards has it as its oldest.
 func (client *Client) stillLacked(ctx context.Context, name string) (string, error) {
-	if has, err := client.Link.Lists(ctx, name); has || err != nil {
+	if found, err := client.Link.Find(ctx, name); len(found.Names) > 0 || err != nil {
 		return "", err
 	}
 	if v, err := client.ReadManifest(ctx); err != nil || v.OldestFile() != name {
@@ -128,21 +111,30 @@ func (l *lookout) noteLack(stored *repo.Remote) {
 	stored.Lacks = cmp.Or(l.lacked, stored.Lacks)
 }
 
+// foundAs returns a name under which a look has found a file or a slice of it, if one has.
+func (l *lookout) foundAs(name string) string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if look, asked := l.looks[name]; asked && !look.Running() {
+		if found, err := look.Wait(); err == nil && len(found.Names) > 0 {
+			return found.Names[0]
+		}
+	}
+	return ""
+}
+
 // stillLacks keeps the oldest file of v, which may be nil, and reports whether a lack goes on. That is over once the
 // file is back, or is no longer the oldest.
 func (l *lookout) stillLacks(stored *repo.Remote, v *View) bool {
 	if v == nil {
 		return stored.Lacks != ""
 	}
-	stored.Oldest = v.OldestFile()
-	l.mu.Lock()
-	look := l.asked[stored.Lacks]
-	l.mu.Unlock()
-	isBack := false
-	if look != nil && !look.Running() {
-		isBack, _ = look.Wait()
+	oldest := v.OldestFile()
+	found := l.foundAs(oldest)
+	if found != "" || transfer.FileOf(stored.Oldest) != oldest {
+		stored.Oldest = cmp.Or(found, oldest)
 	}
-	if isBack || stored.Lacks != stored.Oldest {
+	if found != "" || stored.Lacks != oldest {
 		stored.Lacks = ""
 	}
 	return stored.Lacks != ""

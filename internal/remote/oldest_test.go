@@ -1,13 +1,17 @@
 package remote_test
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"tabletrail/internal/lab/sim"
 	"tabletrail/internal/remote"
+	"tabletrail/internal/repo"
 )
 
 // A lifecycle rule takes the first pack long before any index file, and nothing in the manifest's log names that.
@@ -57,5 +61,48 @@ func TestCleanupBesideTheLookForTheOldestFileIsNoLoss(t *testing.T) {
 			t.Error("the sync looked for no file")
 		}
 		o.check()
+	})
+}
+
+// The read of a file that is in slices fails, and a listing takes a round trip more.
+func TestALaptopRemembersASliceOfTheOldestFile(t *testing.T) {
+	inOffice(t, func(t *testing.T, o *office) {
+		o.work(4)
+		oldest := o.oldest()
+		data := o.files()[oldest]
+		o.Must(o.Host.Put(t.Context(), fmt.Sprintf("%s.0-%d", oldest, len(data)), data))
+		o.Must(o.Host.Delete(t.Context(), oldest))
+		for _, want := range []int64{1, 0, 0} {
+			var listings atomic.Int64
+			link := &sim.Tap{Bucket: o.Host, Before: func(kind, name string) error {
+				if kind == "list" && name == oldest {
+					listings.Add(1)
+				}
+				return nil
+			}}
+			o.Via(link).Save(o.change(inlineRows))
+			if listings.Load() != want {
+				t.Errorf("the sync listed the file %d times, want %d", listings.Load(), want)
+			}
+		}
+		o.check()
+	})
+}
+
+func TestAClientThatLivesOnLooksAgainForEachPush(t *testing.T) {
+	inOffice(t, func(t *testing.T, o *office) {
+		o.work(4)
+		o.Must(o.Commit(o.change(inlineRows)))
+		err := o.Online(func(ctx context.Context, r *repo.Repo, h *remote.Client) error {
+			w, err := r.View()
+			o.Must(err)
+			_, err = h.Push(ctx, "first", w.Head)
+			o.Must(errors.Join(err, o.Host.Delete(ctx, o.oldest())))
+			_, err = h.Push(ctx, "second", w.Head)
+			return err
+		})
+		if !errors.Is(err, remote.ErrRewound) {
+			t.Errorf("got %v", err)
+		}
 	})
 }

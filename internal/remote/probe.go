@@ -40,7 +40,7 @@ func (client *Client) testIfCopied(ctx context.Context, v *View) (stamps []strin
 		return client.askOfMarker(ctx, v.Home)
 	}
 	if v.NamesItself() && client.hasStampedMarker(v.Home) {
-		if stamps, err = client.askOfMarker(ctx, v.Home); err != nil {
+		if stamps, err = client.glanceAtMarker(ctx, v.Home); err != nil {
 			return nil, err
 		}
 	}
@@ -48,6 +48,24 @@ func (client *Client) testIfCopied(ctx context.Context, v *View) (stamps []strin
 		err = client.TestHost(ctx)
 	}
 	return stamps, err
+}
+
+// recordStamps gives the manifest that follows v what testIfCopied has returned.
+func (client *Client) recordStamps(ctx context.Context, v *View, next *format.Manifest, stamps []string) error {
+	if len(stamps) > 0 && client.AtHome() && next.Home.Marker == v.Home.Marker {
+		next.Home.Stamps = stamps
+	}
+	return client.OutwaitStamp(ctx, v, next.Home)
+}
+
+// OutwaitStamp comes before a swap of v, and lets the second pass in which a marker was stored if next is the first to say
+// so. A copy of any manifest with that stamp then has a marker of a later second.
+func (client *Client) OutwaitStamp(ctx context.Context, v *View, next format.Home) error {
+	if !client.hasStampedMarker(next) || len(next.Stamps) == 0 || slices.Equal(next.Stamps, v.Home.Stamps) {
+		return nil
+	}
+	over := timeIn(next.Stamps[0]).Truncate(time.Second).Add(time.Second)
+	return async.Sleep(ctx, min(over.Sub(v.Now()), time.Second))
 }
 
 // hasStampedMarker reports whether a home has a marker, and this host is a bucket. A folder's swap is tabletrail's own.
@@ -59,7 +77,7 @@ func (client *Client) hasStampedMarker(home format.Home) bool {
 func (client *Client) askAheadIfCopied(ctx context.Context) {
 	notes, known, err := client.knownHome()
 	if err == nil && client.hasStampedMarker(known) && notes.Remotes[client.Name].IsSurelyHome() {
-		async.Start(func() ([]string, error) { return client.askOfMarker(ctx, known) })
+		async.Start(func() ([]string, error) { return client.glanceAtMarker(ctx, known) })
 	}
 }
 

@@ -27,6 +27,14 @@ func TestSlowListingsSetNobodyRacing(t *testing.T) {
 	playStorm(t, sim.Storm{Laptops: 60, Window: 12 * time.Second, Staying: 1, Limits: sim.Limits{List: 1500 * time.Millisecond}}, 6*time.Second)
 }
 
+// Each waits so long that it must look for its pack again. Only the lander's listing need come before "saved".
+func TestALaptopThatWaitsListsNoFileOfItsOwn(t *testing.T) {
+	out := playStorm(t, sim.Storm{Laptops: 20, Window: 4 * time.Second, Staying: 1, Limits: sim.Limits{List: 1500 * time.Millisecond}}, 5*time.Second)
+	if listings := out.Stayed.Requests["list pack"] + out.Stayed.Requests["list index"]; listings > 0 {
+		t.Errorf("single files were listed %d times", listings)
+	}
+}
+
 func TestSavingComesFirstWhenReadsAreCapped(t *testing.T) {
 	long.Only(t)
 	out := playStorm(t, sim.Storm{Laptops: 60, Window: 3 * time.Second, Staying: 1, Limits: sim.Limits{Reads: 270}}, 5*time.Second)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/remote/format"
@@ -42,6 +43,9 @@ type upload struct {
 
 // unlogged are the uploads that no swap of this client has followed yet.
 type unlogged struct {
+	// turn is held while some are looked for.
+	turn *semaphore.Weighted
+
 	mu      sync.Mutex
 	uploads []*upload
 }
@@ -98,25 +102,39 @@ func (client *Client) confirmBeforeSwap(ctx context.Context, attempt int) ([]*up
 
 // confirmUploads makes sure that the host still has those that have not been seen for some time.
 func (client *Client) confirmUploads(ctx context.Context, age time.Duration) error {
-	stale := client.unlogged.olderThan(age)
-	began := time.Now()
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(MostRequests)
 	if own, ok := bucket.As[Uploader](client.Bucket); ok {
 		group.Go(func() error { return own.ConfirmUploads(ctx, age) })
 	}
+	group.Go(func() error { return client.confirmFiles(ctx, age) })
+	return group.Wait()
+}
+
+// confirmFiles is confirmUploads without the bucket's own files. It first waits for any call that is under way, whose answer may do.
+func (client *Client) confirmFiles(ctx context.Context, age time.Duration) error {
+	u := &client.unlogged
+	if len(u.olderThan(age)) == 0 {
+		return nil
+	}
+	if err := u.turn.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer u.turn.Release(1)
+	stale, began := u.olderThan(age), time.Now()
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(MostRequests)
 	for _, f := range stale {
 		group.Go(func() error { return client.confirmUpload(ctx, f) })
 	}
 	err := group.Wait()
 	if err == nil {
-		client.unlogged.noteSeen(stale, began)
+		u.noteSeen(stale, began)
 	}
 	return err
 }
 
 func (client *Client) confirmUpload(ctx context.Context, f *upload) error {
-	found, err := client.Link.Find(ctx, f.name.String())
+	found, err := client.findUpload(ctx, f)
 	if err != nil || found.Is(f.size) {
 		return err
 	}
@@ -128,4 +146,19 @@ func (client *Client) confirmUpload(ctx context.Context, f *upload) error {
 		return client.rewound(f.name.String() + ", which this command had sent")
 	}
 	return client.Link.Put(ctx, transfer.Absent(f.name.String()), f.data, func(int64) {})
+}
+
+func (client *Client) findUpload(ctx context.Context, f *upload) (transfer.File, error) {
+	if client.Link.MayCut(f.size) {
+		return client.Link.Find(ctx, f.name.String())
+	}
+	return startLook(ctx, client.Link, f.name.String()).await(client.RoundTrip())
+}
+
+// KeepUploadFresh looks for a lone upload that is about to go stale. Called beside a poll, it spares ConfirmSaved a round
+// trip. It passes over a failure, which ConfirmSaved meets again.
+func (client *Client) KeepUploadFresh(ctx context.Context) {
+	if len(client.unlogged.olderThan(0)) == 1 {
+		_ = client.confirmFiles(ctx, client.Freshness()-client.RoundTrip()*3/2)
+	}
 }

@@ -224,6 +224,7 @@ func (l *Laptop) syncOnce(to *host, saved func()) (s Synced, err error) {
 					return a.holdsSaved(l.branch, r.Commit)
 				}, "said saved, and the host lacks its commit")
 				carrying.checkSaved(r.Commit)
+				h.Options.Trace("saved in %v", s.Saved)
 				saved()
 			},
 			Merged: func(r land.Report) {

@@ -43,7 +43,7 @@ func (w *World) kindOf(q request) string {
 		return q.verb + " joined"
 	case !isPack:
 		return q.verb + " other"
-	case strings.Contains(inPacks, "/"):
+	case strings.Contains(inPacks, "/") && (q.verb != "list" || strings.HasSuffix(inPacks, "/")):
 		return q.verb + " inbox"
 	}
 	start, _ := w.home.files.Get(context.Background(), q.name, bucket.GetOptions{Length: int64(len(indexMagic))}) // a missing file counts as a pack

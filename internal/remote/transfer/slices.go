@@ -3,7 +3,6 @@ package transfer
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -40,6 +39,12 @@ func parseSliceName(name string) (file string, e Extent, ok bool) {
 		return name, e, false
 	}
 	return file, e, true
+}
+
+// FileOf returns the name of the file that is stored under a name, whole or in part.
+func FileOf(stored string) string {
+	file, _, _ := parseSliceName(stored)
+	return file
 }
 
 // A File is what a listing shows of one, whether it is whole or in slices. Size counts the bytes that the host has, and
@@ -168,18 +173,10 @@ func (l *Link) Find(ctx context.Context, name string) (File, error) {
 	return Absent(name), err
 }
 
-// Has reports whether the host has a file, or some slice of it. It reads a byte first, since listings are slow and dear.
-func (l *Link) Has(ctx context.Context, name string) (bool, error) {
-	if _, err := l.bucket.Get(ctx, name, bucket.GetOptions{Length: 1}); !errors.Is(err, bucket.ErrNotFound) {
-		return err == nil, err
-	}
-	return l.Lists(ctx, name)
-}
-
-// Lists is Has, by a listing alone.
-func (l *Link) Lists(ctx context.Context, name string) (bool, error) {
-	found, err := l.Find(ctx, name)
-	return len(found.Names) > 0, err
+// Peek is Find by a read of one byte, of a whole file or of one slice. It shows only that one, and fails if that is missing.
+func (l *Link) Peek(ctx context.Context, stored string) (File, error) {
+	got, err := l.bucket.Get(ctx, stored, bucket.GetOptions{Length: 1})
+	return Gather([]bucket.File{{Name: stored, Size: got.Size, Modified: got.Modified}})[0], err
 }
 
 // List is the bucket's, with each file's slices taken for that file.

@@ -144,6 +144,9 @@ func (r *recovery) try(ctx context.Context) error {
 		return err
 	}
 	next, err := r.reborn(ctx, stranger, v)
+	if err == nil {
+		err = client.OutwaitStamp(ctx, v, next.Home)
+	}
 	if err != nil {
 		return err
 	}
