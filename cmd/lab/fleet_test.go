@@ -104,6 +104,7 @@ func TestAgainstTheRealProgram(t *testing.T) {
 	settings := age.Settings{Survey: survey.Spec{Scale: 0.001, Seed: 1}, Syncs: 100, Lag: 10, Rows: 1, ReviewEvery: 50, Forgotten: 2, Absence: 60}
 	must.Do(age.Make(t.Context(), age.Folder(old), settings))
 	t.Run("parts", func(t *testing.T) { b.inParts(t, "storm --laptops 3 --behind 2 --writers 1 --seed 2"+small) })
+	t.Run("a nation in parts", b.nationInParts)
 
 	for name, test := range map[string]func(*testing.T){
 		"mornings": func(t *testing.T) { checkMornings(t, program) },
@@ -138,26 +139,26 @@ func TestAgainstTheRealProgram(t *testing.T) {
 	}
 }
 
-// inParts plays a storm of three laptops as two parts, on a host that runs apart.
-func (b testbed) inParts(t *testing.T, storm string) {
+// raceInParts plays a storm in some parts, on a host that runs apart. It returns the flag for that host, and the folder of the reports.
+func (b testbed) raceInParts(t *testing.T, storm string, parts int) (at, reports string) {
 	host, err := proc.StartHost(t.Context(), proc.HostSpec{Program: b.program, Dir: t.TempDir(), Nodes: 1})
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer host.Stop()
+	t.Cleanup(host.Stop)
 	t.Setenv("AWS_ACCESS_KEY_ID", host.Key.ID)
 	t.Setenv("AWS_SECRET_ACCESS_KEY", host.Key.Secret)
-	at := " --endpoint " + host.Addrs[0]
-	reports := t.TempDir()
+	at = " --endpoint " + host.Addrs[0]
+	reports = t.TempDir()
 	onEachPart := func(args func(part string) []string) {
-		var parts errgroup.Group
-		for _, part := range []string{"1", "2"} {
-			parts.Go(func() error {
-				_, err := execute(t, append(args(part), "--part", part+"/2")...)
+		var all errgroup.Group
+		for part := 1; part <= parts; part++ {
+			all.Go(func() error {
+				_, err := execute(t, append(args(strconv.Itoa(part)), "--part", fleet.Part{Number: part, Of: parts}.String())...)
 				return err
 			})
 		}
-		if err := parts.Wait(); err != nil {
+		if err := all.Wait(); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -166,8 +167,27 @@ func (b testbed) inParts(t *testing.T, storm string) {
 	onEachPart(func(part string) []string {
 		return b.args("race --start-at "+start+at, "--out", filepath.Join(reports, part))
 	})
+	return at, reports
+}
+
+// inParts plays a storm of three laptops as two parts.
+func (b testbed) inParts(t *testing.T, storm string) {
+	at, reports := b.raceInParts(t, storm, 2)
 	b.check(t, 3, 0, 0, "judge"+at)
 	if _, err := execute(t, b.args("judge"+at, filepath.Join(reports, "1"), filepath.Join(reports, "1"))...); !errors.Is(err, errWrong) {
 		t.Errorf("judging one report twice: %v", err)
+	}
+}
+
+// nationInParts plays a tiny national storm, in which a full copy clashes with a region's laptop.
+func (b testbed) nationInParts(t *testing.T) {
+	at, _ := b.raceInParts(t, "national --regions 2 --scale 0.001 --laptops 1 --behind 1 --days 1 --link loopback --window 0s --reads-per-second 0", 3)
+	out, err := execute(t, b.args("judge --json"+at)...)
+	var summary fleet.Summary
+	if err != nil || json.Unmarshal(out, &summary) != nil || summary.Nation.Laptops != 4 || summary.Nation.RowsHeld != 1 {
+		t.Fatalf("%v\n%.3000s", err, out)
+	}
+	if inWhole := summary.Nation.InWhole; inWhole.P50 <= 0 || inWhole.Max > 1e6 {
+		t.Errorf("the waits until in the whole are %+v", inWhole)
 	}
 }

@@ -22,10 +22,14 @@ const (
 	LandersKilled Failure = "landers-killed"
 	// Reshaped has a curator add a column, move a fiftieth of the sites and split the largest region.
 	Reshaped Failure = "reshaped"
+	// CrowdJoins has a tenth as many people join as laptops sync, all through the window.
+	CrowdJoins Failure = "crowd-joins"
 )
 
 // Failures returns them all.
-func Failures() []Failure { return []Failure{ExchangeKilled, TwoExchanges, LandersKilled, Reshaped} }
+func Failures() []Failure {
+	return []Failure{ExchangeKilled, TwoExchanges, LandersKilled, Reshaped, CrowdJoins}
+}
 
 // prepareFailure makes part 1's laptops that a failure needs. seed is a copy of the whole that is caught up.
 func (c crew) prepareFailure(ctx context.Context, seed string) error {

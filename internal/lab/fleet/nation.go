@@ -74,7 +74,7 @@ func (c crew) prepareNation(ctx context.Context, seed string, others peers) erro
 		err = c.prepareOffices(ctx, cache(dir), isCached)
 	}
 	if err == nil {
-		err = meet(ctx, others, "exchanged", nil)
+		err = c.handOutInvitations(ctx, others)
 	}
 	if err != nil || c.part.Number < c.part.Of {
 		return err

@@ -40,6 +40,13 @@ func (r *run) checkNation(ctx context.Context, s *site, clone *proc.Laptop, repo
 	if err := t.holdWhole(ctx, clone); err != nil {
 		return err
 	}
+	if r.Failure == CrowdJoins {
+		wrong, err := checkCrowd(ctx, clone, result.Samples)
+		if err != nil {
+			return err
+		}
+		t.add(theWhole, Verdict{Wrong: wrong})
+	}
 	r.logf("checking a fresh clone of each region")
 	regions := slices.Clone(r.survey.Regions)
 	if t.census.Landed[survey.MovingCurator] {

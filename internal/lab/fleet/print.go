@@ -102,7 +102,7 @@ func rowsTo(out *strings.Builder) func(name string, cells [3]string) {
 
 // describeStep prints medians, and the longest time.
 func (g Group) describeStep(out *strings.Builder, first bool) {
-	const format = "%-8s%10v%10v%10v%10v%10v%10v%10v%10v\n"
+	const format = "%-20s%10v%10v%10v%10v%10v%10v%10v%10v\n"
 	if first {
 		fmt.Fprintf(out, "\n"+format, "", "p50", "max", "CPU", "memory", "sent", "received", "requests", "on disk")
 	}

@@ -10,6 +10,7 @@ import (
 
 	"tabletrail/internal/lab/judge"
 	"tabletrail/internal/lab/judge/ledger"
+	"tabletrail/internal/lab/proc"
 )
 
 // spareInvitations is how many lost laptops can be replaced by new members. After that, their owners clone again.
@@ -58,7 +59,7 @@ func (l *laptop) inviteAll(staff []*laptop) {
 	l.must(os.WriteFile(list, []byte(strings.Join(lines, "\n")), 0o666))
 	l.ask(nil, "invite", "--list", list, filepath.Dir(l.invitation("")), "--no-key", "--endpoint", l.machine.Endpoint)
 	for _, person := range people {
-		l.must(dropEndpoint(l.invitation(person)))
+		l.must(proc.SetEndpoint(l.invitation(person), ""))
 	}
 	l.look()
 }

@@ -1,4 +1,4 @@
-package promises
+package proc
 
 import (
 	"crypto/sha256"
@@ -8,9 +8,9 @@ import (
 	"strings"
 )
 
-// dropEndpoint takes the endpoint out of an invitation that has no key, as docs/inside/format.md describes one. That is
-// the curator's link, and it would win over the one through which the person's own faults come.
-func dropEndpoint(path string) error {
+// SetEndpoint replaces or drops the endpoint of an invitation that has no key, as docs/inside/format.md describes one.
+// That is the curator's link, and it would win over the one through which the person's own faults come.
+func SetEndpoint(path, endpoint string) error {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return err
@@ -19,7 +19,7 @@ func dropEndpoint(path string) error {
 	if err := json.Unmarshal(text, &file); err != nil {
 		return err
 	}
-	delete(file, "endpoint")
+	file["endpoint"] = endpoint
 	file["check"] = checkOf(file)
 	if text, err = json.Marshal(file); err != nil {
 		return err
