@@ -133,7 +133,7 @@ type HomeOptions struct {
 }
 
 // SetHome makes a remote the survey's home. It answers ErrWhichHome, which needs no network, or moves the home: the new
-// one gets all that the old one has, and that takes no more work. The error may wrap ErrNotCurator.
+// one gets all that the old one has, and that takes no more work. A full copy moves the regions too. The error may wrap ErrNotCurator.
 func (db *DB) SetHome(ctx context.Context, name string, o HomeOptions) error {
 	switch {
 	case o.Also && o.Force:
@@ -141,7 +141,7 @@ func (db *DB) SetHome(ctx context.Context, name string, o HomeOptions) error {
 	case o.Also:
 		return hosts.NameAddress(ctx, db.laptop, name)
 	}
-	return hosts.SetHome(ctx, db.laptop, name, o.Force)
+	return regions.SetHome(ctx, db.laptop, name, o.Force, repoOptions())
 }
 
 // HomeAddress returns the address at which the survey's home was named, or nothing if this copy has heard of no home.

@@ -63,6 +63,9 @@ func (a *app) cleanHost(ctx context.Context, db *tabletrail.DB, name string, o t
 	if o.DryRun {
 		line = "would free"
 	}
+	if c.Regions > 0 {
+		name += " and its " + plural(c.Regions, "region")
+	}
 	line = fmt.Sprintf("%s %s on %s (files removed: %d, small files joined: %d, expired tickets: %d)",
 		line, megabytes(out.Freed), name, c.Removed.Files, c.Joined, c.Tickets)
 	if c.Snapshot {

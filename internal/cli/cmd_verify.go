@@ -122,13 +122,18 @@ func (a *app) verifyHost(ctx context.Context, db *tabletrail.DB, name string, o 
 	if len(v.Damage) == 0 {
 		found.advice = "run 'tabletrail verify --remote --repair' on a laptop that has those files, such as the one that attached them"
 	}
-	found.damage = append(found.damage, files.Damage...)
+	told := errorTexts(v.Damage) // a region that can't be read is in both
+	found.damage = append(found.damage, slices.DeleteFunc(files.Damage, func(err error) bool { return slices.Contains(told, explain(err)) })...)
 	found.repaired = append(found.repaired, files.Repaired...)
 	summary := fmt.Sprintf("records: %d, files: %d, commits rebuilt: %d", v.Records, v.Files, v.Commits)
 	if v.Earlier > 0 {
 		summary += fmt.Sprintf(" (%d of them by an earlier check)", v.Earlier)
 	}
 	fields := map[string]any{"records": v.Records, "files": v.Files, "commits": v.Commits, "earlier": v.Earlier, "attached_files": files.Checked.Files, "lost_files": files.Lost}
+	if v.Regions > 0 {
+		fields["regions"] = v.Regions
+		summary += fmt.Sprintf(", regions: %d", v.Regions)
+	}
 	if files.Lost > 0 {
 		summary += fmt.Sprintf(", attached files that were lost: %d", files.Lost)
 	}

@@ -110,6 +110,11 @@ func (n notary) signTwin(ctx context.Context, local *history.Graph, s signers, t
 			proofs = nil
 		}
 	}
+	if !c.LoweredFrom().IsZero() { // see lostFields
+		proof, errProof := members.NewProver(local).Heeding(n.inForce.Relayers(ctx, local)).ByAnyone(c, person)
+		sound, err = isSignedImage(local, n.inForce, c)
+		proofs, err = []members.Proof{proof}, errors.Join(errProof, err)
+	}
 	if ctx.Err() != nil || repo.IsOwnFault(err) { // any other failure leaves it in doubt
 		return errors.Join(err, ctx.Err())
 	}
@@ -131,7 +136,7 @@ func (n notary) signLowered(ctx context.Context, r *region, image *history.Commi
 	if err := n.requireKnown(ctx, r); err != nil {
 		return err
 	}
-	prover := members.NewProver(n.whole)
+	prover := members.NewProver(n.whole).Heeding(n.inForce.Relayers(ctx, n.whole))
 	for _, c := range fresh {
 		if c.LoweredFrom().IsZero() || r.pairs.hasLifted(c) {
 			continue
@@ -179,7 +184,8 @@ func (n notary) requireKnown(ctx context.Context, r *region) error {
 
 // checkSigners returns the first of a region's lifted commits whose relay names a key that did not make its original.
 func checkSigners(ctx context.Context, whole *history.Graph, inForce rules.Rules, r *region) error {
-	prover, originals := members.NewProver(whole).Heeding(inForce.Relayers(ctx, whole)), members.NewProver(r.graph())
+	prover := members.NewProver(whole).Heeding(inForce.Relayers(ctx, whole))
+	originals := members.NewProver(r.graph()).Heeding(inForce.Relayers(ctx, r.graph())) // an image is lifted after a restore
 	twins, err := whole.LoadAll(slices.Collect(maps.Values(r.pairs.lifted)))
 	slices.SortFunc(twins, history.OldestFirst)
 	for _, twin := range twins {

@@ -14,6 +14,7 @@ const (
 	TagLowered   Tag = 161 // it is a region's part of a commit of the whole survey
 	TagOnlyJoins Tag = 162 // this merge says nothing of its own, so whoever has its parents takes nothing from it
 	TagMustWait  Tag = 163 // some of its changes may land only by a review
+	TagStandsIn  Tag = 165 // it was lifted over a version that the whole survey had lost, and may be there twice
 )
 
 // A Lifting says which commit of a region a commit stands for.
@@ -43,6 +44,9 @@ func (c *Commit) Lifting() Lifting {
 // IsLifted reports whether a commit was made in a region. Its author saw only some of its rows, so its tables may break
 // a constraint, and it is never made a shared head.
 func (c *Commit) IsLifted() bool { return c.has(TagLifted) }
+
+// StandsIn reports whether a commit has the field of TagStandsIn.
+func (c *Commit) StandsIn() bool { return c.has(TagStandsIn) }
 
 // LoweredField records that a commit is a region's part of another.
 func LoweredField(whole chunk.Hash) Field { return Field{Tag: TagLowered, Bytes: whole[:]} }
