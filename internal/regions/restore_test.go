@@ -228,7 +228,8 @@ func playDayOfLoss(d *day, losesWhole bool) {
 	restore, turn := d.backUp(), 0
 	play := func(turns int, people ...string) {
 		for range turns {
-			switch name, dice := oneOf(d, people...), d.chance.Float64(); {
+			name := oneOf(d, people...)
+			switch dice := d.chance.Float64(); {
 			case dice < 0.2:
 				d.exchange()
 			case dice < 0.55:
