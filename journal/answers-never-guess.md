@@ -73,6 +73,7 @@ As a net for causes that were not found, `ours` in a cell or a row is refused if
 
 **A wrong guess.** Letting every answer stand broke a sweep: part of one raised a `unique` conflict that the rest would have mended, and the next round dropped the index. So part of a sweep stands only if it raises nothing.
 
-**What remains.** An answer for an earlier branch can change what a later one clashes with. That asks again, and the rows that its answer had changed go back meanwhile. The test allows this only while a conflict row is open about that family of rows. In its first 3,000 histories one still fails: in seed 1923, `ours` for one sample makes an earlier answer about another site ask again, some twenty answers into a review. That was not traced.
+**What remains.** An answer for an earlier branch can change what a later one clashes with. That asks again, and the rows that its answer had changed go back meanwhile. The test allows this only while a conflict row is open about that family of rows. 
+**Seed 1923** was the one failure in its first 3,000 histories. An answer for the last branch gave a site its old key, and its samples followed. An answer for an earlier branch then changed one of those samples, which has the later one ask again. But it was only previewed, since the last branch's footprint lacked the rows that its answer had changed. So the question came back four answers later, in the middle of `resolve --ours`, which then deleted a sample as an orphan. A footprint now has those rows.
 
 The fourth script was of another kind. A sample that a reload had put at another site was shown as deleted, and no side could bring it back. It is now no question if nothing else differs, and otherwise its conflict row shows both rows.

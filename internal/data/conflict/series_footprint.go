@@ -25,7 +25,7 @@ func idOf(l *table.Layout, key []byte) rowID {
 }
 
 // A footprint is the rows that a turn is about: those that its commits write or decide, those that differ from its
-// base, and those of its conflicts.
+// base, those of its conflicts, and those that its answers change.
 type footprint struct {
 	rows []rowID
 	// wide says that it may be about any row.
@@ -115,6 +115,20 @@ func (f *footprint) addConflicts(conflicts *record.Ledger) error {
 		f.add(c.Table, c.Keys()...)
 	}
 	return nil
+}
+
+// addEffect adds the rows that some answers have changed, such as the children that followed a parent.
+func (f *footprint) addEffect(catalog *table.Catalog, e effect) {
+	for id, keys := range e {
+		at := slices.IndexFunc(catalog.Tables, func(l *table.Layout) bool { return l.ID == id })
+		if at < 0 || keys == nil {
+			*f = wideFootprint
+			return
+		}
+		for _, key := range keys {
+			f.add(catalog.Tables[at], []byte(key))
+		}
+	}
 }
 
 // saveFootprints returns a tree whose keys are a row and the number of a turn that is about it. A wide turn is listed

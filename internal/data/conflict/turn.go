@@ -118,6 +118,9 @@ func (t *turn) settle(ctx context.Context) error {
 func (t *turn) noteAnswers(catalog *table.Catalog) {
 	for _, r := range t.carried {
 		t.series.effects.add(r)
+		if slices.ContainsFunc(r.fits, fit.mayUndo) {
+			t.footprint.addEffect(catalog, r.effect)
+		}
 		for _, f := range r.fits {
 			t.series.closed.add(f)
 			if !f.staysInPlace() || f.mayRescue(catalog) || t.open.rescued {

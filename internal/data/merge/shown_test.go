@@ -28,6 +28,7 @@ func TestNoAnswerChangesARowThatItsConflictRowDidNotShow(t *testing.T) {
 		"a preview heeds what a later branch's answer brought back": 924,
 		"a cell that was turned down leaves its row's deletion":     1985,
 		"a child that went under two keys is asked about once":      2947,
+		"a preview heeds the children that a later answer moved":    1923,
 	} {
 		t.Run(name, func(t *testing.T) { playTaggedSurvey(newLab(t), rand.New(rand.NewPCG(seed, 0))) })
 	}
