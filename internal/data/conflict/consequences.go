@@ -366,12 +366,17 @@ func (f *consequenceFinder) versionsOf(t *tableOutcome, edit tree.Change) (opene
 	keys := f.kept[string(record.RowPlace(t.Name, edit.Key))]
 	id := table.IDOf(edit.Key, edit.New)
 	for _, row := range f.untangled[rowName{t.ID, id.First}] {
-		if final == nil && edit.New != nil && row.Is(id) {
-			keys = [][]byte{row.Key}
+		if final != nil || edit.New == nil || !row.Is(id) || t.final.back == nil {
+			continue
+		}
+		if own, misfit := rowops.ConvertRow(t.final.back, row); misfit == nil {
+			keys = [][]byte{own.Key}
 		}
 	}
 	for i := 0; i < len(keys) && final == nil && err == nil; i++ {
-		_, final, _, err = t.versionsOf(tree.Change{Key: keys[i], New: edit.New})
+		if t.NewRow().Reset(keys[i], nil) == nil { // an answer may have given the table another key
+			_, final, _, err = t.versionsOf(tree.Change{Key: keys[i], New: edit.New})
+		}
 	}
 	return opened, final, moved || keys != nil, err
 }
