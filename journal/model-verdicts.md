@@ -11,7 +11,7 @@ Fourteen stories failed on 0.6.0, and four more were found later. [The blunt rul
 | story | cause | cure |
 | --- | --- | --- |
 | Line 10: two laptops import one export, and a row is doubled | A doubt names a row by the key that some work gave it. The base had that row under another key, so it got a stand-in with the same ID, and each of the two had its own `delete` conflict. | The doubt moves to the base's own version. There is one conflict row, with both keys. |
-| Line 7, and the swap under `by-code`: at once differs from one at a time | A turn looked for rewritten places in the head from before the review. One at a time, that head has the earlier answers. | None yet. See below. |
+| Line 7, and the swap under `by-code`: at once differs from one at a time | A turn looked for rewritten places in the head from before the review. One at a time, that head has the earlier answers. | A turn looks in the commit that it starts from. See below. |
 | Line 2: a spare column `u_dropped` | Two ancestors had each added `u`, and the joined base has the smaller ID. A side that had dropped just that one seemed to have a namesake. So it failed in 5 of 20 plays. | Columns that two ancestors added apart are no namesakes. |
 | Seed 1100001609: an addition does not return with its row | The deleted version was sought by the row's present values in the former primary key, which had changed too. | It is also sought under the present key. |
 | Seed 1100002565: a child's deletion lands without its parent's | One commit moved a sample to a site, and deleted both by hand. Its net change equals that of two unrelated deletions. | The deletion is recorded as a cascade's is, so it waits and is asked about. |
@@ -26,7 +26,9 @@ For line 10, three other cures were weighed and not built:
 
 For seed 1100002565, holding every deletion in the child's table needs no record. But the review would then merge it unasked, and asking about all of them would make ordinary work clash. The record costs a look-up in the last commit for each deleted child, which was not timed. `DELETE FROM samples` with no condition reads no row, and so records none.
 
-For line 7, a turn was made to look in the commit that it starts from. Both ways then asked the same, needless question. But after `base` for one branch, the next one's clash in that cell had no base, and `resolve --base` could not end an ordinary review. So that was taken back, and the two stories are open.
+For line 7, a turn was made to look in the commit that it starts from. Both ways then asked the same, needless question. But after `base` for one branch, the next one's clash in that cell had no base, and `resolve --base` could not end an ordinary review. So that was taken back at first. Such a cell now shows its base in every turn but the first, and the cure is in again.
+
+In the two stories, it was one at a time that asked needlessly. But the same gap also hid a loss, which no seed had shown. Ann's branch puts a cell back to "mud" with no clash there, and Bob's, whose base has "mud", writes "silt". At once, his value replaced hers unasked. `TestAReviewAsksAboutWhatAnEarlierBranchOfItPutBack` has that. A first try gave the base to every cell whose ours equals it, and so also to one in which two decisions meet. A story caught that.
 
 ## Faults of the model
 

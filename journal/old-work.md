@@ -1,6 +1,6 @@
 # Work from before rows had IDs
 
-Commits of formats 1 to 4 left no mark in the rows that they moved or replaced. The merge traces them by their trees of moves and their lists of deleted keys, and ties those keys into groups. That misses [Cav7](bugs/Cav7-stale-edit-lands-on-a-row-that-an-old-release-retyped.md): in 0.3.0 a retyped row and an edited row have the same bytes. Such work may still be unsent on a laptop, and must land.
+Commits of formats 1 to 4 left no mark in the rows that they moved or replaced. The merge traces them by their trees of moves and their lists of deleted keys, and ties those keys into groups. That missed [Cav7](bugs/Cav7-stale-edit-lands-on-a-row-that-an-old-release-retyped.md): in 0.3.0 a retyped row and an edited row have the same bytes. Such work may still be unsent on a laptop, and must land.
 
 ## Options
 
@@ -9,7 +9,8 @@ Commits of formats 1 to 4 left no mark in the rows that they moved or replaced. 
 | Merge only work of format 6, and have a curator with 0.6.0 take the rest | It would delete about 1,500 lines, but unsent work would be stranded. Not built. |
 | Take every old edit for a retyped row | Cav7 passed. But two edits of one row became a tangle, whose answers dropped the other side's additions. Three scripts and two tests failed, and it was undone. |
 | A conflict row only for the stale side's cells | Not built. The old side's name would merge unasked, so to keep the depth would still put it on the ford. |
-| One blunt rule | Built in 0438b186, and undone. The rest of this file is about it. |
+| One blunt rule | Built in 0438b186, and undone. The next four parts are about it. |
+| **Keep the tracing, and ask cell by cell and child by child** | Taken: see [the last part](#what-ended-it). |
 
 ## The rule
 
@@ -47,4 +48,20 @@ Each of those was asked, but neither side had all the counts, and the tracing ha
 
 **Rows that both sides changed asked more.** That alone failed the three tests of `2-reviews.zip`, and is what the rule meant to do. It is also the part that ends Cav7.
 
-The next try should keep the tracing of keys, and add only the rules for cells and parents (`old_rows.go` and `mayBeTwoRows` in 0438b186). That was not built.
+## What ended it
+
+The tracing of keys stays, and `merge/rows_retyped.go` adds two questions. Both are only about a row in which a commit of 0.3.0 or earlier changed more than counts, since 0.4.0 records a retyped row.
+
+- If the other side changed that row too, each cell that differs clashes, with its true base. So `add` works, and one statement keeps both edits.
+- If the other side gave it a child, the edited cells clash, and so does each incoming child. A tangle was not used, since none of its answers keeps both an ordinary edit and the child.
+
+| what was tried | what came of it |
+| --- | --- |
+| The rule in every merge | `2.zip` and `3.zip` opened with other tables, since their open reviews asked more. `theirs` for all then dropped a landed count. |
+| No rule where an earlier release has merged already | Taken. Those archives open as they were left, and the audit of old merges lists no more than before. |
+| No question about counts | Not built. An addition to the weir would go to the ford unasked. The price is that `resolve --ours` for a clash of old names now also turns down the addition beside it, as its conflict row shows. Three tests of format 2 now keep both edits first, and demand the same values as before. |
+| No question if the row clashes anyway | Not built. The curator would choose a name, and the other side's depth would go to that row unseen. |
+
+**One more case.** Today's revert of such a commit puts the weir back as an edit of the ford, so a stale depth for the ford landed on the weir. That revert is now marked as old work.
+
+**What it costs.** Uncommitted edits of 0.4.0 are asked about too, since nothing records which release made them. The reason for such a held child reads "someone else deleted the row". Of 181 runs of the scripts that use an old release, one met a new question. It adds about 290 lines.

@@ -54,6 +54,9 @@ func take(p apitest.Person, side string) {
 	p.WantAnswer("SELECT count(*) FROM trail_held", "0")
 }
 
+// keepBothEdits says, as the manual does, that each row which 0.2.0 may have typed in again is one row.
+const keepBothEdits = "UPDATE trail_conflicts SET take = iif(ours IS base, 'theirs', 'ours') WHERE kind = 'cell' AND (ours IS base) <> (theirs IS base)"
+
 func wantToWait(p apitest.Person) {
 	p.Helper()
 	if report := p.SyncWith(""); report.Outcome != tabletrail.InReview {
@@ -75,6 +78,7 @@ func TestADecisionThatFormat2PutBackMeetsAnother(t *testing.T) {
 	survey.laptop("tom").SyncWith("")
 	ines := survey.curator()
 	must.Get(ines.DB.Review(t.Context(), tabletrail.ReviewOptions{}))
+	ines.Exec(keepBothEdits)
 	ines.WantAnswer("SELECT min(ours || ' ' || theirs) FROM trail_conflicts WHERE column_name = 'a'", "bob ann")
 	ines.Exec("UPDATE trail_conflicts SET take = 'theirs' WHERE column_name = 'a'")
 	take(ines, "ours")
@@ -114,6 +118,7 @@ func TestWhatFormat2HeldOrRejectedOnAnotherBranchStaysOnMain(t *testing.T) {
 		survey := unpackSurvey(t, name)
 		lia := survey.curator()
 		must.Get(lia.DB.Merge(t.Context(), "", "origin/lab")) // main has nothing that lab lacks, and yet this asks
+		lia.Exec(keepBothEdits)
 		lia.WantAnswer(conflictsQuery, "cell t b, cell t n")
 		lia.WantAnswer(rowQuery, "lia ann 5")
 		must.Do(lia.DB.AbortMerge(t.Context()))
@@ -128,6 +133,7 @@ func TestWhatFormat2HeldOrRejectedOnAnotherBranchStaysOnMain(t *testing.T) {
 		ines := survey.curator()
 		ines.WantAnswer(rowQuery, "a0 ann 5")
 		must.Get(ines.DB.Review(t.Context(), tabletrail.ReviewOptions{}))
+		ines.Exec(keepBothEdits)
 		ines.WantAnswer(conflictsQuery, "cell t b, cell t n")
 		must.Get(ines.DB.Resolve(t.Context(), tabletrail.ResolveOptions{Take: "ours"}))
 		ines.Sync()

@@ -82,7 +82,7 @@ func TestWorkOfFormat2IsFinishedRightly(t *testing.T) {
 	sync(caz)
 
 	must.Get(ana.Review(t.Context(), tabletrail.ReviewOptions{}))
-	must.Get(ana.Exec(t.Context(), "UPDATE trail_conflicts SET take = 'ours'"))
+	must.Get(ana.Exec(t.Context(), keepBothEdits+"; UPDATE trail_conflicts SET take = 'ours'"))
 	sync(ana)
 	apitest.WantAnswers(t, ana, map[string]string{
 		sitesQuery:                      "Brook 4, Ana's fen 5, Ford 0, Caz's mill 2, Hal's pond 7, Weir 73",

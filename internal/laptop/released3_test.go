@@ -22,7 +22,7 @@ import (
 func TestFormats3And4(t *testing.T) {
 	for _, archive := range []string{"3.zip", "4.zip"} {
 		t.Run(archive+" opens whole", func(t *testing.T) { wantAllToOpenWhole(t, apitest.UnpackReleased(t, archive)) })
-		t.Run(archive+" is finished rightly", func(t *testing.T) { wantWorkToFinishRightly(t, apitest.UnpackReleased(t, archive)) })
+		t.Run(archive+" is finished rightly", func(t *testing.T) { wantWorkToFinishRightly(t, apitest.UnpackReleased(t, archive), archive == "3.zip") })
 		t.Run(archive+" has holds that can be written again", func(t *testing.T) { wantSameHolds(t, apitest.UnpackReleased(t, archive)) })
 	}
 }
@@ -64,7 +64,7 @@ func wantAllToOpenWhole(t *testing.T, dir string) {
 	})
 }
 
-func wantWorkToFinishRightly(t *testing.T, dir string) {
+func wantWorkToFinishRightly(t *testing.T, dir string, isOf3 bool) {
 	ana := openAsOwner(t, dir, "ana2")
 	ben := openAsOwner(t, dir, "ben")
 	caz := openAsOwner(t, dir, "caz")
@@ -73,9 +73,13 @@ func wantWorkToFinishRightly(t *testing.T, dir string) {
 	caz.Lands("")
 	ben.Lands("")
 	ben.WantNoWarningsAtAll()
+	held := "samples eve <eve@example.org>"
+	if isOf3 { // her sample is at the fen, which Ida may have typed in again
+		held += ", sites eve <eve@example.org>"
+	}
 	apitest.WantAnswers(t, ben.DB, map[string]string{
 		sitesQuery:                               "Brook 0, Fen 1, Ford 0, Mill 17, Pond 7, Weir 63",
-		heldQuery:                                "samples eve <eve@example.org>",
+		heldQuery:                                held,
 		"SELECT group_concat(name) FROM species": "coot,heron",
 	})
 	ana.Lands("")

@@ -52,6 +52,9 @@ func (w *Work) unmarkedBetween(a, b *history.Commit) ([]*history.Commit, error) 
 
 // doubtKeysOf records in which of some tables the working set repeats or takes back commits that may have passed keys on.
 func (w *Work) doubtKeysOf(commits []*history.Commit, tables []*table.Layout) error {
+	if slices.ContainsFunc(commits, (*history.Commit).HidesRetyping) {
+		w.Facts = w.Facts.WithMark(history.TagUnmarked, "")
+	}
 	for _, l := range tables {
 		passes, err := w.mayPassKeys(commits, l)
 		if err != nil {

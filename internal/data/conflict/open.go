@@ -115,6 +115,8 @@ type header struct {
 	InTurn  bool       `json:"in_turn,omitempty"`
 	Played  chunk.Hash `json:"played,omitzero"`
 	Answers chunk.Hash `json:"replies,omitzero"`
+	// MadeBefore says that an earlier release opened the merge.
+	MadeBefore bool `json:"made_before,omitempty"`
 	// Answered counts the answers, and Rounds the statements that gave them.
 	Answered int `json:"replied,omitempty"`
 	Rounds   int `json:"rounds,omitempty"`

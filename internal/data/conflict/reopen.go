@@ -118,14 +118,25 @@ func (h header) mergeAgain(ctx context.Context, g *history.Graph, modeFor ModeCh
 	if err != nil {
 		return nil, err
 	}
-	s, merged, err := playAll(ctx, g, main, ours, sources, h.Mode)
+	s, err := startSeries(ctx, g, main, ours, h.Mode)
 	if err != nil {
 		return nil, err
 	}
-	if s.inTurn {
+	s.makeAgain()
+	merged, err := s.playAll(ctx, sources)
+	switch {
+	case err != nil:
+		return nil, err
+	case s.inTurn:
 		return s.open(ctx, merged)
 	}
 	return openOf(ctx, g, merged)
+}
+
+// makeAgain tells a series without turns that an earlier release has made its merge before.
+func (s *series) makeAgain() {
+	s.madeBefore = true
+	s.batch.merger.TrustEdits()
 }
 
 // applyAgain is for the merge of a revert or an import.
@@ -141,7 +152,7 @@ func (h header) applyAgain(ctx context.Context, g *history.Graph, facts history.
 		ours.Facts = facts
 	}
 	theirs.Author = author
-	merged, err := merge.Apply(ctx, g, base, ours, theirs, src.Name)
+	merged, err := merge.ApplyAgain(ctx, g, base, ours, theirs, src.Name)
 	if err != nil {
 		return nil, err
 	}

@@ -240,6 +240,26 @@ func (u *unaskedMerge) sameRow(merged *versionReader, c *record.Conflict) ([]val
 	return rowops.Decode(c.Table, row.Key, row.Data)
 }
 
+// showBasesPutBack gives their base to the cells that clash since that was put back, unless this is the first turn. They may
+// have had it before an earlier turn's answer, and one statement may have taken it for both.
+func (t *turn) showBasesPutBack(found *record.Ledger) error {
+	if len(t.series.turns) == 0 {
+		return nil
+	}
+	for _, d := range t.Rewritten {
+		for c, err := range found.All(record.RowPlace(d.Name, d.Keys[0])) {
+			if err == nil && d.Column >= 0 && c.Kind == record.Cell && c.ColumnID() == d.Table.Columns[d.Column].ID {
+				c.Sides[Base] = c.Sides[Ours]
+				err = found.UpdateHeading(c)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // An unaskedMerge is what a turn's merge gave before it had doubts.
 type unaskedMerge struct {
 	base    merge.Version

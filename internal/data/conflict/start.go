@@ -33,7 +33,11 @@ const (
 // Merge merges any number of sources into ours, in order, as one merge. If ours is on another branch than main, that
 // one's head may be given, and a review then judges names by it. Otherwise main is nil.
 func Merge(ctx context.Context, g *history.Graph, main, ours *history.Commit, sources []Source, mode Mode) (Result, error) {
-	s, merged, err := playAll(ctx, g, main, ours, sources, mode)
+	s, err := startSeries(ctx, g, main, ours, mode)
+	if err != nil {
+		return Result{}, err
+	}
+	merged, err := s.playAll(ctx, sources)
 	if err != nil {
 		return Result{}, err
 	}
@@ -51,21 +55,26 @@ func Merge(ctx context.Context, g *history.Graph, main, ours *history.Commit, so
 	return Result{Data: merged.Data, Parents: merged.Parents, Conflicts: o.Count(), Open: o}, nil
 }
 
-// playAll plays the turns of some sources, without any answers.
-func playAll(ctx context.Context, g *history.Graph, main, ours *history.Commit, sources []Source, mode Mode) (*series, merge.Result, error) {
+// startSeries returns a series without turns.
+func startSeries(ctx context.Context, g *history.Graph, main, ours *history.Commit, mode Mode) (*series, error) {
 	m, err := merge.Start(ctx, g, ours)
 	if err != nil {
-		return nil, merge.Result{}, err
+		return nil, err
 	}
-	s := newSeries(g, m, ours, mode, len(sources) > 1)
+	s := newSeries(g, m, ours, mode, false)
 	s.main = main
+	return s, nil
+}
+
+// playAll plays the turns of some sources, without any answers.
+func (s *series) playAll(ctx context.Context, sources []Source) (merge.Result, error) {
+	s.inTurn = len(sources) > 1
 	for _, src := range sources {
 		if err := s.play(ctx, len(s.turns), src, nil); err != nil {
-			return nil, merge.Result{}, err
+			return merge.Result{}, err
 		}
 	}
-	merged, err := s.result(ctx)
-	return s, merged, err
+	return s.result(ctx)
 }
 
 // A Result is a merge whose conflicts, if it has any, are ready for people to settle.

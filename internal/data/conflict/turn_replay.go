@@ -106,6 +106,9 @@ func (o *Open) startAgain(ctx context.Context) (*series, error) {
 	}
 	s := newSeries(o.graph, o.merger, ours, o.Mode, true)
 	maps.Copy(s.first, o.FirstIDs) // answers have the IDs of the last turn
+	if o.MadeBefore {
+		s.makeAgain()
+	}
 	if !o.Main.IsZero() {
 		s.main, err = o.graph.Load(o.Main)
 	}

@@ -13,6 +13,9 @@ import (
 // and left no sign of that in them.
 func (c *Commit) KeepsIDs() bool { return !c.IsBeforeIDs() && !c.has(TagUnmarked) }
 
+// HidesRetyping reports whether a row that the commit deleted, and another that it put under that key, may look like one edit.
+func (c *Commit) HidesRetyping() bool { return !c.IsStamped() || c.has(TagUnmarked) }
+
 // Unmarked passes the commits of which KeepsIDs is false.
 func Unmarked() Filter { return markTrait.only(traitUnmarked) }
 

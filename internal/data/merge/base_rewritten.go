@@ -15,7 +15,7 @@ import (
 // sides have undone one commit.
 
 // Review says that theirs has waited. Its merge then clashes wherever the work behind a head has written, even if that has
-// left what the base has. The head is ours as it was before the review.
+// left what the base has. The head is the commit that its turn starts from.
 func (m *Merger) Review(theirs, head *history.Commit) {
 	m.reviewed = theirs
 	m.reviewer = head
@@ -27,8 +27,9 @@ func (m *Merger) markRewritten(ctx context.Context, src *source, marker *bases.M
 	if src.theirs.Commit != m.reviewed || len(src.bases) != 1 {
 		return nil
 	}
-	doubts, err := dispute.Rewritten(ctx, m.graph, src.bases[0], m.reviewer, m.reviewed)
-	return errors.Join(err, marker.MarkAll(ctx, doubts))
+	var err error
+	src.rewritten, err = dispute.Rewritten(ctx, m.graph, src.bases[0], m.reviewer, m.reviewed)
+	return errors.Join(err, marker.MarkAll(ctx, src.rewritten))
 }
 
 // markRevived marks the rows that one side has brought back, unaware that the other has deleted them too.

@@ -19,6 +19,8 @@ type memory struct {
 	disputes *dispute.Memory
 	// lastReversal is nil until a merge has been made in the other direction.
 	lastReversal *reversal
+	// trustsEdits is set by TrustEdits.
+	trustsEdits bool
 }
 
 func newMemory(g *history.Graph) *memory {

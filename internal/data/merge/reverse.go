@@ -130,7 +130,7 @@ func (m *Merger) swapSides(ctx context.Context) (*record.Ledger, error) {
 		if err != nil {
 			return nil, err
 		}
-		if c.Kind != record.Cell && c.Kind != record.Delete || len(m.sources[0].rekeyed) > 0 {
+		if c.Kind != record.Cell && c.Kind != record.Delete || len(m.sources[0].rekeyed) > 0 || m.sources[0].doubtsParents {
 			return nil, errIrreversible
 		}
 		c.Sides[Ours], c.Sides[Theirs] = c.Sides[Theirs], c.Sides[Ours]

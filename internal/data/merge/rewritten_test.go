@@ -90,6 +90,21 @@ func TestAReviewAsksAboutWhatWasPutBackByHand(t *testing.T) {
 	}
 }
 
+func TestAReviewAsksAboutWhatAnEarlierBranchOfItPutBack(t *testing.T) {
+	fleet := newFleet(t, samplesAtSites, "ann", "bob")
+	curator, ann := fleet["curator"], fleet["ann"]
+	curator.sync("UPDATE t SET kind = 'sand'", "landed")
+	ann.sync("", "nothing-to-save")
+	curator.sync("UPDATE t SET note = 'wet'", "landed")
+	ann.sync("UPDATE t SET kind = 'mud', note = 'dry'", "in-review")
+	fleet["bob"].sync("UPDATE t SET kind = 'silt'", "in-review")
+	curator.review(2)
+	curator.want("SELECT column_name, base, ours, theirs FROM trail_conflicts ORDER BY 1", "kind,mud,mud,silt / note,-,wet,dry")
+	curator.resolve(merge.Ours)
+	curator.finish()
+	curator.want("SELECT kind, note FROM t", "mud,wet")
+}
+
 func TestADeletionOrANewKeyClashesWithAnInsertThatJoinedTheRow(t *testing.T) {
 	for change, want := range map[string]string{"DELETE FROM t": "S1 / S2", "UPDATE t SET label = 'S9'": "S1 / S2 / S9"} {
 		l := newLab(t).exec(samplesAtSites).commit()

@@ -79,6 +79,9 @@ func (s *step) mergeTables(ctx context.Context) error {
 	if err := s.reshape(ctx, views); err != nil {
 		return err
 	}
+	if err := s.doubtRetypedParents(ctx); err != nil {
+		return err
+	}
 	if err := s.mergeRows(ctx); err != nil {
 		return err
 	}
@@ -218,7 +221,7 @@ func (s *step) mergeUntilDone(ctx context.Context) error {
 	}
 }
 
-// errAgain means that the step has noted orphans or columns to keep, and must start again.
+// errAgain means that the step has noted orphans, doubts or columns to keep, and must start again.
 var errAgain = errors.New("the tables must be merged again")
 
 // planOf returns the plan of a merged table.

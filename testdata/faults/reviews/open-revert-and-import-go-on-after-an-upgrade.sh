@@ -26,5 +26,10 @@ T=$new
 want "the import's conflict rows" "$(ask ana "SELECT id, ours, theirs FROM trail_conflicts_t" 2>&1)" "1,ana,file"
 finish ana theirs
 save ben "UPDATE t SET n = n + 2 WHERE id = 2"
+if triggered; then # her commit has an old edit of the row to which he added
+  exits 3 on ana sync -m imported; exits 3 on ana review
+  want "the cells that are asked about" "$(ask ana "SELECT row_key, column_name FROM trail_conflicts")" "[2],a [2],n"
+  must on ana resolve --theirs --where "column_name = 'a'"; must on ana resolve --add
+fi
 must on ana sync -m imported
 want "the imported rows" "$(ask ana "SELECT a, n FROM t")" "file,10 file,17 file,10"

@@ -48,6 +48,10 @@ type oldTable struct {
 	moved    map[string][]oldMove
 	deleted  map[uint32][]*history.Commit
 	keysRead int
+
+	// edited has the commits that may have replaced a row with no record of that, by its key's digest: see old_edits.go.
+	edited    map[uint32][]*history.Commit
+	editsRead int
 }
 
 // judges reports whether a commit holds work back, writes it again or answers for it.
