@@ -15,6 +15,7 @@ import (
 	"tabletrail/internal/laptop/committing"
 	"tabletrail/internal/laptop/hosts"
 	"tabletrail/internal/laptop/readers"
+	"tabletrail/internal/laptop/standby"
 	"tabletrail/internal/members"
 	"tabletrail/internal/query"
 	"tabletrail/internal/query/check"
@@ -198,7 +199,11 @@ func Clone(ctx context.Context, url, dir string, o CloneOptions) (*DB, error) {
 	if err := hosts.RequireCurrentClone(ctx, r); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
-	return opened(r, nil)
+	db, err := opened(r, nil)
+	if err == nil {
+		_ = standby.Learn(ctx, db.laptop) // or else its first sync does
+	}
+	return db, err
 }
 
 // UpgradeNote says what opening the database has changed that its user must know, or is empty. It is among the News too.

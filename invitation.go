@@ -11,6 +11,7 @@ import (
 	"tabletrail/internal/laptop/hosts"
 	"tabletrail/internal/laptop/invite"
 	"tabletrail/internal/laptop/roster"
+	"tabletrail/internal/laptop/standby"
 	"tabletrail/internal/members"
 	"tabletrail/internal/regions"
 	"tabletrail/internal/remote/dial"
@@ -155,6 +156,7 @@ func Join(ctx context.Context, inv Invitation, dir string, o JoinOptions) (*DB, 
 	if err := hosts.RequireCurrentClone(ctx, db.repo); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
+	_ = standby.Learn(ctx, db.laptop) // or else its first sync does
 	return db, nil
 }
 

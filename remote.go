@@ -10,6 +10,7 @@ import (
 	"tabletrail/internal/base/seq"
 	"tabletrail/internal/laptop/committing"
 	"tabletrail/internal/laptop/hosts"
+	"tabletrail/internal/laptop/standby"
 	"tabletrail/internal/laptop/syncing"
 	"tabletrail/internal/regions"
 	"tabletrail/internal/remote/dial"
@@ -37,6 +38,8 @@ type Remote struct {
 	Rewound bool
 	// Home and Carrier say what it is to the survey. Neither is set until it has been reached.
 	Home, Carrier bool
+	// Standby is set for the carrier that is the survey's standby.
+	Standby bool
 	// Encrypted means that it is so, or will be if it turns out to be empty.
 	Encrypted bool
 }
@@ -59,6 +62,7 @@ func remotesOf(notes *repo.Metadata) []Remote {
 		return Remote{
 			Name: name, URL: stored.URL, Endpoint: stored.Endpoint, HasKey: stored.Key != "", Reached: !stored.Branches.IsZero(),
 			Rewound: stored.Rewound, Home: stored.Role == repo.Home, Carrier: stored.Role == repo.Carrier, Encrypted: notes.IsEncrypted(name),
+			Standby: standby.IsAt(notes, name),
 		}
 	})
 }
@@ -134,12 +138,17 @@ type HomeOptions struct {
 
 // SetHome makes a remote the survey's home. It answers ErrWhichHome, which needs no network, or moves the home: the new
 // one gets all that the old one has, and that takes no more work. A full copy moves the regions too. The error may wrap ErrNotCurator.
+// If the remote is the standby, every copy follows by itself, and this one then has the new home under the old one's name.
 func (db *DB) SetHome(ctx context.Context, name string, o HomeOptions) error {
 	switch {
 	case o.Also && o.Force:
 		return errors.New("a remote is either the present home or a new one, so 'also' and 'force' don't go together")
 	case o.Also:
 		return hosts.NameAddress(ctx, db.laptop, name)
+	}
+	if notes, err := db.repo.Metadata(); err == nil && standby.IsAt(notes, name) {
+		_, err := standby.Promote(ctx, db.laptop, name, o.Force) // the next sync has the same notes
+		return err
 	}
 	return regions.SetHome(ctx, db.laptop, name, o.Force, repoOptions())
 }

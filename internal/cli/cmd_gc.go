@@ -20,7 +20,8 @@ func (a *app) gcCommand() *cobra.Command {
 		Long: `Remove what nothing refers to. It is safe beside any other command, with any grace, and may be killed at any time.
 
 On a laptop it also runs by itself. With --remote it removes what abandoned pushes left and expired tickets, and
-joins small files. The grace spares slow uploads from being sent again; no commit depends on it.`,
+joins small files. The grace spares slow uploads from being sent again; no commit depends on it.
+If the survey has a standby, it also makes that a whole copy of the home, with all files, and cleans it too.`,
 		Example: "  tabletrail gc\n  tabletrail gc --remote --dry-run\n  tabletrail gc --remote --grace 10m",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: a.inDB(func(ctx context.Context, db *tabletrail.DB, args []string) error {
@@ -54,6 +55,7 @@ func (a *app) cleanHost(ctx context.Context, db *tabletrail.DB, name string, o t
 	if err != nil {
 		return err
 	}
+	a.tellAll(c.Notes)
 	out := struct {
 		tabletrail.Cleaned
 		Freed  int64 `json:"freed_bytes"`

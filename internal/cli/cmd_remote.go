@@ -18,7 +18,7 @@ func (a *app) remoteCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE:    a.inDB(a.listRemotes),
 	}
-	cmd.AddCommand(a.remoteAddCommand(), a.remoteSetCommand(), a.remoteRemoveCommand(), a.remoteHomeCommand(), a.remoteRecoverCommand())
+	cmd.AddCommand(a.remoteAddCommand(), a.remoteSetCommand(), a.remoteRemoveCommand(), a.remoteHomeCommand(), a.remoteStandbyCommand(), a.remoteRecoverCommand())
 	return cmd
 }
 
@@ -36,7 +36,9 @@ func (a *app) listRemotes(_ context.Context, db *tabletrail.DB, _ []string) erro
 		if remote.Home {
 			home = &remote.Name
 		}
-		if remote.Carrier {
+		if remote.Standby {
+			line += "\t(standby)"
+		} else if remote.Carrier {
 			line += "\t(carrier)"
 		}
 		if remote.Encrypted {
@@ -62,7 +64,7 @@ func (a *app) remoteHomeCommand() *cobra.Command {
 		Short: "Name the survey's home, or move it",
 		Long: `Name the survey's home: the one host that applies its rules and holds rows back. Every other remote is a carrier.
 If the survey has a home already, this moves it. The new home gets all that the old one has, and that takes no more work.
-Once the rules name curators, only they move the home.
+Once the rules name curators, only they move the home. If it moves to the standby, every laptop follows by itself.
 With --also, anybody can say that a remote is the present home under another address. Never say so of a copy or a backup.`,
 		Example: "  tabletrail remote home origin\n  tabletrail remote add new s3://archive/rivers && tabletrail sync new && tabletrail remote home new",
 		Args:    cobra.ExactArgs(1),

@@ -59,6 +59,9 @@ func (p page) status(s *tabletrail.Status, links []tabletrail.Link) error {
 	}
 	p.carrying(s)
 	p.unsentFiles(s)
+	for _, line := range standbyLines(s.Standby) {
+		p.line("%s", line)
+	}
 	if len(s.UnsharedTags) > 0 {
 		p.line("%s", unsharedTagsLine(cmp.Or(s.Home, tabletrail.Origin), s.UnsharedTags))
 	}

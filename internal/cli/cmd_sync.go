@@ -22,27 +22,29 @@ var errInReview = errors.New("the work is safe, and what is held waits for a cur
 var errWaitsOnCarrier = errors.New("the work is on the carrier, and waits there until you settle the clash or somebody takes it home")
 
 type syncJSON struct {
-	Outcome      tabletrail.SyncOutcome `json:"outcome"`
-	RowsOutcome  tabletrail.SyncOutcome `json:"rows_outcome,omitempty"`
-	Home         bool                   `json:"home"`
-	Commit       string                 `json:"commit"`
-	Head         string                 `json:"head"`
-	ReviewBranch *string                `json:"review_branch"`
-	Conflicts    int                    `json:"conflicts"`
-	HeldRows     int                    `json:"held_rows"`
-	WaitsWhole   bool                   `json:"waits_whole"`
-	UpToDate     bool                   `json:"up_to_date"`
-	RowsSavedMS  int64                  `json:"rows_saved_ms"`
-	SavedMS      *int64                 `json:"saved_ms"`
-	FilesSent    int                    `json:"files_sent"`
-	UnsentFiles  int                    `json:"unsent_files"`
-	MergedMS     *int64                 `json:"merged_ms"`
-	TotalMS      int64                  `json:"total_ms"`
-	Requests     int64                  `json:"requests"`
-	BytesUp      int64                  `json:"bytes_up"`
-	BytesDown    int64                  `json:"bytes_down"`
-	SwapsTried   int                    `json:"swaps_tried"`
-	UnsharedTags []string               `json:"unshared_tags"`
+	Outcome     tabletrail.SyncOutcome `json:"outcome"`
+	RowsOutcome tabletrail.SyncOutcome `json:"rows_outcome,omitempty"`
+	Home        bool                   `json:"home"`
+	// Copies counts the hosts that have the work, if the survey has a standby.
+	Copies       int      `json:"copies,omitempty"`
+	Commit       string   `json:"commit"`
+	Head         string   `json:"head"`
+	ReviewBranch *string  `json:"review_branch"`
+	Conflicts    int      `json:"conflicts"`
+	HeldRows     int      `json:"held_rows"`
+	WaitsWhole   bool     `json:"waits_whole"`
+	UpToDate     bool     `json:"up_to_date"`
+	RowsSavedMS  int64    `json:"rows_saved_ms"`
+	SavedMS      *int64   `json:"saved_ms"`
+	FilesSent    int      `json:"files_sent"`
+	UnsentFiles  int      `json:"unsent_files"`
+	MergedMS     *int64   `json:"merged_ms"`
+	TotalMS      int64    `json:"total_ms"`
+	Requests     int64    `json:"requests"`
+	BytesUp      int64    `json:"bytes_up"`
+	BytesDown    int64    `json:"bytes_down"`
+	SwapsTried   int      `json:"swaps_tried"`
+	UnsharedTags []string `json:"unshared_tags"`
 	// Decided counts the decisions about this person's work that arrived with this sync.
 	Decided      int   `json:"decided"`
 	RowsSent     int64 `json:"rows_sent"`
@@ -80,8 +82,9 @@ The edits in linked files are committed first, even without -m. If they clash, t
 
 Exit codes: 3 if some of its rows wait for review or a linked file clashes, 5 if the host can't be reached (nothing was
 saved), 6 if it went away or time ran out before the answer came (sync again to learn the outcome),
-7 if the rows are saved and some of their files are not (sync again to go on), and 8 if the host
-has lost the work since "saved", and it could not be sent again (keep the laptop, and sync again).`,
+7 if the rows are saved and some of their files are not (sync again to go on), 8 if the host
+has lost the work since "saved", and it could not be sent again (keep the laptop, and sync again),
+and 9 if the home is down and the work is safe on the survey's standby.`,
 		Example: "  tabletrail sync\n  tabletrail sync -m \"Three days at the weir\" --timeout 5m\n  tabletrail sync stick",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -155,7 +158,7 @@ func (a *app) watch(ctx context.Context, o tabletrail.WatchOptions, run func(con
 			if errors.Is(err, tabletrail.ErrUnreachable) {
 				kind = "unreachable"
 			}
-			if kind != told {
+			if kind != told && !errors.Is(err, tabletrail.ErrOnStandby) {
 				a.tell("not saved yet, and this goes on trying: %s", explain(err))
 			}
 			told = kind
@@ -166,7 +169,7 @@ func (a *app) watch(ctx context.Context, o tabletrail.WatchOptions, run func(con
 func (a *app) sync(ctx context.Context, db *tabletrail.DB, o tabletrail.SyncOptions) error {
 	remote := cmp.Or(o.Remote, db.UsualRemote())
 	var leading, upToDate, awaitsFiles bool
-	o.Saved = func(report tabletrail.SyncReport) { a.tell("%s", savedLine(report, remote)) }
+	tellCopies := a.listenForSaved(&o, remote)
 	o.Committed = func(done tabletrail.CommitResult) { a.tellWarnings(done, "") }
 	o.Merged = func(report tabletrail.SyncReport) { a.tellMerged(report, remote) }
 	tellUnlessFiles := func(line string) {
@@ -203,7 +206,7 @@ func (a *app) sync(ctx context.Context, db *tabletrail.DB, o tabletrail.SyncOpti
 	if errors.Is(err, tabletrail.ErrUncommitted) {
 		return fmt.Errorf("%w. 'sync -m MESSAGE' commits and syncs in one step", err)
 	}
-	isSent := err == nil || errors.Is(err, tabletrail.ErrFilesUnsent) || errors.Is(err, tabletrail.ErrLinkClash) || errors.Is(err, tabletrail.ErrRegionsUntold)
+	isSent := comesWithReport(err)
 	if !isSent && errors.Is(err, tabletrail.ErrConflicts) { // its exit code would say that the work is saved
 		err = errors.New("nothing was sent: " + explain(err))
 		if db.Changed() { // it has opened the merge
@@ -213,11 +216,17 @@ func (a *app) sync(ctx context.Context, db *tabletrail.DB, o tabletrail.SyncOpti
 	if !isSent {
 		return err
 	}
+	tellCopies(report)
 	a.tellEnded(db, &report, remote)
 	if a.json && report.Behind != nil { // the object doesn't say why
 		a.tell("%s", lastLine(report, remote))
 	}
 	return errors.Join(a.reportSync(report, remote), err)
+}
+
+func comesWithReport(err error) bool {
+	return err == nil || errors.Is(err, tabletrail.ErrFilesUnsent) || errors.Is(err, tabletrail.ErrOnStandby) ||
+		errors.Is(err, tabletrail.ErrLinkClash) || errors.Is(err, tabletrail.ErrRegionsUntold)
 }
 
 func isUpToDate(report tabletrail.SyncReport) bool {
@@ -227,8 +236,8 @@ func isUpToDate(report tabletrail.SyncReport) bool {
 func (a *app) reportSync(report tabletrail.SyncReport, remote string) error {
 	out := syncJSON{
 		Outcome: report.Outcome, Commit: report.Commit, Head: report.Head, Conflicts: report.Conflicts,
-		UpToDate: isUpToDate(report),
-		Home:     report.Home, Carried: append([]tabletrail.CarriedWork{}, report.Carried...),
+		UpToDate: isUpToDate(report), Copies: report.Copies,
+		Home: report.Home, Carried: append([]tabletrail.CarriedWork{}, report.Carried...),
 		RowsSent: report.RowsSent, RowsReceived: report.RowsReceived, RowCounts: report.RowCounts,
 		FilesSent: report.FilesSent.Files, UnsentFiles: report.UnsentFiles.Files,
 		RowsSavedMS: report.RowsSavedAfter.Milliseconds(), TotalMS: report.Total.Milliseconds(), SwapsTried: report.SwapsTried,
@@ -237,10 +246,10 @@ func (a *app) reportSync(report tabletrail.SyncReport, remote string) error {
 	}
 	if report.AwaitsFiles {
 		out.RowsOutcome = report.RowsOutcome
-	} else {
+	} else if report.Outcome != tabletrail.OnStandby {
 		out.SavedMS = new(report.SavedAfter.Milliseconds())
 	}
-	if report.RowsOutcome != tabletrail.Queued {
+	if report.RowsOutcome != tabletrail.Queued && report.Outcome != tabletrail.OnStandby {
 		out.MergedMS = new(report.MergedAfter.Milliseconds())
 	}
 	if report.RowsOutcome == tabletrail.InReview {

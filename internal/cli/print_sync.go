@@ -14,9 +14,9 @@ func savedLine(report tabletrail.SyncReport, remote string) string {
 	case !report.Home:
 		return fmt.Sprintf("saved on %s, a carrier: work that is only there is not yet in the survey", remote)
 	case report.Outcome == tabletrail.NothingToSave && len(report.Carried) == 0 && report.FilesSent.Files == 0:
-		return "saved already: the host has all of this laptop's commits"
+		return "saved already: the host has all of this laptop's commits" + copiesClause(report)
 	default:
-		return "saved: this laptop's work is safe on the host"
+		return "saved: this laptop's work is safe on the host" + copiesClause(report)
 	}
 }
 
@@ -93,7 +93,7 @@ func (a *app) tellEnded(db *tabletrail.DB, report *tabletrail.SyncReport, remote
 	if len(report.UnsharedTags) > 0 {
 		a.tell("%s", unsharedTagsLine(remote, report.UnsharedTags))
 	}
-	if state, err := db.State(); err == nil && !report.Home && !slices.ContainsFunc(state.Remotes(), isHome) {
+	if state, err := db.State(); err == nil && !report.Home && report.Outcome != tabletrail.OnStandby && !slices.ContainsFunc(state.Remotes(), isHome) {
 		address, _ := state.HomeAddress() // the sync has just read it
 		a.tell("%s", noHomeLine(address))
 	}
@@ -160,6 +160,8 @@ func lastLine(report tabletrail.SyncReport, remote string) string {
 		return "only read, with nothing to send: " + explain(report.Behind)
 	case report.Behind != nil:
 		return "not up to date yet: " + explain(report.Behind)
+	case report.Outcome == tabletrail.OnStandby:
+		return "up to date with the standby"
 	case report.WentOn:
 		return "up to date, without the decisions that wait"
 	case report.WaitsWhole && report.Conflicts == 0: // a rule holds it

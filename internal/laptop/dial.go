@@ -39,6 +39,9 @@ func (l *Laptop) OnRemoteOrHome(ctx context.Context, name string, use func(*remo
 
 // Dial returns a client for a remote, which acts as this copy's author. Traffic is counted in stats, unless it is nil.
 func (l *Laptop) Dial(ctx context.Context, name string, stats *bucket.Stats) (*remote.Client, error) {
+	if l.Connect != nil {
+		return l.Connect(ctx, name)
+	}
 	if err := l.findHomeAgain(ctx, name); err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ package laptop
 import (
 	"context"
 
+	"tabletrail/internal/remote"
 	"tabletrail/internal/repo"
 )
 
@@ -16,6 +17,8 @@ type Laptop struct {
 	Repo *repo.Repo
 	// Sign returns who would make a commit now, given the settings that some work has.
 	Sign func(*repo.Work) (repo.Authorship, error)
+	// Connect, if it is set, takes the place of dial.Host, for a laptop whose hosts are simulated.
+	Connect func(ctx context.Context, name string) (*remote.Client, error)
 }
 
 // Edit changes the database in one durable step, as whoever signs its commits.

@@ -14,7 +14,7 @@ import (
 // Their main began as the home's, so nothing could tell afterwards which of its work had been judged.
 
 func (r *role) isClosed() bool {
-	return !r.atHome && (r.hasIdentity || wasHome(r.identity, r.home))
+	return !r.atHome && (r.hasIdentity || r.isStandby || wasHome(r.identity, r.home))
 }
 
 // wasHome reports whether a host with some identity is, was or has been copied from a home of the survey.
@@ -41,6 +41,14 @@ func (client *Client) mayWriteToClosed() bool {
 	return client.Reclaims || client.isBeingNamed || client.proposed.IsNamed()
 }
 
+// keeps reports whether the host is the standby, and this client may move its refs.
+func (client *Client) keeps(found *role) bool { return found.isStandby && client.KeepsStandby }
+
+// mayAddTo reports whether a closed host takes a record all the same. A standby takes any that brings no work.
+func (client *Client) mayAddTo(found *role, rec *format.Record) bool {
+	return client.mayWriteToClosed() || client.keeps(found) || found.isStandby && len(rec.Moves)+len(rec.Entries) == 0
+}
+
 // RequireOpen returns an error that wraps ErrClosed if the host has been found to be closed. A former home that has not
 // heard of the move is told first, so that it takes no work from those who have not heard either.
 func (client *Client) RequireOpen(ctx context.Context) error {
@@ -61,7 +69,7 @@ func (client *Client) RequireOpen(ctx context.Context) error {
 
 // Refusal returns the error that wraps ErrClosed, if the host has been found to be closed. It makes no request.
 func (client *Client) Refusal() error {
-	if found := client.role.Load(); found != nil && found.isClosed() {
+	if found := client.role.Load(); found != nil && found.isClosed() && !client.keeps(found) {
 		return client.errClosed(found)
 	}
 	return nil
@@ -120,6 +128,8 @@ func MovedTo(r *repo.Repo, notes *repo.Metadata) string {
 func (client *Client) errClosed(found *role) error {
 	name, address := client.Name, found.home.Address
 	switch {
+	case found.isStandby:
+		return fmt.Errorf("%s %w, since it is the survey's standby. Sync with the home, which is at %s. If that is gone for good, a curator can make this the home", name, ErrClosed, address)
 	case found.identity.IsAlike(found.home.Host) && !found.isFormer:
 		copied := fmt.Errorf("%s %w, since it may be a copy of the survey's home, which is at %s", name, ErrClosed, address)
 		return remedy.LeaveCopy.About(name, copied, ". If it is the home itself, name it as another address of that. Otherwise use the home or a new carrier. If the home has been restored or moved, ask a curator")

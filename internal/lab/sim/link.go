@@ -86,6 +86,15 @@ type connection struct {
 	// sent holds the requests of the moment sentAt, so that equal ones get different fates.
 	sent   map[dice]uint64
 	sentAt time.Time
+	// other, if it is set, serves the requests in place of the process's audited host.
+	other func(request) answer
+}
+
+func (c *connection) serve(q request) answer {
+	if c.other != nil {
+		return c.other(q)
+	}
+	return c.world.serve(c.process, q)
 }
 
 func (c *connection) Put(ctx context.Context, name string, data []byte) error {
@@ -215,7 +224,7 @@ func (c *connection) send(ctx context.Context, q request, fault Fault, d dice) (
 		if q.writes() {
 			w.strays.Go(func() {
 				if async.Pause(w.ctx, time.Until(arrival)+after) {
-					w.serve(c.process, q)
+					c.serve(q)
 				}
 			})
 		}
@@ -243,7 +252,7 @@ func (c *connection) send(ctx context.Context, q request, fault Fault, d dice) (
 		return a, false
 	}
 	// A host that says it has turned a request away doesn't apply it after all: see bucket.NotApplied.
-	if a = w.serve(c.process, q); fault == Twice && !errors.Is(a.err, bucket.ErrThrottled) {
+	if a = c.serve(q); fault == Twice && !errors.Is(a.err, bucket.ErrThrottled) {
 		stray(lateBy)
 	}
 	return a, true

@@ -61,7 +61,7 @@ func (w *World) isOutOfInvitations() (out bool) {
 }
 
 func (l *Laptop) signer() members.Signer {
-	if !l.world.Proved {
+	if !l.world.Proved && !l.world.Signs {
 		return members.Signer{}
 	}
 	return members.Signer{Key: func() (ed25519.PrivateKey, error) { return laptopKeys[l.number], nil }}

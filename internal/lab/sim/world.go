@@ -49,6 +49,8 @@ type Config struct {
 	Photos bool
 	// Proved has names proved, and all laptops sign.
 	Proved bool
+	// Signs has them sign even if names are not proved.
+	Signs bool
 	// Encrypted has the hosts encrypted. It needs Proved.
 	Encrypted bool
 	// Rehearsing gives each sync an understudy, which merges what other landers have left.

@@ -88,6 +88,7 @@ func (f *fileSync) dropUnsavedCatchUp(ctx context.Context, l *laptop.Laptop, row
 func (f *fileSync) send(ctx context.Context, o Options, rows land.Report) error {
 	w := f.watch
 	sent := ship.Sent{Left: ship.Tally(w.unsent)}
+	began := time.Now()
 	err := context.Cause(ctx)
 	if errors.Is(rows.Behind, remote.ErrUnreachable) {
 		err = rows.Behind
@@ -108,6 +109,7 @@ func (f *fileSync) send(ctx context.Context, o Options, rows land.Report) error 
 	if remote.IsLoss(err) {
 		return errors.Join(land.NoLongerSaved(err), f.host.NoteLoss())
 	}
+	w.second.SendFiles(ctx, rows.Commit, time.Since(began))
 	switch {
 	case f.told:
 	case err != nil:

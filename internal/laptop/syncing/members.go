@@ -13,6 +13,7 @@ import (
 	"tabletrail/internal/laptop"
 	"tabletrail/internal/laptop/attached"
 	"tabletrail/internal/laptop/roster"
+	"tabletrail/internal/laptop/standby"
 	"tabletrail/internal/members"
 	"tabletrail/internal/members/census"
 	"tabletrail/internal/remote"
@@ -26,6 +27,9 @@ import (
 func ShareMembers(ctx context.Context, l *laptop.Laptop) (shared bool, err error) {
 	if shared, err = landMembers(ctx, l); err == nil {
 		err = l.RenewHostKey(ctx)
+	}
+	if shared && err == nil {
+		_ = standby.Tell(ctx, l) // status says how far behind it is, and the next sync tries again
 	}
 	return shared && err == nil, err
 }

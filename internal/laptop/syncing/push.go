@@ -12,6 +12,7 @@ import (
 	"tabletrail/internal/laptop/attached"
 	"tabletrail/internal/laptop/gate"
 	"tabletrail/internal/laptop/readers"
+	"tabletrail/internal/laptop/standby"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/land"
 	"tabletrail/internal/repo"
@@ -74,7 +75,8 @@ func tryPush(ctx context.Context, l *laptop.Laptop, remoteName, name string) (Pu
 		return err
 	})
 	if err == nil && result.Remote == w.Metadata.HomeRemote() {
-		_ = l.RenewHostKey(ctx) // the push is done, and the next sync does this first
+		_ = l.RenewHostKey(ctx)  // the push is done, and the next sync does this first
+		_ = standby.Tell(ctx, l) // status says how far behind it is
 	}
 	return result, err
 }

@@ -14,6 +14,7 @@ import (
 	"tabletrail/internal/laptop"
 	"tabletrail/internal/laptop/gate"
 	"tabletrail/internal/laptop/news"
+	"tabletrail/internal/laptop/standby"
 	"tabletrail/internal/members/audit"
 	"tabletrail/internal/remote/land"
 	"tabletrail/internal/remote/ship"
@@ -31,6 +32,9 @@ type Report struct {
 	Notes        []string
 	News         []news.Item
 	Findings     []audit.Finding
+
+	Copies            int
+	OneCopy, HomeDown error
 
 	RowsSent, RowsReceived int64
 	RowCounts              table.Counts
@@ -112,6 +116,8 @@ type syncWatch struct {
 	rowsSaved, saved, merged, upToDate time.Duration
 	filesSent, unsent                  ship.Tally
 	awaitsFiles                        bool
+	// second is nil for a sync with the standby itself.
+	second *standby.Sync
 }
 
 // listener returns the function that notes when a step was reached, and tells the caller if there is one.
@@ -133,6 +139,9 @@ func (w *syncWatch) describe(r land.Report) Report {
 
 // update sets what a report says of times, files and traffic.
 func (w *syncWatch) update(report *Report) {
+	if w.second != nil && report.AtHome {
+		report.Copies, report.OneCopy = w.second.Copies(report.Commit)
+	}
 	report.RowsSavedAfter = w.rowsSaved
 	report.SavedAfter = w.saved
 	report.MergedAfter = w.merged

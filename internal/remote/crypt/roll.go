@@ -231,3 +231,18 @@ func (w wish) isMetBy(g *grant) bool {
 	sameRows := maps.EqualFunc(w.shutOut, g.shutOut, func(_, _ chunk.Hash) bool { return true })
 	return sameRows && !slices.ContainsFunc(w.seats, func(s seat) bool { return !s.canOpen(g, id) })
 }
+
+// Admitted returns, in order, the keys of the laptops and the unused invitations that main lets into this survey or region.
+func Admitted(ctx context.Context, r *repo.Repo) (keys []signature.Key, err error) {
+	people, err := rollOf(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	for _, s := range people.seats {
+		if !s.isRevoked() && !s.isSpent {
+			keys = append(keys, s.Laptop())
+		}
+	}
+	slices.Sort(keys)
+	return slices.Compact(keys), nil
+}

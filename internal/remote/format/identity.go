@@ -2,6 +2,7 @@ package format
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 )
 
@@ -13,6 +14,12 @@ const surveyBytes = 6
 func (i ID) Renewed(random ID) ID {
 	copy(random[:surveyBytes], i[:])
 	return random
+}
+
+// Part returns the id under which a tip that goes before a request's own is decided, given its place among those.
+func (i ID) Part(place int) ID {
+	sum := Checksum(binary.AppendUvarint(i[:], uint64(place)))
+	return ID(sum[:len(i)])
 }
 
 // IsAlike reports whether two identities are one host's, perhaps from before and after a recovery.

@@ -110,6 +110,7 @@ func (s *syncer) orFirstTry(v format.Verdict) format.Verdict {
 }
 
 func (s *syncer) noteVerdict(v format.Verdict) {
+	s.noteBundle(s.bundle, v)
 	v = s.orFirstTry(v)
 	s.mu.Lock()
 	switch v.Outcome {

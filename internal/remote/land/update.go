@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote"
@@ -162,3 +163,12 @@ func canSimplyMove(g *history.Graph, local, head *history.Commit) (bool, error) 
 
 // hasEditsToKeep reports whether the working set was changed during the sync.
 func hasEditsToKeep(w *repo.Work) bool { return w.Dirty() }
+
+// MoveBranch brings the current branch up to a head that no host's branch has, as a sync would. refs are the host's.
+func MoveBranch(ctx context.Context, client *remote.Client, o Options, branch string, refs history.Refs, head *history.Commit) error {
+	if _, err := client.Repo.Graph.Snapshot(ctx, head); err != nil {
+		return err
+	}
+	s := &syncer{client: client, options: o, began: time.Now(), branch: branch}
+	return s.moveBranch(ctx, refs, head)
+}

@@ -41,10 +41,20 @@ func (s *sender) newUpload(name format.FileName, files []value.File) *upload {
 	u := &upload{client: s.client, files: files, task: s.task}
 	u.Shipment, u.list = format.NewShipment(name, files)
 	n, err := s.repo.Metadata()
-	if err != nil || n.Remotes[s.client.Name].Role == repo.Carrier {
+	if err != nil || s.isForHome(n, files) {
 		u.Kind = format.ForHome
 	}
 	return u
+}
+
+// isForHome reports whether some files are to be carried on. A standby mostly gets those that the home has.
+func (s *sender) isForHome(n *repo.Metadata, files []value.File) bool {
+	stored := n.Remotes[s.client.Name]
+	if !stored.Standby {
+		return stored.Role == repo.Carrier
+	}
+	lacking, err := countLacking(each(files), atHome(s.repo, n))
+	return lacking.Files > 0 || err != nil
 }
 
 // mostRounds bounds how often pieces are sent that a listing then lacks.

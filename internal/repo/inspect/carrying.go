@@ -29,7 +29,7 @@ func carryingOf(w *repo.Work, unsaved []*history.Commit) (c Carrying, err error)
 	for _, name := range w.Metadata.RemotesThatAre(repo.Carrier) {
 		lacking := unsaved
 		if len(unsaved) > 0 && !w.Metadata.Remotes[name].Emptied {
-			if lacking, _, err = Unsaved(w, name); err != nil {
+			if lacking, err = lackingOn(w, name, cargo); err != nil {
 				return c, err
 			}
 		}
@@ -50,6 +50,30 @@ func carryingOf(w *repo.Work, unsaved []*history.Commit) (c Carrying, err error)
 	}
 	c.OnCarrier = len(unsaved) - len(onlyHere)
 	return c, nil
+}
+
+// lackingOn is Unsaved for a carrier. A standby also has the cargo that came from it, and needs no merge of that.
+func lackingOn(w *repo.Work, carrier string, cargo []remote.Load) (lacking []*history.Commit, _ error) {
+	commits, _, err := Unsaved(w, carrier)
+	if !w.Metadata.Remotes[carrier].Standby || err != nil {
+		return commits, err
+	}
+	there := w.Repo.Graph.Ancestry()
+	for _, load := range cargo {
+		if load.Carrier == carrier {
+			there.Add(load.Tip)
+		}
+	}
+	for _, c := range commits {
+		has, err := there.Contains(c)
+		if err != nil {
+			return nil, err
+		}
+		if !has && !c.IsLanders() {
+			lacking = append(lacking, c)
+		}
+	}
+	return lacking, nil
 }
 
 // waitsOn reports whether a remote has work of the current branch on a review branch, whose clash this has not pulled in.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tabletrail/internal/base/async"
+	"tabletrail/internal/base/seq"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
@@ -168,7 +169,8 @@ func (m *Merger) doubted(e format.Entry) (_ Part, doubted bool) {
 	if !queued || err != nil {
 		return Part{}, false
 	}
-	return Part{Entry: e, Branch: work.Branch, Tip: work.Tip.Hash, Judged: work.Judged, Packs: work.Packs}, true
+	before := seq.Map(work.Before, func(c *history.Commit) chunk.Hash { return c.Hash })
+	return Part{Entry: e, Branch: work.Branch, Tip: work.Tip.Hash, Judged: work.Judged, Before: before, Packs: work.Packs}, true
 }
 
 func (m *Merger) waitsForOlder(part Part) bool {
