@@ -9,16 +9,16 @@ import (
 )
 
 const (
-	cacheSlots = 1 << 14
-	cacheWays  = 4 // the slots in which one node may sit
+	bytesPerSlot = 1 << 10
+	cacheWays    = 4 // the slots in which one node may sit
 )
 
 // A cache keeps nodes up to a budget of bytes, and drops those not used lately (the CLOCK policy).
 // Lookups take no lock and, once a node is marked as used, write nothing, so cores don't contend for a root.
 type cache struct {
-	slots [cacheSlots]atomic.Pointer[node]
+	slots []atomic.Pointer[node]
 	// tags has some bits of each node's hash, so that a lookup need not read the nodes that it passes.
-	tags [cacheSlots]atomic.Uint32
+	tags []atomic.Uint32
 
 	mu     sync.Mutex
 	budget int
@@ -26,13 +26,18 @@ type cache struct {
 	hand   int
 }
 
+func newCache(budget int) *cache {
+	slots := max(1, budget/bytesPerSlot/cacheWays) * cacheWays
+	return &cache{slots: make([]atomic.Pointer[node], slots), tags: make([]atomic.Uint32, slots), budget: budget}
+}
+
 // placeOf returns the first of the slots in which a node may sit, and its tag.
-func placeOf(h chunk.Hash) (first int, tag uint32) {
-	return int(binary.LittleEndian.Uint32(h[:]) % (cacheSlots / cacheWays) * cacheWays), binary.LittleEndian.Uint32(h[8:])
+func (c *cache) placeOf(h chunk.Hash) (first int, tag uint32) {
+	return int(uint64(binary.LittleEndian.Uint32(h[:]))*uint64(len(c.slots)/cacheWays)>>32) * cacheWays, binary.LittleEndian.Uint32(h[8:])
 }
 
 func (c *cache) get(h chunk.Hash) *node {
-	first, tag := placeOf(h)
+	first, tag := c.placeOf(h)
 	for i := first; i < first+cacheWays; i++ {
 		if c.tags[i].Load() != tag {
 			continue
@@ -50,7 +55,7 @@ func (c *cache) get(h chunk.Hash) *node {
 func (c *cache) put(n *node) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	first, _ := placeOf(n.hash)
+	first, _ := c.placeOf(n.hash)
 	victim, free := first+int(n.hash[4]%cacheWays), false
 	for i := first; i < first+cacheWays; i++ {
 		switch old := c.slots[i].Load(); {
@@ -64,17 +69,11 @@ func (c *cache) put(n *node) {
 	}
 	c.replace(victim, n)
 	for c.size > c.budget {
-		c.hand = (c.hand + 1) % cacheSlots
+		c.hand = (c.hand + 1) % len(c.slots)
 		if old := c.slots[c.hand].Load(); old != nil && !old.used.Swap(false) {
 			c.replace(c.hand, nil)
 		}
 	}
-}
-
-func (c *cache) limit(budget int) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.budget = budget
 }
 
 func (c *cache) replace(slot int, n *node) {
@@ -82,7 +81,7 @@ func (c *cache) replace(slot int, n *node) {
 		c.size -= old.footprint()
 	}
 	if n != nil {
-		_, tag := placeOf(n.hash)
+		_, tag := c.placeOf(n.hash)
 		c.tags[slot].Store(tag)
 		c.size += n.footprint()
 	}

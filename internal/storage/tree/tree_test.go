@@ -303,8 +303,8 @@ func TestScansKeepInnerNodesAndDoNotAllocate(t *testing.T) {
 	if allocs := testing.AllocsPerRun(1, func() { scan() }); second >= first || allocs > float64(3*second) {
 		t.Errorf("scans read %d and then %d chunks, with %v allocations", first, second, allocs)
 	}
-	if tree.store.leaves.size > 32<<10 {
-		t.Errorf("scans left %d bytes of leaves in the cache", tree.store.leaves.size)
+	if tree.store.leaves.Load().size > 32<<10 {
+		t.Errorf("scans left %d bytes of leaves in the cache", tree.store.leaves.Load().size)
 	}
 }
 
@@ -312,8 +312,8 @@ func TestOneSmallCacheServesManyGoroutines(t *testing.T) {
 	m := goldenTable(10_000, 40, 60)
 	tree, _ := watch(apply(t, emptyTree(), m))
 	const budget = 20 << 10
-	tree.store.inner.budget = budget
-	tree.store.leaves.budget = budget
+	tree.store.inner.Load().budget = budget
+	tree.store.leaves.Load().budget = budget
 	e := tree.Edit()
 	check(t, e.Delete([]byte("absent")))
 	var users sync.WaitGroup
@@ -333,7 +333,7 @@ func TestOneSmallCacheServesManyGoroutines(t *testing.T) {
 		})
 	}
 	users.Wait()
-	if tree.store.inner.size > budget || tree.store.leaves.size > budget {
-		t.Errorf("the caches hold %d and %d bytes", tree.store.inner.size, tree.store.leaves.size)
+	if tree.store.inner.Load().size > budget || tree.store.leaves.Load().size > budget {
+		t.Errorf("the caches hold %d and %d bytes", tree.store.inner.Load().size, tree.store.leaves.Load().size)
 	}
 }

@@ -140,7 +140,7 @@ func (w *writer) put(d *draft) (err error) {
 		if err != nil {
 			return err
 		}
-		w.store.inner.put(n)
+		w.store.inner.Load().put(n)
 	}
 	d.recycle()
 	return nil
