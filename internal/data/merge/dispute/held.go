@@ -20,7 +20,8 @@ import (
 
 // HeldWork knows the commits that have rows which wait on some review branches. Its zero value has read none.
 type HeldWork struct {
-	commits map[chunk.Hash]bool
+	// commits has the reviews for each.
+	commits map[chunk.Hash][]*history.Commit
 	// lowest is the least height among them. Of the first few reviews, which it has taken in, the lowest are still unread.
 	lowest uint64
 	taken  int
@@ -32,7 +33,7 @@ type HeldWork struct {
 // update takes in the reviews that are new, and reads those that may have work of a height.
 func (w *HeldWork) update(g *history.Graph, reviews []*history.Commit, height uint64) error {
 	if w.commits == nil {
-		w.commits = map[chunk.Hash]bool{}
+		w.commits = map[chunk.Hash][]*history.Commit{}
 		w.lowest = math.MaxUint64
 	}
 	if w.taken < len(reviews) {
@@ -41,7 +42,7 @@ func (w *HeldWork) update(g *history.Graph, reviews []*history.Commit, height ui
 		w.clear = nil
 	}
 	for n := len(w.unread); n > 0 && w.unread[n-1].Height > height; n-- {
-		if err := w.add(g, w.unread[n-1]); err != nil {
+		if err := w.add(g, w.unread[n-1], w.unread[n-1]); err != nil {
 			return err
 		}
 		w.unread = w.unread[:n-1]
@@ -49,29 +50,31 @@ func (w *HeldWork) update(g *history.Graph, reviews []*history.Commit, height ui
 	return nil
 }
 
-// add enters the backlog of a commit that writes held rows again, and those of any such commits in that.
-func (w *HeldWork) add(g *history.Graph, review *history.Commit) error {
-	if !review.WaitsForReview() {
+// add enters for a review the backlog of a commit that writes held rows again, and those of any such commits in that.
+func (w *HeldWork) add(g *history.Graph, review, again *history.Commit) error {
+	if !again.WaitsForReview() {
 		return nil
 	}
-	backlog, err := g.BacklogOf(review.Holding())
+	backlog, err := g.BacklogOf(again.Holding())
 	for i := 0; i < len(backlog) && err == nil; i++ {
-		if c := backlog[i]; !w.commits[c.Hash] {
-			w.commits[c.Hash] = true
+		if c := backlog[i]; !slices.Contains(w.commits[c.Hash], review) {
+			w.commits[c.Hash] = append(w.commits[c.Hash], review)
 			w.lowest = min(w.lowest, c.Height)
-			err = w.add(g, c)
+			err = w.add(g, review, c)
 		}
 	}
 	return err
 }
 
 // MayBeIn is a quick test of whether a tip StillHas the work of any of some reviews, a list that may only grow. It looks
-// no further down than a lander's merge on main at home, which has the split of every backlog that it has.
+// no further down than a lander's merge on main at home, which has the split of every backlog that it has. A region's
+// lander's has only those that were made in the region, so the work that it finds is asked about.
 func (w *HeldWork) MayBeIn(g *history.Graph, reviews []*history.Commit, tip *history.Commit) (bool, error) {
 	if err := w.update(g, reviews, tip.Height); err != nil {
 		return false, err
 	}
-	seen := map[chunk.Hash]bool{}
+	seen, asked := map[chunk.Hash]bool{}, map[chunk.Hash]bool{}
+	own := g.Ancestry(tip)
 	for todo := []chunk.Hash{tip.Hash}; len(todo) > 0; todo = todo[1:] {
 		if seen[todo[0]] || w.clear[todo[0]] {
 			continue
@@ -80,8 +83,11 @@ func (w *HeldWork) MayBeIn(g *history.Graph, reviews []*history.Commit, tip *his
 		if err == nil {
 			err = w.update(g, reviews, c.Height)
 		}
-		if err != nil || w.commits[c.Hash] {
-			return err == nil, err
+		if err != nil {
+			return false, err
+		}
+		if has, err := stillHasAny(g, own, w.commits[c.Hash], asked); has || err != nil {
+			return has, err
 		}
 		seen[c.Hash] = true
 		if landed := c.Holding() != nil && !c.TurnsDown() || c.LandedAtHome(); !landed && (c.Height > w.lowest || len(w.unread) > 0) {
@@ -91,8 +97,21 @@ func (w *HeldWork) MayBeIn(g *history.Graph, reviews []*history.Commit, tip *his
 	if w.clear == nil {
 		w.clear = map[chunk.Hash]bool{}
 	}
-	maps.Copy(w.clear, seen)
+	if len(asked) == 0 {
+		maps.Copy(w.clear, seen)
+	}
 	return false, nil
+}
+
+// stillHasAny is StillHas for those of some reviews that have not been asked about.
+func stillHasAny(g *history.Graph, own *history.Ancestry, reviews []*history.Commit, asked map[chunk.Hash]bool) (has bool, err error) {
+	for i := 0; i < len(reviews) && !has && err == nil; i++ {
+		if !asked[reviews[i].Hash] {
+			asked[reviews[i].Hash] = true
+			has, err = StillHas(g, own, reviews[i])
+		}
+	}
+	return has, err
 }
 
 // StillHas reports whether a history has work whose rows a review holds, without the commit that takes them back.
