@@ -8,7 +8,6 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
-	"tabletrail/internal/regions/border"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -16,8 +15,6 @@ import (
 type basis struct {
 	inRegion, inWhole *history.Commit
 	part, all         *commitRows
-	// border is the map of the region's part, once that has been read.
-	border *border.Map
 }
 
 func loadBasis(local, whole *history.Graph, inRegion, inWhole chunk.Hash) (*basis, error) {
@@ -40,25 +37,20 @@ func (b *basis) outside(ctx context.Context, name string, key []byte) ([]byte, e
 	return b.all.get(ctx, name, key)
 }
 
-// commitRows looks rows up in a commit's tables, which it builds when the first is asked for.
+// commitRows looks rows up in a commit's tables, which it seldom builds.
 type commitRows struct {
 	graph  *history.Graph
 	commit *history.Commit
-	tables *table.Editor
+	rows   *history.Lookup
 }
 
-func rowsOf(g *history.Graph, c *history.Commit) *commitRows { return &commitRows{graph: g, commit: c} }
+func rowsOf(g *history.Graph, c *history.Commit) *commitRows {
+	return &commitRows{graph: g, commit: c, rows: g.Lookup(c)}
+}
 
 // get returns a row's cells, or nil if the commit has no such row or table.
 func (r *commitRows) get(ctx context.Context, name string, key []byte) ([]byte, error) {
-	if r.tables == nil {
-		data, err := r.graph.Snapshot(ctx, r.commit)
-		if err != nil {
-			return nil, err
-		}
-		r.tables = data.Edit()
-	}
-	return cellsIn(r.tables, name, key)
+	return r.rows.Cells(ctx, name, key)
 }
 
 // cellsIn returns a copy of a row's cells, or nil if there is no such row or table.

@@ -85,17 +85,25 @@ func net(row []step, undone int) (c tree.Change, chained bool) {
 	return c, chained
 }
 
+// chainedNet is net for edits that must follow from each other.
+func chainedNet(row []step, undone int) (tree.Change, error) {
+	c, chained := net(row, undone)
+	if !chained {
+		return c, fmt.Errorf("%w: the edits of row %.40x don't follow from each other", chunk.ErrCorrupt, c.Key)
+	}
+	return c, nil
+}
+
 // netChanges returns the net changes of undoing the first undone sources and then applying the rest.
 func (g *Graph) netChanges(sources []source, undone int) tree.Changes {
 	return func(yield func(tree.Change, error) bool) {
 		for row, err := range g.steps(sources) {
+			var c tree.Change
+			if err == nil {
+				c, err = chainedNet(row, undone)
+			}
 			if err != nil {
 				yield(tree.Change{}, err)
-				return
-			}
-			c, chained := net(row, undone)
-			if !chained {
-				yield(tree.Change{}, fmt.Errorf("%w: the edits of row %.40x don't follow from each other", chunk.ErrCorrupt, c.Key))
 				return
 			}
 			if !tree.SameValue(c.Old, c.New) && !yield(c, nil) {

@@ -213,6 +213,11 @@ func (p Past) hasAny(commits ...*history.Commit) (has bool, err error) {
 	return has, err
 }
 
+// Shifter returns a function that reports whether the commits may have shifted a key of a table.
+func (p Past) Shifter(l *table.Layout) func(context.Context, []byte) (bool, error) {
+	return (&tablePast{layout: l, find: func() (Past, error) { return p, nil }}).mayShift
+}
+
 // A tablePast is a side's Past in one table. It is read only as far as questions need it.
 type tablePast struct {
 	find   func() (Past, error)
