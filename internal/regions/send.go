@@ -47,10 +47,11 @@ func (r *region) push(ctx context.Context, client *remote.Client, image *history
 			return err
 		}
 		d.metNewWork = true
+		seen := len(r.claims.lowered)
 		if err = client.Fetch(ctx); err == nil {
 			err = r.read(client.Mirror.Refs)
 		}
-		if err != nil {
+		if err != nil || len(r.claims.lowered) > seen { // another exchange's images may have the same additions in other commits
 			return err
 		}
 	}

@@ -55,12 +55,24 @@ func (x *Exchange) compare(ctx context.Context, c *history.Commit, regions []*re
 	m, err := declared(data)
 	parts := map[string]table.Snapshot{}
 	for i := 0; i < len(regions) && err == nil; i++ {
-		parts[regions[i].name], err = regions[i].graph().Snapshot(ctx, regions[i].receipt)
+		parts[regions[i].name], err = x.partToCompare(ctx, m, regions[i], c)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return border.Compare(ctx, m, data, parts)
+}
+
+// partToCompare returns the tables of a region's receipt, with what the shared ones have had since if that fits them.
+func (x *Exchange) partToCompare(ctx context.Context, m *border.Map, r *region, c *history.Commit) (table.Snapshot, error) {
+	part, err := r.graph().Snapshot(ctx, r.receipt)
+	if err != nil {
+		return part, err
+	}
+	if patched, ok, err := patchShared(ctx, x.Whole.Repo.Graph, m, part, r.receipt, c); ok && err == nil {
+		return patched, nil
+	}
+	return part, ctx.Err()
 }
 
 // look fetches the regions that have been made, and the whole survey. It returns those that could be read, and why the others can't.

@@ -9,7 +9,7 @@ import (
 	"tabletrail/internal/storage/tree"
 )
 
-// longestDescent is how far OneTable follows edits down, before it asks the index for those of its table.
+// longestDescent is through how many commits and borrowed runs OneTable follows edits down, before it asks the index for those of its table.
 const longestDescent = 5000
 
 // OneTable builds, at any commit, a small table whose definition never changes, and builds no other table.
@@ -27,17 +27,19 @@ func (t OneTable) At(ctx context.Context, c *Commit) (rows tree.Tree, err error)
 		return rows, nil
 	}
 	var path []*Commit
+	length := 0
 	for c, err := range t.Graph.Line(c, (*Commit).Against) {
 		if err != nil {
 			return rows, err
 		}
-		if atHand, found, err := t.atHand(ctx, c, len(path) == longestDescent); err != nil {
+		if atHand, found, err := t.atHand(ctx, c, length >= longestDescent); err != nil {
 			return rows, err
 		} else if found {
 			rows = atHand
 			break
 		}
 		path = append(path, c)
+		length += 1 + len(c.Borrowed)
 	}
 	for _, c := range slices.Backward(path) {
 		changes, err := t.changesBy(c)

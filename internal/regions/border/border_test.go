@@ -92,9 +92,10 @@ func TestADividedChangeGivesWhatAFreshCutDoes(t *testing.T) {
 		if !border.CanDivide(before, after, from.Catalog, to.Catalog) {
 			t.Fatalf("%s needs a fresh cut", script)
 		}
+		must.Get(to.Save())
 		shares := must.Get(border.Divide(t.Context(), border.NewRouter(before, from), border.NewRouter(after, to), must.Get(table.Diff(t.Context(), from, to))))
 		for region, want := range must.Get(border.Cut(t.Context(), after, to, envs)) {
-			parts[region] = must.Get(shares.Apply(t.Context(), region, parts[region]))
+			parts[region] = must.Get(after.WithShared(must.Get(shares.Apply(t.Context(), region, parts[region], border.Guess{})), to))
 			if parts[region].Hash() != want.Hash() {
 				t.Fatalf("after %s, in turn %d, the %s is not its part", script, turn, region)
 			}

@@ -16,6 +16,9 @@ const mostPending = 32 << 20
 
 // Cut returns the parts of some regions, each built in its own Env, by one pass over a snapshot that has this map.
 func Cut(ctx context.Context, m *Map, data table.Snapshot, envs map[string]*table.Env) (map[string]table.Snapshot, error) {
+	if _, err := data.Save(); err != nil {
+		return nil, err
+	}
 	router := NewRouter(m, data)
 	rows := map[string][]tree.Tree{}
 	for _, t := range data.Tables() {
@@ -29,7 +32,7 @@ func Cut(ctx context.Context, m *Map, data table.Snapshot, envs map[string]*tabl
 	}
 	cut := map[string]table.Snapshot{}
 	for region, env := range envs {
-		catalog, err := catalogIn(env, data)
+		catalog, err := catalogIn(env, data.Env, data.Catalog)
 		if err == nil {
 			cut[region], err = rules.PutRow(ctx, env.NewSnapshot(catalog, rows[region]), rules.Region, region)
 		}
@@ -42,13 +45,13 @@ func Cut(ctx context.Context, m *Map, data table.Snapshot, envs map[string]*tabl
 
 func (r *Router) cutTable(ctx context.Context, t table.Table, envs map[string]*table.Env) (map[string]tree.Tree, error) {
 	parts := map[string]tree.Tree{}
-	isShared := !r.IsRegional(t.Layout) && !t.IsReserved()
+	isShared := r.IsShared(t.Layout)
 	for region, env := range envs {
 		var root chunk.Hash
 		if isShared {
 			root = t.Rows.Root()
 		}
-		if err := CopyChunks(r.tables.Env(), env, root); err != nil {
+		if err := CopyChunks(r.env, env, root); err != nil {
 			return nil, err
 		}
 		parts[region] = env.Trees.Open(root)
@@ -107,15 +110,12 @@ func Apply(ctx context.Context, rows tree.Tree, edits []tree.Edit) (tree.Tree, e
 	})
 }
 
-// catalogIn returns a snapshot's catalog as another Env has it.
-func catalogIn(env *table.Env, data table.Snapshot) (*table.Catalog, error) {
-	if _, err := data.Save(); err != nil {
+// catalogIn returns a stored catalog as another Env has it.
+func catalogIn(env, from *table.Env, catalog *table.Catalog) (*table.Catalog, error) {
+	if err := CopyChunks(from, env, catalog.Hash()); err != nil {
 		return nil, err
 	}
-	if err := CopyChunks(data.Env, env, data.Catalog.Hash()); err != nil {
-		return nil, err
-	}
-	return env.LoadCatalog(data.Catalog.Hash())
+	return env.LoadCatalog(catalog.Hash())
 }
 
 // CopyChunks gives one Env a chunk of another, with all that it refers to.

@@ -1,22 +1,13 @@
 package border
 
 import (
-	"bytes"
 	"context"
 	"slices"
 
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
-	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
 )
-
-// Shares are a change to the whole survey, divided among its regions.
-type Shares struct {
-	to table.Snapshot
-	// edits are by region, and by table of the later catalog.
-	edits map[string]map[*table.Layout][]tree.Edit
-}
 
 // CanDivide reports whether the rows of the tables that two versions have in common keep their keys and their chains.
 // Otherwise the later must be cut afresh. A map may be nil.
@@ -32,26 +23,21 @@ func CanDivide(before, after *Map, from, to *table.Catalog) bool {
 	return true
 }
 
-// Divide splits the change between two routers' snapshots, of which CanDivide is true. A row that enters or leaves a
+// Divide splits the change between two routers' versions, of which CanDivide is true. A row that enters or leaves a
 // region takes all beneath it along.
-func Divide(ctx context.Context, before, after *Router, change table.Delta) (*Shares, error) {
-	to, err := after.tables.Snapshot(ctx)
-	if err != nil {
-		return nil, err
-	}
+func Divide(ctx context.Context, before, after *Router, change table.Delta) (_ *Shares, err error) {
 	d := &divider{before: before, after: after, earlier: map[*table.Layout]*table.Layout{}, followed: map[rowName]bool{}}
-	d.Shares = &Shares{to: to, edits: map[string]map[*table.Layout][]tree.Edit{}}
-	from := before.tables.Catalog()
-	for i, source := range table.MatchTables(from, to.Catalog) {
+	d.Shares = &Shares{Map: after.Map, env: after.env, catalog: after.catalog, edits: map[string]share{}}
+	for i, source := range table.MatchTables(before.catalog, after.catalog) {
 		if source >= 0 {
-			d.earlier[to.Catalog.Tables[i]] = from.Tables[source]
+			d.earlier[after.catalog.Tables[i]] = before.catalog.Tables[source]
 		}
 	}
 	for _, t := range change.Tables {
 		if t.To == nil {
 			continue
 		}
-		if err := d.placeChanges(ctx, to.Catalog.Table(t.To.Name), t); err != nil {
+		if err := d.placeChanges(ctx, after.catalog.Table(t.To.Name), t); err != nil {
 			return nil, err
 		}
 	}
@@ -80,10 +66,14 @@ func (d *divider) placeChanges(ctx context.Context, l *table.Layout, t table.Tab
 	if listsMembers(l) {
 		return d.placeMembers(ctx, l, t)
 	}
+	if d.IsShared(l) {
+		d.TouchShared = true
+		return nil
+	}
 	converted := !table.SameSchema(t.From, t.To)
 	for c, err := range t.Rows {
 		if converted && c.Old != nil && err == nil { // the earlier router reads the earlier layout
-			c.Old, err = d.before.Cells(d.earlier[l], c.Key)
+			c.Old, err = d.before.Cells(ctx, d.earlier[l], c.Key)
 		}
 		if err == nil {
 			err = d.place(ctx, l, c, true)
@@ -98,10 +88,10 @@ func (d *divider) placeChanges(ctx context.Context, l *table.Layout, t table.Tab
 func (d *divider) placeChild(ctx context.Context, row rowName) (err error) {
 	c := tree.Change{Key: []byte(row.key)}
 	if earlier := d.earlier[row.table]; earlier != nil {
-		c.Old, err = d.before.Cells(earlier, c.Key)
+		c.Old, err = d.before.Cells(ctx, earlier, c.Key)
 	}
 	if err == nil {
-		c.New, err = d.after.Cells(row.table, c.Key)
+		c.New, err = d.after.Cells(ctx, row.table, c.Key)
 	}
 	if err != nil {
 		return err
@@ -145,7 +135,11 @@ func (d *divider) noteChildren(ctx context.Context, link *table.Link, parent tre
 	if slices.ContainsFunc(values, value.Value.IsNull) {
 		return nil
 	}
-	for key, err := range d.after.tables.Children(ctx, link, values) {
+	tables, err := d.after.tables(ctx)
+	if err != nil {
+		return err
+	}
+	for key, err := range tables.Children(ctx, link, values) {
 		if err != nil {
 			return err
 		}
@@ -155,54 +149,4 @@ func (d *divider) noteChildren(ctx context.Context, link *table.Link, parent tre
 		}
 	}
 	return nil
-}
-
-func (s *Shares) add(region string, l *table.Layout, key, cells []byte) {
-	if region == Nowhere {
-		return
-	}
-	if s.edits[region] == nil {
-		s.edits[region] = map[*table.Layout][]tree.Edit{}
-	}
-	s.edits[region][l] = append(s.edits[region][l], editOf(key, cells))
-}
-
-// Touch reports whether any row of a region's part changes.
-func (s *Shares) Touch(region string) bool { return len(s.edits[region])+len(s.edits[Everywhere]) > 0 }
-
-// Apply returns a region's part of the later snapshot, given its part of the earlier.
-func (s *Shares) Apply(ctx context.Context, region string, part table.Snapshot) (table.Snapshot, error) {
-	env := part.Env
-	catalog, err := catalogIn(env, s.to)
-	if err != nil {
-		return part, err
-	}
-	rows := make([]tree.Tree, len(catalog.Tables))
-	for i, source := range table.MatchTables(part.Catalog, catalog) {
-		rows[i] = env.Trees.Open(chunk.Hash{})
-		if source >= 0 {
-			rows[i], err = env.Carry(ctx, part.At(source), catalog.Tables[i])
-		}
-		if err == nil {
-			l := s.to.Catalog.Tables[i]
-			edits := slices.Concat(s.edits[region][l], s.edits[Everywhere][l])
-			slices.SortStableFunc(edits, deletionsFirst)
-			rows[i], err = Apply(ctx, rows[i], edits)
-		}
-		if err != nil {
-			return part, err
-		}
-	}
-	return env.NewSnapshot(catalog, rows), nil
-}
-
-// deletionsFirst lets a row stay that a region had as a shared one and now has as its own, or the other way round.
-func deletionsFirst(a, b tree.Edit) int {
-	switch order := bytes.Compare(a.Key, b.Key); {
-	case order != 0 || a.Delete == b.Delete:
-		return order
-	case a.Delete:
-		return -1
-	}
-	return 1
 }

@@ -108,6 +108,9 @@ func (m *Map) IsRegional(l *table.Layout) bool {
 	return is
 }
 
+// IsShared reports whether every region has all of one. The rules and the members are neither.
+func (m *Map) IsShared(l *table.Layout) bool { return !m.IsRegional(l) && !l.IsReserved() }
+
 // References names the columns by which a regional table's chains begin.
 func (m *Map) References(l *table.Layout) (names []string) {
 	for _, link := range m.up[l] {

@@ -88,10 +88,10 @@ func (d *divider) placePerson(l *table.Layout, address string, before, after tre
 
 // roster returns the rows of the members, which may be none.
 func (r *Router) roster(ctx context.Context) (tree.Tree, error) {
-	if r.tables.Catalog().Table(table.KeysTable) == nil {
-		return r.tables.Env().Trees.Open(chunk.Hash{}), nil
+	if r.catalog.Table(table.KeysTable) == nil {
+		return r.env.Trees.Open(chunk.Hash{}), nil
 	}
-	rows, err := r.tables.Table(table.KeysTable)
+	rows, err := r.table(ctx, table.KeysTable)
 	if err != nil {
 		return tree.Tree{}, err
 	}
