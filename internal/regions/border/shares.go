@@ -153,7 +153,8 @@ func (m *Map) PatchShared(ctx context.Context, part table.Snapshot, change table
 		rows[i] = t.Rows
 	}
 	for _, t := range change.Tables {
-		if i := part.Catalog.Position(t.To.Name); m.isSharedName(t.To) && err == nil {
+		if m.isSharedName(t.To) && err == nil {
+			i := part.Catalog.Position(t.To.Name)
 			rows[i], err = part.At(i).Patch(ctx, t.Rows)
 		}
 	}

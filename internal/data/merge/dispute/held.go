@@ -90,7 +90,7 @@ func (w *HeldWork) MayBeIn(g *history.Graph, reviews []*history.Commit, tip *his
 			return has, err
 		}
 		seen[c.Hash] = true
-		if landed := c.Holding() != nil && !c.TurnsDown() || c.LandedAtHome(); !landed && (c.Height > w.lowest || len(w.unread) > 0) {
+		if w.mayBeUnder(c) {
 			todo = append(todo, c.Parents...)
 		}
 	}
@@ -101,6 +101,11 @@ func (w *HeldWork) MayBeIn(g *history.Graph, reviews []*history.Commit, tip *his
 		maps.Copy(w.clear, seen)
 	}
 	return false, nil
+}
+
+func (w *HeldWork) mayBeUnder(c *history.Commit) bool {
+	landed := c.Holding() != nil && !c.TurnsDown() || c.LandedAtHome()
+	return !landed && (c.Height > w.lowest || len(w.unread) > 0)
 }
 
 // stillHasAny is StillHas for those of some reviews that have not been asked about.
