@@ -29,7 +29,7 @@ func (l *lowerer) exact(ctx context.Context, c *history.Commit, always bool) (*h
 	if m, err := border.MapOf(part); m == nil || m.String() != router.String() {
 		return image, err
 	}
-	d := history.Draft{Parents: []*history.Commit{image}, Author: c.Author, Time: c.Time, Message: exchangeMessage, Derived: true}
+	d := history.Draft{Parents: []*history.Commit{image}, Author: c.Author, Time: c.Time, Message: exchangeMessage, Derived: true, From: l.whole}
 	if d.Data, err = l.parts.withShared(ctx, router.Map, part, image, c); err != nil || d.Data.Hash() == image.Snapshot && !always {
 		return image, err
 	}

@@ -80,6 +80,7 @@ var fieldWays = map[history.Tag]ways{
 	// These are worked out anew.
 	history.TagRules:     neither,
 	history.TagRows:      neither,
+	history.TagBoxes:     neither,
 	history.TagDeleted:   neither,
 	history.TagShifted:   neither,
 	history.TagMoved:     neither,

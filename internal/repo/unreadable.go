@@ -63,7 +63,7 @@ func (d *damageSurvey) commits(ctx context.Context, branch string, head chunk.Ha
 			d.add("commit %s on %s, and the history before it", todo[0].Short(), branch)
 			continue
 		}
-		if !d.areWhole(ctx, append(c.Trees(), c.Catalog)...) {
+		if !d.areWhole(ctx, append(append(c.Trees(), c.BoxLists()...), c.Catalog)...) {
 			d.add("changes of %s on %s", describeCommit(c), branch)
 		}
 		todo = append(todo, c.Parents...)

@@ -25,7 +25,8 @@ type Verified struct {
 }
 
 // Verify reads every chunk that any root leads to and checks its hash, which proves the history and the head's
-// tables. An index has no hash to vouch for it, so each is built afresh and compared. It changes nothing.
+// tables. An index has no hash to vouch for it, so each is built afresh and compared. Each private cell must have its
+// value. It changes nothing.
 func (r *Repo) Verify(ctx context.Context) (v Verified, err error) {
 	s, err := r.state()
 	if err != nil {
@@ -51,6 +52,9 @@ func (r *Repo) Verify(ctx context.Context) (v Verified, err error) {
 	}
 	if err == nil {
 		err = r.verifyIndexes(ctx, s, &v)
+	}
+	if err == nil {
+		err = r.verifyBoxes(ctx, &v)
 	}
 	if chunk.IsDamage(err) {
 		v.Damage = append(v.Damage, err)

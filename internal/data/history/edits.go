@@ -1,6 +1,8 @@
 package history
 
 import (
+	"cmp"
+	"context"
 	"encoding/binary"
 	"fmt"
 
@@ -111,4 +113,41 @@ func (g *Graph) netChanges(sources []source, undone int) tree.Changes {
 			}
 		}
 	}
+}
+
+// EachStoredRow visits the rows that a commit itself holds for the wanted tables: both sides of each edit, and every row of a
+// table that it has whole. Every row that any version has had is stored by some commit, though perhaps in other columns.
+// It builds nothing. A row is valid until the next.
+func (g *Graph) EachStoredRow(ctx context.Context, c *Commit, wanted func(*table.Layout) bool, visit func(l *table.Layout, row *table.Row, isOld bool)) error {
+	if len(c.tables) == 0 {
+		return nil
+	}
+	catalog, err := g.Catalog(c)
+	for i := 0; i < len(c.tables) && err == nil; i++ {
+		if t := c.tables[i]; t.position >= len(catalog.Tables) {
+			err = fmt.Errorf("%w: commit %s changes a table that it lacks", chunk.ErrCorrupt, c.Hash.Short())
+		} else if l := catalog.Tables[t.position]; wanted(l) {
+			err = g.eachRowIn(ctx, l, t, visit)
+		}
+	}
+	return err
+}
+
+func (g *Graph) eachRowIn(ctx context.Context, l *table.Layout, t TableChange, visit func(*table.Layout, *table.Row, bool)) (err error) {
+	row, entries := l.NewRow(), g.Env.Trees.Open(t.Root).Cursor()
+	for err == nil && entries.Next() {
+		edit := tree.Change{Key: entries.Key(), New: entries.Value()}
+		if !t.Whole {
+			edit, err = DecodeEdit(edit.Key, edit.New)
+		}
+		for side, cells := range [...][]byte{edit.Old, edit.New} {
+			if cells == nil || err != nil {
+				continue
+			}
+			if err = row.Reset(edit.Key, cells); err == nil {
+				visit(l, row, side == 0)
+			}
+		}
+	}
+	return cmp.Or(err, entries.Err(), ctx.Err())
 }

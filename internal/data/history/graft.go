@@ -50,7 +50,7 @@ func (g *Graph) WriteGraft(ctx context.Context, d Graft) (*Commit, error) {
 	if err := cmp.Or(err, g.enterRecords(c, catalog, records, table.Counts{})); err != nil {
 		return nil, err
 	}
-	return g.put(c)
+	return g.put(c, d.Draft)
 }
 
 // graftTable returns a graft's own edits to one table.

@@ -17,7 +17,7 @@ func (fields Fields) Moves() chunk.Hash {
 
 // fieldsOf returns a draft's fields. One that is made as an earlier release made it has that count.
 func fieldsOf(d Draft) Fields {
-	fields := d.Fields.Without(func(f Field) bool { return f.Tag == TagMoves })
+	fields := d.Fields.Without(func(f Field) bool { return f.Tag == TagMoves || f.Tag == TagBoxes })
 	if d.StampedLike != nil {
 		for _, f := range d.StampedLike.Fields.Tagged(TagMoves) {
 			fields = fields.With(Field{Tag: TagMoves, Bytes: f.Bytes})

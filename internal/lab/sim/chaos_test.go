@@ -29,6 +29,7 @@ var (
 	onlyDrops  = flag.Bool("drops", false, "play each seed just once, on links that drop")
 	onlyLarge  = flag.Bool("large", false, "play each seed just once, with large entries")
 	onlyKeys   = flag.Bool("encrypted", false, "play each seed just once, on encrypted hosts whose key changes")
+	private    = flag.Bool("private", false, "play each seed just once, with private values")
 	rehearsing = flag.Bool("rehearsing", false, "play each seed just once, with understudies")
 	logAll     = flag.Bool("log", false, "print everything that happens")
 )
@@ -112,6 +113,20 @@ func withUnderstudies(seed uint64) Variant {
 	return variant
 }
 
+// privateEvery is how many seeds there are to each that is also played with private values.
+const privateEvery = 7
+
+// withSecrets returns the variant for that, beside each of some others in turn.
+func withSecrets(seed uint64) Variant {
+	others := []Variant{
+		{JoinAfter: 1}, {Dropping: true}, {Photos: true}, {Curated: true}, {LargeEntries: true}, {Rehearsing: true}, {HoldBacklog: true}, {},
+		{Proved: true, Curated: true}, {Proved: true, Encrypted: true},
+	}
+	variant := others[seed%uint64(len(others))]
+	variant.Private = true
+	return variant
+}
+
 // withEncryption returns the variant for that, beside each of some others in turn.
 func withEncryption(seed uint64) Variant {
 	others := []Variant{{}, {Curated: true}, {Photos: true}, {Dropping: true}, {JoinAfter: 1}, {LargeEntries: true}}
@@ -163,6 +178,9 @@ func playAll(t *testing.T, seed uint64) Result {
 	if *rehearsing {
 		return play(t, seed, withUnderstudies(seed))
 	}
+	if *private {
+		return play(t, seed, withSecrets(seed))
+	}
 	result := playBoth(t, seed)
 	again := func(how string, variant Variant, counted ...string) {
 		if result.Err != nil {
@@ -200,6 +218,9 @@ func playAll(t *testing.T, seed uint64) Result {
 	}
 	if seed%rehearsedEvery == 5 {
 		again("with understudies", withUnderstudies(seed), "rehearsals")
+	}
+	if seed%privateEvery == 3 {
+		again("with private values", withSecrets(seed), "private values")
 	}
 	if seed%curatedEvery == 0 {
 		again("with curators", Variant{Curated: true}, "answers", "re", "splits", "syncs that", "tips")

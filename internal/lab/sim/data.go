@@ -76,6 +76,9 @@ func (w *World) firstTables(ctx context.Context, data table.Snapshot) table.Snap
 		columns = append(columns, table.Column{Name: "file", Type: value.Type{Kind: value.KindFile}})
 	}
 	data = must.Get(addTable(ctx, data, visitsTable, 0, columns...))
+	if w.Private {
+		data = addSecrets(data)
+	}
 	data = must.Get(addTable(ctx, data, sitesTable, w.Sites,
 		table.Column{Name: "total", Type: counter},
 		table.Column{Name: "status", Type: integer}))

@@ -89,6 +89,7 @@ func (l *Laptop) run(verb string, do func(context.Context, *process) error) erro
 		_ = p.repo.Close() // it only drops what was not saved
 		p.repo = nil
 	}
+	defer l.checkSecretsAfter(p)
 	return p.end(err)
 }
 

@@ -92,6 +92,7 @@ func (v Visit) apply(e *edit, key int64) {
 	photo := make([]byte, v.Bytes)
 	_, _ = rand.NewChaCha8(chunk.Sum(fmt.Append(nil, key))).Read(photo) // it can't fail
 	cells := []value.Value{value.Int(v.Site), value.Blob(photo), v.attach(e)}
+	cells = e.withSecret(key, cells)
 	e.insert(visitsTable, key, cells[:len(must.Get(e.Table(visitsTable)).Columns)-1]...)
 	if v.typesTotal {
 		e.write(sitesTable, v.Site, "total", ledger.Types, typedTotal(key))

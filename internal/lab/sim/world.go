@@ -47,6 +47,8 @@ type Config struct {
 	TakesSides bool
 	// Photos gives visits a FILE column, and has files follow the rows of each sync and push.
 	Photos bool
+	// Private gives visits a PRIVATE column, whose values are checked after every command and every swap.
+	Private bool
 	// Proved has names proved, and all laptops sign.
 	Proved bool
 	// Signs has them sign even if names are not proved.

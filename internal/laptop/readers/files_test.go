@@ -55,8 +55,11 @@ func TestExportsComeBackUnchanged(t *testing.T) {
 
 func TestADamagedCellDoesNotStopARevealedExport(t *testing.T) {
 	o := newOffice(t)
-	cell, _ := value.SealedOf(value.Text(fmt.Sprint(apitest.One(o.ana.DB.SQL(), "SELECT lat FROM nests"))))
-	cell.Box[len(cell.Box)-1] ^= 1
+	lat := must.Get(tabletrail.ColumnOfType("PRIVATE(office, REAL)"))
+	loose, _, err := o.ana.DB.Seal(t.Context(), lat, must.Get(tabletrail.ValueOf(51.5)))
+	must.Do(err)
+	cell, _ := value.SealedOf(value.Value(loose))
+	cell.Box[len(cell.Box)/2] ^= 1
 	o.ana.Lands(fmt.Sprintf("INSERT INTO nests VALUES (2, 'ash', 'SECRET-two', '%s')", cell.Value().Bytes()))
 	o.Carla.Lands("")
 	dir := t.TempDir()

@@ -24,6 +24,8 @@ type Verified struct {
 	Records, Files, Commits, Earlier int
 	// Damage names what is wrong, and Repaired what was wrong and has been put right.
 	Damage, Repaired []error
+	// Gaps are the private cells whose values the host lacks. Each is damage too, unless it has been erased.
+	Gaps []repo.Gap
 }
 
 // An audit is one reading of all that a manifest names, into an empty database.
@@ -260,6 +262,13 @@ func (a *audit) replay(ctx context.Context, client *remote.Client, scratch *repo
 	refs := maps.Clone(a.refs)
 	maps.DeleteFunc(refs, func(ref string, _ chunk.Hash) bool { return strings.HasPrefix(ref, format.UnbuiltPrefix) })
 	heads := slices.AppendSeq(slices.Clone(a.waiting), maps.Values(refs))
+	tips, err := scratch.Graph.LoadAll(heads)
+	if err == nil {
+		a.Gaps, err = scratch.Gaps(ctx, tips)
+	}
+	if unlessDamage(err) != nil { // the replay names that
+		return err
+	}
 	found, err := scratch.ReplayAll(ctx, heads, done, func(done repo.Rebuilt) {
 		_ = client.Repo.CacheMetadata(func(n *repo.Metadata) error { return n.Remember(replayedNote, done) }) // or they are rebuilt again
 	})

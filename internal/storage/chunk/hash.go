@@ -12,8 +12,13 @@ const HashSize = sha256.Size
 // Hash names a chunk. The zero Hash names nothing.
 type Hash [HashSize]byte
 
-// Sum returns the name of the chunk that holds data.
-func Sum(data []byte) Hash { return sha256.Sum256(data) }
+// Sum returns the name of the chunk that holds data. That is its SHA-256, unless it is a box.
+func Sum(data []byte) Hash {
+	if len(data) > len(boxStart) && string(data[:len(boxStart)]) == boxStart {
+		return sumOfBox(data)
+	}
+	return sha256.Sum256(data)
+}
 
 // IsZero reports whether h names nothing.
 func (h Hash) IsZero() bool { return h == Hash{} }

@@ -10,7 +10,7 @@
 //	tidy.lock   held while joining packs or collecting
 //	tmp/        a folder for each open Store that needed one, and the lock that shows it is alive
 //
-// Eight rules keep it safe:
+// Nine rules keep it safe:
 //
 //  1. A journal keeps every whole batch, and one with a torn tail never grows again. A new journal gets its name only
 //     once it and all that it names are durable. Files are removed only once that name is durable too.
@@ -25,6 +25,7 @@
 //  7. Bytes that can be read need not be on the disk. So a writer writes again all that no receipt proves, before it syncs.
 //  8. A pack that fails a check is believed in nothing. Its chunks are salvaged by their hashes, and it goes only once
 //     the root leads to nothing that the sound files lack.
+//  9. A box counts as alive until [Store.Destroy] drops it.
 //
 // docs/inside/format.md has the bytes.
 package store

@@ -152,7 +152,7 @@ func (s *Store) Salvage(ctx context.Context) error {
 	})
 }
 
-// salvage stores a good copy of each chunk that the root leads to, if neither the journal nor a sound pack has one and it
+// salvage stores a good copy of each box, and each chunk that the root leads to, if neither the journal nor a sound pack has one and it
 // can be had from the store's own files. It runs on the private Store that tidy made.
 func (s *Store) salvage(ctx context.Context) error {
 	v := s.current().view
@@ -162,7 +162,7 @@ func (s *Store) salvage(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = walkOnce(ctx, v.journal.Root, func(h chunk.Hash) ([]byte, error) {
+	save := func(h chunk.Hash) ([]byte, error) {
 		data, isThere, err := sound.get(h, nil, nil)
 		if err != nil && !chunk.IsDamage(err) || isThere && err == nil && chunk.Sum(data) == h {
 			return data, err
@@ -171,8 +171,13 @@ func (s *Store) salvage(ctx context.Context) error {
 			return nil, nil
 		}
 		return data, s.add(h, data, lasting)
-	})
-	if err != nil {
+	}
+	for _, box := range boxesIn[source](sources(found)) {
+		if _, err := save(box); err != nil {
+			return err
+		}
+	}
+	if err := walkOnce(ctx, v.journal.Root, save); err != nil {
 		return err
 	}
 	_, err = s.update(func(root chunk.Hash) (chunk.Hash, error) { return root, nil })

@@ -17,9 +17,9 @@ type rescue struct {
 }
 
 // rescue copies from lost every chunk that present lacks, and that root or a chunk of fresh leads to or is a patch of.
-// A reference that neither has was dangling already, and stays so.
+// So it does each box that was put and never published. A reference that neither has was dangling already, and stays so.
 func (c *copier) rescue(root chunk.Hash, fresh, present, lost sources) error {
-	r := &rescue{copier: c, present: present, all: slices.Concat(present, lost), todo: []chunk.Hash{root}}
+	r := &rescue{copier: c, present: present, all: slices.Concat(present, lost), todo: append(boxesIn[*draft](lost), root)}
 	for _, src := range fresh {
 		for _, e := range inFileOrder(src) {
 			if err := errors.Join(r.followRefs(e), r.takeBase(src, e)); err != nil {
