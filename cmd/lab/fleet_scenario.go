@@ -40,6 +40,7 @@ func workFlags(cmd *cobra.Command, sc *fleet.Scenario) {
 func nationalFlags(cmd *cobra.Command, sc *fleet.Scenario) {
 	f := cmd.Flags()
 	f.IntVar(&sc.Survey.Regions, "regions", sc.Survey.Regions, "how many of the 200 regions take part; the host's caps are scaled to match")
+	f.BoolVar(&sc.Survey.Health, "health", false, "play a programme of community health workers, with other tables and other work")
 	f.IntVar(&sc.Shape.Laptops, "laptops", sc.Shape.Laptops, "laptops that sync in a mean region")
 	f.IntVar(&sc.Shape.Earlier, "behind", sc.Shape.Earlier, "earlier syncs that they lack in a mean region")
 	f.IntVar(&sc.Shape.Days, "days", sc.Shape.Days, "days in a backlog, at two commits and 200 changes each")

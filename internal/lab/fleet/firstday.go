@@ -120,7 +120,7 @@ func (r *run) importSurvey(ctx context.Context, office *proc.Laptop, data string
 		}
 	}
 	if r.isNational() {
-		return declareRegions(ctx, office)
+		return r.declareRegions(ctx, office)
 	}
 	return nil
 }

@@ -38,12 +38,12 @@ func (r *run) nationalStaff() []person {
 	return staff
 }
 
-func declareRegions(ctx context.Context, office *proc.Laptop) error {
+func (r *run) declareRegions(ctx context.Context, office *proc.Laptop) error {
 	curators := strings.Join([]string{office.Name, officeMachine, spareMachine, survey.MovingCurator}, "@example.invalid,")
 	if err := office.Do(ctx, "rule", "curators", curators+"@example.invalid"); err != nil {
 		return err
 	}
-	return office.Do(ctx, "regions", "on", survey.RegionColumn)
+	return office.Do(ctx, "regions", "on", r.survey.RegionColumn())
 }
 
 // makeRegions ends a national programme's first day, and brings a clone up to date with that.
@@ -244,7 +244,7 @@ func (r *race) enrolNation(ctx context.Context) error {
 func (r *race) endNation(ctx context.Context) {
 	r.logf("checking the laptops")
 	_ = forEach(ctx, r.members, func(ctx context.Context, m *member) error { // the race tells if ctx ends
-		if m.sample.Done != never {
+		if m.isKept {
 			m.retire(ctx)
 		}
 		return nil

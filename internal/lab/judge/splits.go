@@ -47,8 +47,17 @@ func (j *judge) heldRowsWait() {
 
 func (j *judge) keepsHeldRows(branches map[string]string, who any) {
 	for _, s := range j.ledger.OpenSplits(branches[Main]) {
+		if j.IsRegion && !j.isOwnSplit(s) {
+			continue
+		}
 		j.want(j.isInReview(branches, s.Second), "%v has no branch with the rows that %.12s holds back", who, s.First)
 	}
+}
+
+// isOwnSplit reports whether a split divides one of the record's works. A region also has those of full copies' work,
+// whose rows wait in the whole survey alone.
+func (j *judge) isOwnSplit(s ledger.Split) bool {
+	return slices.ContainsFunc(j.works, func(w placed) bool { return j.ledger.Divides(s, w.commit) })
 }
 
 func (j *judge) listsHeldRows(read *Call) {

@@ -49,8 +49,8 @@ type country struct {
 	copies map[string]*memoryCopy // by region
 }
 
-func newCountry(moves bool) *country {
-	s := must.Get(New(Spec{Scale: 0.002, Seed: 1, Regions: 3}))
+func newCountry(moves, health bool) *country {
+	s := must.Get(New(Spec{Scale: 0.002, Seed: 1, Regions: 3, Health: health}))
 	c := &country{Survey: s, end: Ending{Shape: Shape{Laptops: 7, Days: 1, Earlier: 1, Moves: moves}, Seed: 1, Landed: map[string]bool{}}}
 	for _, part := range append(slices.Clone(s.Regions), s) {
 		c.plan = append(c.plan, must.Get(part.Plan(c.end.Shape, 1))...)
@@ -169,8 +169,9 @@ func (c *country) everywhere(do func(*memoryCopy)) {
 const largest, smallest = "region-001", "region-003"
 
 func TestARightCountryPasses(t *testing.T) {
-	for _, moves := range []bool{false, true} {
-		c := newCountry(moves)
+	for _, kind := range [][2]bool{{false, false}, {true, false}, {false, true}} {
+		moves := kind[0]
+		c := newCountry(moves, kind[1])
 		if wrong := c.verdict(t); wrong != "" {
 			t.Error(wrong)
 		}
@@ -178,7 +179,7 @@ func TestARightCountryPasses(t *testing.T) {
 			t.Errorf("with moves %t, whether a region was split is %t", moves, isSplit)
 		}
 		// Two laptops of one region clash, two regions in a shared row, and a full copy with a region.
-		if held := c.copies[""].held; len(held) != 3 || !strings.HasPrefix(held[1].RowID, "species(") || strings.HasPrefix(held[1].Backlog, largest) {
+		if held := c.copies[""].held; len(held) != 3 || !strings.HasPrefix(held[1].RowID, c.species.Name+"(") || strings.HasPrefix(held[1].Backlog, largest) {
 			t.Errorf("held: %v", held)
 		}
 	}
@@ -241,7 +242,7 @@ var plantedInCountry = []struct {
 }
 
 func TestPlantedFaultsInACountryAreFound(t *testing.T) {
-	right := newCountry(false)
+	right := newCountry(false, false)
 	for _, test := range plantedInCountry {
 		c := right.fork()
 		test.plant(c)

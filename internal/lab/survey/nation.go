@@ -4,15 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 )
 
 // AllRegions is how many the national programme has.
 const AllRegions = 200
-
-// RegionColumn names each site's region.
-const RegionColumn = "sites." + regionColumn
 
 const (
 	regionColumn    = "region"
@@ -30,16 +28,27 @@ const (
 // MovingCurator is the name of the backlog that moves sites.
 const MovingCurator = "curator"
 
+// RegionColumn returns the table and the column that name each site's region.
+func (s *Survey) RegionColumn() string { return s.sites.Name + "." + regionColumn }
+
+// withRegion adds that column to the sites' others, in a national programme.
+func (s *Survey) withRegion(columns ...Column) []Column {
+	if s.Spec.Regions == 0 {
+		return columns
+	}
+	return append(columns, Column{Name: regionColumn, Type: "TEXT", draw: func(*rand.Rand) string { return s.Name }})
+}
+
 // divide gives a national programme its regions. Fewer than all are spread evenly over the same sizes.
 func (s *Survey) divide() error {
 	n := s.Spec.Regions
 	switch {
-	case n == 0:
+	case n == 0 && !s.Spec.Health:
 		return nil
 	case n < 2 || n > AllRegions:
 		return fmt.Errorf("%d regions are not from 2 to %d", n, AllRegions)
 	case s.Spec.Single || s.Spec.Codes || s.Spec.Photos:
-		return errors.New("a national programme has the forty tables, with UUIDs and no photos")
+		return errors.New("a national programme can't have the one big table, crews' codes or photos")
 	}
 	size := func(i int) float64 { return math.Pow(sizeRange, math.Pow(1-float64(i)/float64(n-1), sizePower)) }
 	total := 0.0
@@ -65,6 +74,9 @@ func (s *Survey) checkNational(shape Shape) error {
 	plain := Shape{Laptops: shape.Laptops, Days: shape.Days, Earlier: shape.Earlier, Moves: shape.Moves}
 	if s.Spec.Regions > 0 && shape != plain {
 		return errors.New("a national programme has no pushers, hot rows, deleted samples or bulk changes")
+	}
+	if s.Spec.Health && shape.Moves {
+		return errors.New("the health programme's clinics don't move")
 	}
 	return nil
 }
@@ -92,7 +104,7 @@ func (s *Survey) table(name string) *Table {
 
 // isRegional reports whether foreign keys lead from a table to the sites.
 func (t *Table) isRegional() bool {
-	return t.Name == "sites" || slices.ContainsFunc(t.Columns, func(c Column) bool { return c.parent != nil && c.parent.isRegional() })
+	return slices.ContainsFunc(t.Columns, func(c Column) bool { return c.Name == regionColumn || c.parent != nil && c.parent.isRegional() })
 }
 
 // Person returns the name of the survey's ith person of some kind.
@@ -230,7 +242,7 @@ func (s *Survey) addSharedWork(mean Shape, plan []*Backlog) error {
 // sharedWork returns the nth set of changes to shared tables. The first corrects a cell that no other set does.
 func (s *Survey) sharedWork(n int) []Change {
 	r := newStream(s.Spec.Seed, "shared work").at(n)
-	notes := s.table("species_notes")
+	notes := s.notices
 	species := s.species.Family(permute(n%s.species.Rows, s.species.Rows))[0]
 	changes := []Change{
 		correction(r, s.species, species, 1+n/s.species.Rows),

@@ -27,6 +27,8 @@ type Spec struct {
 	Codes   bool    `json:"codes,omitempty"`   // visits and samples are keyed by a crew's code and a serial number, not by UUIDs
 	// Regions, if set, makes it a national programme of which that many regions take part. At AllRegions it has the rows of its scale.
 	Regions int `json:"regions,omitempty"`
+	// Health gives a national programme the tables and the work of community health workers.
+	Health bool `json:"health,omitempty"`
 }
 
 // PhotosTable has a FILE for each laptop and number. It starts empty, and is no part of the model.
@@ -40,6 +42,8 @@ func (s Spec) String() string {
 	name := "survey"
 	if s.Single {
 		name = "single"
+	} else if s.Health {
+		name = "health"
 	}
 	name += fmt.Sprintf("-%g-%d", s.Scale, s.Seed)
 	if s.Shuffle {
@@ -67,6 +71,7 @@ type Row []string
 type Column struct {
 	Name, Type string
 	parent     *Table // set for a foreign key
+	unique     bool
 	draw       cell
 }
 
@@ -155,7 +160,7 @@ type Survey struct {
 	Regions []*Survey
 	Name    string
 
-	sites, species, visits, samples, counts, readings, tallies *Table
+	sites, species, notices, visits, samples, counts, readings, referrals, tallies *Table
 	// A region has a whole, a position in that, and a size as a multiple of the mean.
 	whole    *Survey
 	position int
@@ -188,6 +193,9 @@ func (s *Survey) Schema() string {
 			line := c.Name + " " + c.Type
 			if i < t.KeyLen || c.parent != nil {
 				line += " NOT NULL"
+			}
+			if c.unique {
+				line += " UNIQUE"
 			}
 			lines = append(lines, line)
 			if c.parent != nil {

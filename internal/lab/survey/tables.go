@@ -48,14 +48,15 @@ func (s *Survey) addTallies() {
 }
 
 func (s *Survey) addSurvey() {
-	sites := s.add("sites", s.scaled(20000, 20), number("site_id"),
+	if s.Spec.Health {
+		s.addHealth()
+		return
+	}
+	sites := s.add("sites", s.scaled(20000, 20), s.withRegion(number("site_id"),
 		varchar("name", 80, phrase(properName, " ", choice("Beck|Stream|Pool|Sluice|Fen|Tarn"))),
 		reading("latitude", 50, 58, 5), reading("longitude", -6, 2, 5), reading("elevation_m", 0, 600, 1),
-		dateColumn("opened_on"))
+		dateColumn("opened_on"))...)
 	s.sites = sites
-	if s.Spec.Regions > 0 {
-		sites.Columns = append(sites.Columns, Column{Name: regionColumn, Type: "TEXT", draw: func(*rand.Rand) string { return s.Name }})
-	}
 	s.species = s.add("species", s.scaled(12000, 100), number("species_id"),
 		varchar("genus", 40, properName), varchar("epithet", 40, word),
 		varchar("taxon_group", 20, choice("insect|snail|crustacean|leech|fish|moss|alga")), uniform("tolerance", 1, 10))
@@ -78,6 +79,7 @@ func (s *Survey) addSurvey() {
 				varchar("label", 12, label(strings.ToUpper(topic[:2]))), reading("amount", 0, 500, 1), notes(0.3))
 		}
 	}
+	s.notices = s.table("species_notes")
 }
 
 // Each visit has this many samples and readings in the survey.
