@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
@@ -87,6 +88,9 @@ func (r *round) filesDown(ctx context.Context, one *region) (sent ship.Tally, er
 
 // wantedFiles returns the keys of those that the region's branches name, and that its host lacks.
 func (r *region) wantedFiles(ctx context.Context) ([]format.FileKey, error) {
+	if may, err := r.mayNameFiles(); !may {
+		return nil, err
+	}
 	copied := r.laptop.Repo
 	notes, err := copied.Metadata()
 	if err != nil {
@@ -113,6 +117,21 @@ func (r *region) wantedFiles(ctx context.Context) ([]format.FileKey, error) {
 		return now.Keys, nil
 	}
 	return now.Keys, copied.CacheMetadata(func(n *repo.Metadata) error { return n.Remember(wantedNote, now, now.Heads...) })
+}
+
+// mayNameFiles reports whether any version of the region has had a column for files.
+func (r *region) mayNameFiles() (bool, error) {
+	if r.hasFiles {
+		return true, nil
+	}
+	reshaped, err := r.definitions.next(r.graph(), r.refs)
+	for i := 0; i < len(reshaped) && err == nil; i++ {
+		var catalog *table.Catalog
+		if catalog, err = r.graph().Catalog(reshaped[i]); err == nil && catalog.Uses(value.KindFile) {
+			r.hasFiles = true
+		}
+	}
+	return r.hasFiles, err
 }
 
 // filesBetween returns those that are named by the commits which some heads have, and some earlier ones lack.

@@ -26,10 +26,10 @@ func (p pairs) add(inRegion, inWhole chunk.Hash) {
 	p.lowered[inWhole] = inRegion
 }
 
-// A logReader goes through the commits of a log that have some tag, and meets each once.
+// A logReader goes through the commits of a log that pass a filter, and meets each once.
 type logReader struct {
-	tag  history.Tag
-	read []*history.Commit
+	filter history.Filter
+	read   []*history.Commit
 }
 
 // next returns those that some refs have gained since the last call.
@@ -38,7 +38,7 @@ func (r *logReader) next(g *history.Graph, refs history.Refs) ([]*history.Commit
 	if err != nil {
 		return nil, err
 	}
-	gained, err := g.Ancestry(r.read...).MissingOf(history.Tagged(r.tag), heads...)
+	gained, err := g.Ancestry(r.read...).MissingOf(r.filter, heads...)
 	if err == nil {
 		r.read = heads
 	}

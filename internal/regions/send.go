@@ -28,7 +28,15 @@ func (r *region) send(ctx context.Context, image *history.Commit) (d delivery, e
 	if d.arrived, err = r.graph().IsAncestor(image, r.head); d.arrived || err != nil {
 		return d, err
 	}
-	err = r.laptop.OnRemote(ctx, repo.Origin, func(client *remote.Client) error { return client.Finish(nil, r.push(ctx, client, image, &d)) })
+	if r.client == nil {
+		r.client, err = r.laptop.Dial(ctx, repo.Origin, nil)
+	}
+	if err == nil {
+		err = r.push(ctx, r.client, image, &d)
+	}
+	if remote.IsLoss(err) {
+		_ = r.client.NoteLoss() // the next sync finds it again
+	}
 	if errors.Is(err, errClashes) && (d.metNewWork || r.leftWork) {
 		return d, nil
 	}
@@ -42,8 +50,10 @@ func (r *region) push(ctx context.Context, client *remote.Client, image *history
 		if err == nil {
 			d.moved, err = client.Push(ctx, repo.MainBranch, tip)
 		}
+		if d.arrived = err == nil; d.arrived {
+			return r.read(client.Mirror.Refs)
+		}
 		if !errors.Is(err, remote.ErrNotFastForward) {
-			d.arrived = err == nil
 			return err
 		}
 		d.metNewWork = true

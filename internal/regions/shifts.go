@@ -17,20 +17,16 @@ type shiftLog struct {
 	head *history.Commit
 }
 
-func newShiftLog(g *history.Graph, head *history.Commit) *shiftLog {
-	return &shiftLog{log: moves.NewLog(g), head: head}
-}
-
-// advance has it go up to a head. It begins again unless that has the same definitions as the last, and follows it.
-func (s *shiftLog) advance(g *history.Graph, head *history.Commit) (*shiftLog, error) {
+// shiftsUpTo returns the log for a head. It is an earlier version's, if the head follows that and has the same definitions.
+func shiftsUpTo(g *history.Graph, head *history.Commit, earlier *whole) (_ *shiftLog, err error) {
 	follows := false
-	var err error
-	if s != nil && s.head.Catalog == head.Catalog {
-		follows, err = g.IsAncestor(s.head, head)
+	if earlier != nil && earlier.head.Catalog == head.Catalog {
+		follows, err = g.IsAncestor(earlier.head, head)
 	}
 	if !follows {
-		return newShiftLog(g, head), err
+		return &shiftLog{log: moves.NewLog(g), head: head}, err
 	}
+	s := earlier.shifts
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	gained, err := g.Ancestry(s.head).MissingOf(moves.Logged(), head)

@@ -31,13 +31,13 @@ func (x *Exchange) Verify(ctx context.Context) (names []string, faults map[strin
 	maps.Copy(faults, each(ctx, regions, func(ctx context.Context, r *region) error { return checkSigners(ctx, x.Whole.Repo.Graph, inForce, r) }))
 	// A quiet region's last receipt is old, and it mostly equals its part of a newer version too. So few passes are needed.
 	for len(regions) > 0 {
-		newest := slices.MaxFunc(regions, func(a, b *region) int { return history.OldestFirst(a.lowered, b.lowered) }).lowered
+		newest := slices.MaxFunc(regions, func(a, b *region) int { return history.OldestFirst(a.received, b.received) }).received
 		differences, err := x.compare(ctx, newest, regions)
 		if err != nil {
 			return nil, nil, err
 		}
 		regions = slices.DeleteFunc(regions, func(r *region) bool {
-			if differences[r.name] != "" && r.lowered.Hash == newest.Hash {
+			if differences[r.name] != "" && r.received.Hash == newest.Hash {
 				faults[r.name] = errors.New(differences[r.name])
 			}
 			return differences[r.name] == "" || faults[r.name] != nil
@@ -78,7 +78,7 @@ func (x *Exchange) partToCompare(ctx context.Context, m *border.Map, r *region, 
 // look fetches the regions that have been made, and the whole survey. It returns those that could be read, and why the others can't.
 func (x *Exchange) look(ctx context.Context) (w *whole, regions []*region, failures map[string]error, err error) {
 	err = x.Whole.OnRemoteOrHome(ctx, "", func(client *remote.Client) error {
-		if w, _, err = fetchWhole(ctx, x.Whole, client); err != nil {
+		if w, err = fetchWhole(ctx, x.Whole, client, nil); err != nil {
 			return client.Finish(nil, err)
 		}
 		regions = seq.Map(x.among(w.made), x.region)
@@ -90,11 +90,11 @@ func (x *Exchange) look(ctx context.Context) (w *whole, regions []*region, failu
 		})
 		hasFailed := func(r *region) bool { return failures[r.name] != nil }
 		regions = slices.DeleteFunc(regions, hasFailed)
-		later, _, err := fetchWhole(ctx, x.Whole, client) // it has all that the regions' commits name
+		later, err := fetchWhole(ctx, x.Whole, client, w) // it has all that the regions' commits name
 		if err == nil {
 			later.made = w.made
 			w = later
-			err = x.noteLifted(w)
+			err = x.noteLifted(w, regions)
 			maps.Copy(failures, each(ctx, regions, func(ctx context.Context, r *region) error { return r.place(ctx, x.Whole.Repo.Graph, w) }))
 			regions = slices.DeleteFunc(regions, hasFailed)
 		}

@@ -1,0 +1,140 @@
+package regions
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"tabletrail/internal/base/async"
+	"tabletrail/internal/laptop"
+	"tabletrail/internal/remote"
+	"tabletrail/internal/remote/format"
+	"tabletrail/internal/repo"
+)
+
+const (
+	// longestRetry bounds the wait after a region's failures, which doubles with each in a row.
+	longestRetry = time.Minute
+	// longestRest is how long a region goes without a round, if nothing is seen to happen. One may find its patience at an end.
+	longestRest = 5 * time.Minute
+)
+
+// A follower reads one region's host, and hands the region to a round when that or the whole has changed. It uses the region
+// only between rounds, but goes on merging what its laptops leave in the queue.
+type follower struct {
+	*watch
+	name   string
+	region *region
+	// round is nil unless the region is in one. last is when it was handed over, and due that it must be again.
+	round chan ending
+	last  time.Time
+	due   bool
+	// retry is the wait after the last round, if that failed.
+	retry time.Duration
+	// read is the generation of the region's host that the last round left, and readWhole that of the whole's.
+	read, readWhole uint64
+
+	// lookout is a client of the follower's own, for a copy that may have been closed since.
+	lookout *remote.Client
+	copied  *laptop.Laptop
+	// seen and queue are what it found last.
+	seen  uint64
+	queue format.Queue
+}
+
+func (f *follower) run(ctx context.Context) {
+	f.due = true
+	for {
+		if f.round == nil && f.isDue() {
+			f.handOver(ctx)
+		}
+		wait, woken := f.pace.untilLook(len(f.queue) > 0)
+		select {
+		case e := <-f.round:
+			f.end(e)
+		case <-woken:
+			async.Pause(ctx, drawn(quickestLook)/2)
+			f.look(ctx)
+		case <-time.After(wait):
+			f.look(ctx)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (f *follower) isDue() bool {
+	since := time.Since(f.last)
+	changed := f.due || f.seen > f.read || f.pace.whole() > f.readWhole
+	return changed && since > max(f.retry, f.pace.rest()) || since > longestRest
+}
+
+func (f *follower) handOver(ctx context.Context) {
+	h := handover{region: f.region, ended: make(chan ending, 1)}
+	if f.due || f.seen > f.read {
+		h.failure = f.pace.inTurn(ctx, func() error { return f.catchUp(ctx, f.region, f.lastRead(), false) })
+	}
+	if f.copied != f.region.laptop {
+		f.copied, f.lookout = f.region.laptop, nil
+	}
+	f.last, f.due = time.Now(), false
+	select {
+	case f.ready <- h:
+		f.round = h.ended
+	case <-ctx.Done():
+	}
+}
+
+func (f *follower) end(e ending) {
+	f.round, f.readWhole = nil, e.generation
+	f.due = f.due || e.unfinished || f.region.client == nil
+	if f.region.client != nil {
+		f.read = f.region.client.Mirror.Fetched.Generation
+	}
+	if f.copied != f.region.laptop {
+		f.copied, f.lookout = f.region.laptop, nil
+	}
+	f.retry = min(max(2*f.retry, quickestLook), longestRetry)
+	if !e.failed {
+		f.retry = 0
+	}
+}
+
+// look takes one request, unless the host has changed. The next round explains any failure.
+func (f *follower) look(ctx context.Context) {
+	if f.copied == nil {
+		return
+	}
+	if err := async.Guard(func() error { return f.readHost(ctx) }); err != nil {
+		f.lookout, f.queue, f.seen, f.due = nil, nil, 0, true
+	}
+}
+
+func (f *follower) readHost(ctx context.Context) (err error) {
+	if f.lookout == nil {
+		if f.lookout, err = f.copied.Dial(ctx, repo.Origin, nil); err != nil {
+			return err
+		}
+	}
+	v, err := f.lookout.ReadManifest(ctx)
+	if err != nil || v.Generation == f.seen && len(f.queue) == 0 {
+		return err
+	}
+	host, err := f.lookout.CatchUpUntil(ctx, v, nil)
+	if err != nil {
+		return err
+	}
+	if host.Generation > max(f.seen, f.read) && f.round == nil {
+		f.pace.noteWork(f.name)
+	}
+	isLeft := slices.ContainsFunc(f.queue, func(e format.Entry) bool { return host.Queue.Has(e.Request) })
+	f.seen, f.queue = host.Generation, host.Queue
+	if !isLeft || v.HasLander() && v.Lander.Merges {
+		return nil
+	}
+	f.queue = nil
+	return f.pace.inTurn(ctx, func() error {
+		_, err := syncCopy(ctx, f.copied)
+		return err
+	})
+}

@@ -1,0 +1,133 @@
+package regions
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"tabletrail/internal/base/async"
+)
+
+const (
+	// While anybody is at work, each region's host is read every quickestLook, but all together no more often than every lookGap.
+	quickestLook = time.Second
+	lookGap      = 7 * time.Millisecond
+	// Once all are quiet, that slows down to a part of the time for which they have been. It ends at one look every
+	// quietLookGap, or at slowestLook for each.
+	quietShare   = 5
+	quietLookGap = 500 * time.Millisecond
+	slowestLook  = 100 * time.Second
+	// A region's turn in a round takes some requests and a receipt, however little work it brings. So while many are busy, each
+	// rests between its turns: restEach for each that has had work within the last busyFor, which is also the longest rest.
+	restEach = 75 * time.Millisecond
+	busyFor  = 15 * time.Second
+)
+
+// pace says how often a watch does things. It is safe for concurrent use.
+type pace struct {
+	mu      sync.Mutex
+	regions int
+	// lastWork is when anybody was last at work, and busy when each region was.
+	lastWork time.Time
+	busy     map[string]time.Time
+	// woken is closed when work ends a slow time.
+	woken      chan struct{}
+	generation uint64
+	turns      chan struct{}
+}
+
+func (p *pace) start() {
+	p.generation = 0
+	if p.busy == nil {
+		p.lastWork, p.busy = time.Now(), map[string]time.Time{}
+		p.woken, p.turns = make(chan struct{}), make(chan struct{}, mostAtOnce)
+	}
+}
+
+// drawn returns a wait within a fifth of its mean, so that the regions' looks drift apart.
+func drawn(mean time.Duration) time.Duration { return mean - mean/5 + rand.N(2*mean/5) }
+
+func (p *pace) setRegions(n int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.regions = n
+}
+
+// looks returns the mean time between two looks at a region: in a busy time, and after some time without work.
+func looks(regions int, quiet time.Duration) (keen, now time.Duration) {
+	keen = max(quickestLook, time.Duration(regions)*lookGap)
+	return keen, max(keen, min(quiet/quietShare, time.Duration(regions)*quietLookGap, slowestLook))
+}
+
+// untilLook returns the wait for a region's next, and a channel that is closed if work elsewhere should cut that short.
+func (p *pace) untilLook(hasQueue bool) (time.Duration, <-chan struct{}) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	keen, wait := looks(p.regions, time.Since(p.lastWork))
+	if hasQueue {
+		return drawn(quickestLook), nil
+	}
+	if wait == keen {
+		return drawn(wait), nil
+	}
+	return drawn(wait), p.woken
+}
+
+// noteWork says that somebody is at work in a region, or with no name in the whole.
+func (p *pace) noteWork(region string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.lastWork = time.Now()
+	if region != "" {
+		p.busy[region] = p.lastWork
+	}
+	close(p.woken)
+	p.woken = make(chan struct{})
+}
+
+// noteWhole takes the generation of the whole's host.
+func (p *pace) noteWhole(generation uint64) {
+	p.mu.Lock()
+	was := p.generation
+	p.generation = generation
+	p.mu.Unlock()
+	if was != 0 && was != generation {
+		p.noteWork("")
+	}
+}
+
+func (p *pace) whole() uint64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.generation
+}
+
+func (p *pace) quietFor() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return time.Since(p.lastWork)
+}
+
+// rest returns the least time between two of a region's turns.
+func (p *pace) rest() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	maps.DeleteFunc(p.busy, func(_ string, at time.Time) bool { return time.Since(at) > busyFor })
+	return min(time.Duration(len(p.busy))*restEach, busyFor)
+}
+
+// betweenRounds returns the least time between the starts of two, each of which makes a swap and rewrites the tables' inner nodes.
+func (p *pace) betweenRounds() time.Duration { return quickestLook/10 + p.rest()/8 }
+
+// inTurn calls do once few enough others are at work.
+func (p *pace) inTurn(ctx context.Context, do func() error) error {
+	select {
+	case p.turns <- struct{}{}:
+		defer func() { <-p.turns }()
+		return async.Guard(do)
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
