@@ -15,8 +15,8 @@ import (
 const (
 	// longestRetry bounds the wait after a region's failures, which doubles with each in a row.
 	longestRetry = time.Minute
-	// longestRest is how long a region goes without a round, if nothing is seen to happen. One may find its patience at an end.
-	longestRest = 5 * time.Minute
+	// longestAbsence is how long a region goes without a round, if nothing is seen to happen. One may find its patience at an end.
+	longestAbsence = 5 * time.Minute
 )
 
 // A follower reads one region's host, and hands the region to a round when that or the whole has changed. It uses the region
@@ -66,7 +66,7 @@ func (f *follower) run(ctx context.Context) {
 func (f *follower) isDue() bool {
 	since := time.Since(f.last)
 	changed := f.due || f.seen > f.read || f.pace.whole() > f.readWhole
-	return changed && since > max(f.retry, f.pace.rest()) || since > longestRest
+	return changed && since > max(f.retry, f.pace.rest()) || since > longestAbsence
 }
 
 func (f *follower) handOver(ctx context.Context) {
@@ -125,7 +125,7 @@ func (f *follower) readHost(ctx context.Context) (err error) {
 		return err
 	}
 	if host.Generation > max(f.seen, f.read) && f.round == nil {
-		f.pace.noteWork(f.name)
+		f.pace.noteWork(0)
 	}
 	isLeft := slices.ContainsFunc(f.queue, func(e format.Entry) bool { return host.Queue.Has(e.Request) })
 	f.seen, f.queue = host.Generation, host.Queue

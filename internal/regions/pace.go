@@ -2,7 +2,7 @@ package regions
 
 import (
 	"context"
-	"maps"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -19,19 +19,20 @@ const (
 	quietShare   = 5
 	quietLookGap = 500 * time.Millisecond
 	slowestLook  = 100 * time.Second
-	// A region's turn in a round takes some requests and a receipt, however little work it brings. So while many are busy, each
-	// rests between its turns: restEach for each that has had work within the last busyFor, which is also the longest rest.
-	restEach = 75 * time.Millisecond
-	busyFor  = 15 * time.Second
+	// A region's turn in a round takes some requests and a receipt, however little work it brings. So in a storm each rests
+	// between its turns: restEach for each sync that has been taken up lately, and at most longestRest.
+	restEach    = 100 * time.Millisecond
+	lately      = 15 * time.Second
+	longestRest = 15 * time.Second
 )
 
 // pace says how often a watch does things. It is safe for concurrent use.
 type pace struct {
 	mu      sync.Mutex
 	regions int
-	// lastWork is when anybody was last at work, and busy when each region was.
+	// lastWork is when anybody was last at work. syncs counts those up to then, each the less the older it is.
 	lastWork time.Time
-	busy     map[string]time.Time
+	syncs    float64
 	// woken is closed when work ends a slow time.
 	woken      chan struct{}
 	generation uint64
@@ -40,8 +41,8 @@ type pace struct {
 
 func (p *pace) start() {
 	p.generation = 0
-	if p.busy == nil {
-		p.lastWork, p.busy = time.Now(), map[string]time.Time{}
+	if p.woken == nil {
+		p.lastWork = time.Now()
 		p.woken, p.turns = make(chan struct{}), make(chan struct{}, mostAtOnce)
 	}
 }
@@ -75,14 +76,12 @@ func (p *pace) untilLook(hasQueue bool) (time.Duration, <-chan struct{}) {
 	return drawn(wait), p.woken
 }
 
-// noteWork says that somebody is at work in a region, or with no name in the whole.
-func (p *pace) noteWork(region string) {
+// noteWork says that somebody is at work, and how many syncs have just been taken up.
+func (p *pace) noteWork(syncs int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.syncs = p.syncsLately() + float64(syncs)
 	p.lastWork = time.Now()
-	if region != "" {
-		p.busy[region] = p.lastWork
-	}
 	close(p.woken)
 	p.woken = make(chan struct{})
 }
@@ -94,7 +93,7 @@ func (p *pace) noteWhole(generation uint64) {
 	p.generation = generation
 	p.mu.Unlock()
 	if was != 0 && was != generation {
-		p.noteWork("")
+		p.noteWork(0)
 	}
 }
 
@@ -114,8 +113,11 @@ func (p *pace) quietFor() time.Duration {
 func (p *pace) rest() time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	maps.DeleteFunc(p.busy, func(_ string, at time.Time) bool { return time.Since(at) > busyFor })
-	return min(time.Duration(len(p.busy))*restEach, busyFor)
+	return min(time.Duration(p.syncsLately()*float64(restEach)), longestRest)
+}
+
+func (p *pace) syncsLately() float64 {
+	return p.syncs * math.Exp(-float64(time.Since(p.lastWork))/float64(lately))
 }
 
 // betweenRounds returns the least time between the starts of two, each of which makes a swap and rewrites the tables' inner nodes.

@@ -171,7 +171,7 @@ func (w *watch) run(ctx context.Context, r *round, names []string, gather gather
 	defer w.telling.Unlock()
 	if !r.report.IsIdle() {
 		w.hasDone = true
-		w.pace.noteWork("")
+		w.pace.noteWork(r.report.Syncs)
 		w.Done(r.report)
 	}
 	maps.DeleteFunc(w.failures, func(name string, _ error) bool { return err == nil && slices.Contains(names, name) })
