@@ -65,7 +65,7 @@ func newProgramme(ctx context.Context, dir string) *programme {
 	}
 	must.Do(os.RemoveAll(files))
 	must.Do(p.hub.SetRule(ctx, "curators", "hub@example.org"))
-	must.Get(p.hub.DeclareRegions(ctx, labsurvey.RegionColumn))
+	must.Get(p.hub.DeclareRegions(ctx, s.RegionColumn()))
 	must.Do(p.hub.AddRemote(ctx, "origin", filepath.Join(dir, "host"), ""))
 	must.Get(p.hub.Sync(ctx, tabletrail.SyncOptions{Message: "Load the survey"}))
 	return p
