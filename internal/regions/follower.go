@@ -106,7 +106,8 @@ func (f *follower) look(ctx context.Context) {
 		return
 	}
 	if err := async.Guard(func() error { return f.readHost(ctx) }); err != nil {
-		f.lookout, f.queue, f.seen, f.due = nil, nil, 0, true
+		f.lookout, f.queue = nil, nil
+		f.seen, f.due = 0, true
 	}
 }
 
