@@ -98,6 +98,14 @@ func (s schema) DeclareSummary(l *table.Layout, summary scan.Summary) (string, e
 	return name, s.declareOnce(name, func() error { return s.tables.RegisterSummary(s.conn, name, l, summary) })
 }
 
+func (s schema) DeclareRollup(rollup *scan.Rollup) (string, error) {
+	name := fmt.Sprint("trail_rollup ", rollup.Partials)
+	for j := range rollup.All {
+		name += fmt.Sprintf(" %x %v %v %v %d", j.Table.ID, j.Columns, j.By, j.Optional, len(j.Parents))
+	}
+	return name, s.declareOnce(name, func() error { return s.tables.RegisterRollup(s.conn, name, rollup) })
+}
+
 func (s schema) DeclareView(definition string) (string, error) {
 	name := fmt.Sprintf("trail_view %x", sha256.Sum256([]byte(definition)))
 	return name, s.declareOnce(name, func() error { return lite.Run(s.conn, "CREATE VIEW "+sqltext.Quote(name)+definition) })

@@ -1,6 +1,8 @@
 package query
 
 import (
+	"cmp"
+
 	"github.com/ncruces/go-sqlite3"
 
 	"tabletrail/internal/data/sqltext"
@@ -35,21 +37,52 @@ func (e *engine) run(stmt *sqlite3.Stmt, params []value.Value) (result, error) {
 	if !sqltext.First(stmt.SQL()).Is("SELECT", "WITH") || len(e.views) == 0 && !preagg.Promising(stmt.SQL()) {
 		return streamed{stmt}, nil
 	}
-	plan, err := preagg.Restate(stmt.SQL(), schema{e})
-	if err != nil || plan.SQL == "" {
-		return streamed{stmt}, err
+	faster, plan, err := e.restate(stmt, params, true)
+	if err == nil && plan.Patience > 0 {
+		var rows result
+		if rows, err = e.impatiently(stmt, params, plan.Patience); rows != nil {
+			return rows, err
+		}
 	}
-	faster, err := e.prepareAsIs(plan.SQL, params)
-	if err != nil || plan.Summaries && !e.scansOnce(plan.SQL, params) {
-		return streamed{stmt}, nil // as when the summary has more columns than SQLite allows
+	if err != nil {
+		return nil, err
 	}
-	if plan.Summaries {
+	if plan.Summaries || plan.Rollups {
 		e.session.stats.Restated++
 	}
 	if plan.Sums {
-		return e.tentatively(streamed{faster}, streamed{stmt})
+		return e.tentatively(faster, streamed{stmt})
 	}
-	return streamed{faster}, nil
+	return faster, nil
+}
+
+// restate returns a query with the same rows, which is stmt itself if there is no shortcut.
+func (e *engine) restate(stmt *sqlite3.Stmt, params []value.Value, mayRollUp bool) (streamed, preagg.Plan, error) {
+	plan, err := preagg.Restate(stmt.SQL(), schema{e}, mayRollUp)
+	if err != nil || plan.SQL == "" {
+		return streamed{stmt}, preagg.Plan{}, err
+	}
+	faster, err := e.prepareAsIs(plan.SQL, params)
+	if err != nil || (plan.Summaries || plan.Rollups) && !e.scansOnce(plan.SQL, params) {
+		return streamed{stmt}, preagg.Plan{}, nil // as when the summary has more columns than SQLite allows
+	}
+	return streamed{faster}, plan, nil
+}
+
+// impatiently returns a query's rows if SQLite's own joins find them by visiting so many entries, and otherwise nil.
+func (e *engine) impatiently(stmt *sqlite3.Stmt, params []value.Value, entries int64) (result, error) {
+	joined, _, err := e.restate(stmt, params, false)
+	if err != nil {
+		return nil, err
+	}
+	e.tables.SetPatience(entries)
+	rows, complete := hold(joined)
+	_ = joined.Reset() // the next plan meets again any error that is the query's own
+	e.tables.SetPatience(0)
+	if complete {
+		return rows, nil
+	}
+	return nil, cmp.Or(e.tables.Err(), e.ctx.Err())
 }
 
 // scansOnce reports whether SQLite's plan for a query is free of what a summary can't take: a scan for each side of

@@ -25,7 +25,8 @@ func Register(conn *sqlite3.Conn) (err error) {
 		err = errors.Join(err, conn.CreateWindowFunction(sumPrefix+function, -1, sqlite3.DETERMINISTIC|sqlite3.INNOCUOUS,
 			func() sqlite3.AggregateFunction { return &adder{function: function} }))
 	}
-	return err
+	return errors.Join(err, conn.CreateWindowFunction(distinctFunction, 1, sqlite3.DETERMINISTIC|sqlite3.INNOCUOUS,
+		func() sqlite3.AggregateFunction { return &distinctCounter{} }))
 }
 
 type adder struct {

@@ -27,6 +27,8 @@ type Database interface {
 	Size(*table.Layout) (int64, error)
 	// DeclareSummary makes a summary known to SQLite, and returns its name.
 	DeclareSummary(*table.Layout, scan.Summary) (string, error)
+	// DeclareRollup is the same for a rollup.
+	DeclareRollup(*scan.Rollup) (string, error)
 	// DeclareView makes a view known to SQLite, given what follows the name in its statement, and returns its name.
 	DeclareView(definition string) (string, error)
 }
@@ -35,15 +37,21 @@ type Database interface {
 type Plan struct {
 	SQL       string // empty if it takes none
 	Summaries bool
-	// Sums says that it may fail where the order of the rows could matter to a sum, after which only the original can give the answer.
+	// Sums says that it may fail, as where the order of the rows could matter to a sum, after which only the original can give the answer.
 	Sums bool
+	// Rollups says that it reads all of a table in place of joins that might have needed only a few rows. If Patience is
+	// not 0, the plan without them should be tried first, until it has visited so many.
+	Rollups  bool
+	Patience int64
 }
 
 type planner struct {
-	db    Database
-	plan  Plan
-	views map[string]string // the name of each view's restated twin, or ""
-	err   error
+	db        Database
+	root      *syntax.Query
+	mayRollUp bool
+	plan      Plan
+	views     map[string]string // the name of each view's restated twin, or ""
+	err       error
 }
 
 // Promising reports whether a query that reads no view is worth parsing for Restate.
@@ -57,12 +65,12 @@ func Promising(sql string) bool {
 }
 
 // Restate returns the plan for a query that SQLite has accepted.
-func Restate(sql string, db Database) (Plan, error) {
+func Restate(sql string, db Database, mayRollUp bool) (Plan, error) {
 	q, err := syntax.ParseQuery(sql)
 	if err != nil {
 		return Plan{}, nil // it is left to SQLite
 	}
-	p := &planner{db: db, views: map[string]string{}}
+	p := &planner{db: db, root: q, mayRollUp: mayRollUp, views: map[string]string{}}
 	if rewrite := p.query(q); !rewrite.Empty() {
 		p.plan.SQL = rewrite.Apply(sql)
 	}
@@ -151,8 +159,8 @@ func (p *planner) summarize(rewrite *syntax.Rewrite, q *syntax.Query, c *syntax.
 	if s == nil {
 		return
 	}
-	r := restate(s)
-	if !r.gains {
+	r := restate(s, false)
+	if !r.gains || p.mayRollUp && p.rollUp(rewrite, q, s) {
 		return
 	}
 	name, err := p.db.DeclareSummary(s.largest.Layout, r.summary)

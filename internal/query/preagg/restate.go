@@ -20,7 +20,8 @@ type restatement struct {
 	sums    bool
 }
 
-func restate(s *shape) *restatement {
+// restate lists the cells that a count(DISTINCT) reads if it is for a Rollup, whose rows would else seldom agree.
+func restate(s *shape, isRollup bool) *restatement {
 	r := &restatement{shape: s, summary: scan.Summary{Filtered: map[int]int{}}}
 	r.gains = s.GroupBy != nil || s.Distinct && !s.limited
 	for _, call := range s.aggregates {
@@ -31,6 +32,9 @@ func restate(s *shape) *restatement {
 		switch function := table.Fold(call.Name()); {
 		case function == "min" || function == "max":
 			r.extreme(call, function, column)
+		case call.Call.Distinct && function == "count" && isRollup && column >= 0 && isExact(s.largest.Layout.Columns[column]):
+			r.gains, r.sums = true, true
+			r.replace(call, distinctFunction, r.partial(scan.Cells, column))
 		case call.Call.Distinct: // it doesn't matter here how often a value comes
 			r.gains = true
 		case function == "count":

@@ -15,7 +15,7 @@ import (
 //
 //   - its sources are tables, in inner and left joins, and the largest is not one that a left join may pad with NULLs;
 //   - each name is one of their columns, or an alias of a result;
-//   - each function is pure, or is count, sum, total, avg, min or max with no window;
+//   - each function is pure, or is count, sum, total, avg, min or max, or has a window over the groups of a GROUP BY;
 //   - it has subqueries only in WHERE and ON, and those call nothing that depends on chance.
 type shape struct {
 	*syntax.Core
@@ -115,7 +115,7 @@ func (s *shape) accepts(e *syntax.Expr, at place) bool {
 	case syntax.Function:
 		if isDecomposable(e) {
 			s.aggregates = append(s.aggregates, e)
-		} else if natureOf(e) != pure {
+		} else if natureOf(e) != pure && (!e.Call.Over || s.GroupBy == nil || natureOf(e) != aggregate) {
 			return false
 		}
 	default:

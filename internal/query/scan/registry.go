@@ -41,6 +41,7 @@ type Registry struct {
 	// find such rows beforehand.
 	lookups  map[*table.Layout]int
 	fetching []*decoder
+	patience int64
 }
 
 // Stats counts how rows were found.
@@ -49,6 +50,7 @@ type Stats struct {
 	Hashed     int64 // hash tables built
 	ReadAhead  int64 // scans handed to other cores
 	Summarized int64 // scans that pre-aggregated rows
+	RolledUp   int64 // rollups that were read
 	Fetched    int64 // parents that a join found fetched already
 	Sorted     int64 // scans that had to sort their rows
 }
@@ -61,6 +63,7 @@ func (r *Registry) Begin(ctx context.Context, editor *table.Editor) {
 	r.joins = map[joinID]*hashJoin{}
 	r.lookups = map[*table.Layout]int{}
 	r.fetching = nil
+	r.patience = 0
 }
 
 // End frees what the statement built.

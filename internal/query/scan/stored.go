@@ -208,7 +208,9 @@ func (c *cursor) avoidWideIndex(rows *tree.Editor) error {
 // settle moves on from where the walk stands to the first row that passes.
 func (c *cursor) settle(on bool) error {
 	for ; on && c.toVisit.holds(c.walk.Key()); on = c.step() {
-		c.table.registry.Stats.Visited++
+		if err := c.table.registry.visit(); err != nil {
+			return err
+		}
 		c.visited++
 		if c.visited == aheadAfter {
 			return c.startAhead()

@@ -42,6 +42,8 @@ const (
 	Magnitude
 	Min
 	Max
+	// Cells is a blob of the column's cells other than NULL, each at least once. Only a Rollup may have it.
+	Cells
 )
 
 // SummaryRows is the fewest rows for which a summary differs from its table.
@@ -105,21 +107,34 @@ type summarizer struct {
 
 	groups  *groups
 	at      int
-	encoded []byte
+	encoded [][]byte // for each partial
 }
 
+// An identify appends what rows must agree in to be aggregated together, and reports whether the row counts at all.
+type identify func(dst []byte, row *table.Row) (_ []byte, counts bool, _ error)
+
 func (c *cursor) summarize(s *rankRange, columns []int) *summarizer {
-	partials := c.table.summary.Partials
-	z := &summarizer{ordered: c.plan.ordered, row: s.table.newReader()}
+	byColumns := func(dst []byte, row *table.Row) ([]byte, bool, error) {
+		for _, i := range columns {
+			dst = append(dst, row.Raw(i)...)
+		}
+		return dst, true, nil
+	}
+	return newSummarizer(s, c.table.summary.Partials, c.plan.ordered, func() identify { return byColumns })
+}
+
+// newSummarizer calls newIdentify for each piece.
+func newSummarizer(s *rankRange, partials []Partial, ordered bool, newIdentify func() identify) *summarizer {
+	z := &summarizer{ordered: ordered, encoded: make([][]byte, len(partials)), row: s.table.newReader()}
 	z.spare.New = func() any { return newGroups(partials, z.ordered) }
 	z.groups = z.newGroups()
-	z.pipeline = startPipeline(c.table.registry.ctx, s.divide(summaryPiece), func(n int, yield func(*groups) error) error {
-		g := z.newGroups()
+	z.pipeline = startPipeline(s.table.registry.ctx, s.divide(summaryPiece), func(n int, yield func(*groups) error) error {
+		g, identify := z.newGroups(), newIdentify()
 		var identity []byte
-		err := s.read(n, func(row *reader) error {
-			identity = identity[:0]
-			for _, i := range columns {
-				identity = append(identity, row.Raw(i)...)
+		err := s.read(n, func(row *reader) (err error) {
+			var counts bool
+			if identity, counts, err = identify(identity[:0], row.Row); !counts {
+				return err
 			}
 			g.addRow(identity, row)
 			if g.size() < summaryBytes/4 {
@@ -184,8 +199,21 @@ func (s *summarizer) column(i int) value.Value {
 	if k < 0 {
 		return s.row.column(i)
 	}
-	if s.groups.partials[k].Aggregate != Sum {
+	return s.partial(k)
+}
+
+func (s *summarizer) identity() []byte {
+	identity, _, _ := s.groups.row(s.at)
+	return identity
+}
+
+func (s *summarizer) partial(k int) value.Value {
+	switch s.groups.partials[k].Aggregate {
+	case Sum:
+		return s.groups.sum(s.at, k).Value(&s.encoded[k])
+	case Cells:
+		return value.Blob(*s.groups.list(s.at, k))
+	default:
 		return *s.groups.value(s.at, k)
 	}
-	return s.groups.sum(s.at, k).Value(&s.encoded)
 }
