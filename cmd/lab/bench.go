@@ -28,6 +28,7 @@ func benchCommand() *cobra.Command {
 	goals := add("goals", "The survey, beside the sqlite3 shell (scale 1 needs 10 GB of disk)", bench.Goals).Flags()
 	goals.Float64Var(&o.Scale, "scale", 0.01, "size of the survey; 1 is 25 million rows")
 	goals.Float64Var(&o.DownMbit, "down-mbit", 10, "speed of the link that one clone crosses; 0 leaves that clone out")
+	goals.StringVar(&o.DuckDB, "duckdb", "", "also time the summaries in the DuckDB shell at this `path`")
 	goals.StringVar(&o.Dolt, "dolt", "", "also time the Dolt program at this `path`")
 
 	commands := add("commands", "Every command and SQL path, on one table of each size and width", bench.Commands).Flags()

@@ -128,7 +128,8 @@ func (g *generator) star() (sql string, ordered bool) {
 		if group != "s.name" {
 			group = pick(g, names...)
 		}
-		groups, results, order = append(groups, group), append(results, result), append(order, pick(g, names...)+pick(g, "", " DESC"))
+		groups, results = append(groups, group), append(results, result)
+		order = append(order, pick(g, names...)+pick(g, "", " DESC"))
 	}
 	if len(groups) > 0 && g.IntN(6) == 0 {
 		return "SELECT DISTINCT " + strings.Join(results, ", ") + from, false

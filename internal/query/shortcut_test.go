@@ -301,3 +301,32 @@ func TestRowValueInUsesTheKey(t *testing.T) {
 		expect(t, s, fmt.Sprintf("SELECT count(*) FROM t WHERE (%s) IN (SELECT %[1]s FROM t ORDER BY random() LIMIT 5)", columns), "5")
 	}
 }
+
+func TestAScanHoldsBackAllButTheTopRows(t *testing.T) {
+	p := pairWith(t, counts+`; ALTER TABLE t ADD COLUMN n INTEGER; ALTER TABLE t ADD COLUMN w TEXT;
+		UPDATE t SET n = nullif(id * 7919 % 5003, 17), w = nullif('' || (id * 31 % 997), '5');
+		CREATE VIEW best AS SELECT id, n FROM t ORDER BY n DESC, id LIMIT 9`)
+	for sql, isBarred := range map[string]bool{
+		"SELECT * FROM t ORDER BY n DESC, id LIMIT 20":                              true,
+		"SELECT * FROM t ORDER BY n ASC, id DESC LIMIT 20 OFFSET 30":                true,
+		"SELECT id, abs(n) FROM t u WHERE g = 1 AND f > 2 ORDER BY u.w, id LIMIT 1": true,
+		"SELECT id FROM t WHERE id > 50 ORDER BY f DESC, -id LIMIT 40, 3":           true,
+		"SELECT id FROM t ORDER BY g DESC, n, id LIMIT 5":                           true,
+		"SELECT * FROM best WHERE id > 3000 ORDER BY id":                            true,
+		"SELECT id FROM t WHERE w > 5 ORDER BY n, id LIMIT 20":                      false,
+		"SELECT id FROM t WHERE id % 9 = 0 ORDER BY n, id LIMIT 20":                 false,
+		"SELECT id FROM t WHERE (g, f) > (1, 9) ORDER BY n, id LIMIT 20":            false,
+		"SELECT id FROM t ORDER BY n NULLS LAST, id LIMIT 20":                       false,
+		"SELECT id FROM t ORDER BY n DESC NULLS FIRST, id LIMIT 20":                 false,
+		"SELECT id FROM t ORDER BY s DESC, id LIMIT 20":                             false,
+		"SELECT id, -n AS n FROM t ORDER BY n, id LIMIT 20":                         false,
+		"SELECT id FROM t ORDER BY n, id LIMIT -1":                                  false,
+		"SELECT DISTINCT f FROM t ORDER BY f LIMIT 20":                              false,
+		"SELECT (SELECT sum(t.g)) FROM t ORDER BY n LIMIT 1":                        false,
+		"SELECT id, count(*) OVER () FROM t ORDER BY n, id LIMIT 3":                 false,
+	} {
+		if took := p.took(sql); isBarred != (took.Barred == 1) {
+			t.Errorf("%s took %+v", sql, took)
+		}
+	}
+}

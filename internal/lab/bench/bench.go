@@ -27,7 +27,7 @@ type Options struct {
 	Repeat  int       // the most runs of a short command, of which the median counts
 
 	Scale, DownMbit float64 // Goals
-	Dolt            string
+	Dolt, DuckDB    string
 	Rows, Columns   []int // Commands
 	Syncs           []int // History
 	ByProgram       bool
@@ -48,7 +48,7 @@ type bench struct {
 // Run runs a suite, and writes its table in Markdown. After a failure or a wrong answer it writes nothing; if ctx
 // ends, it writes what there is and returns the cause.
 func Run(ctx context.Context, suite Suite, o Options, out io.Writer) (err error) {
-	for _, path := range []*string{&o.Program, &o.Work, &o.Dolt} {
+	for _, path := range []*string{&o.Program, &o.Work, &o.Dolt, &o.DuckDB} {
 		if *path != "" && err == nil {
 			*path, err = filepath.Abs(*path)
 		}

@@ -17,7 +17,7 @@ type goals struct {
 	*bench
 	survey         *survey.Survey
 	office, sqlite *proc.Laptop
-	dolt           *proc.Laptop // nil unless it was asked for
+	dolt, duckDB   *proc.Laptop // nil unless they were asked for
 	other          *proc.Laptop // a clone of the office
 	// lookup and oneRow are about one row of species_counts.
 	lookup, oneRow string
@@ -38,7 +38,7 @@ func Goals(b *bench) {
 		return
 	}
 	defer host.Stop()
-	for _, step := range []func(){g.imports, func() { g.clones(host) }, g.starts, g.queries, g.export, g.oneCell, g.bulk} {
+	for _, step := range []func(){g.imports, func() { g.clones(host) }, g.starts, g.queries, g.summaries, g.export, g.oneCell, g.bulk} {
 		if b.err == nil {
 			step()
 		}
@@ -100,6 +100,7 @@ func (g *goals) imports() {
 	g.record("size with indexes", ourColumn, inBytes(g.size(g.office.Dir)))
 	g.record("size with indexes", "sqlite3", inBytes(g.size(g.sqlite.Dir)))
 	g.importIntoDolt()
+	g.importIntoDuckDB()
 	g.remove(data)
 }
 

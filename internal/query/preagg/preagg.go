@@ -57,7 +57,7 @@ type planner struct {
 // Promising reports whether a query that reads no view is worth parsing for Restate.
 func Promising(sql string) bool {
 	for t := range sqltext.Scan(sql) {
-		if t.Is("GROUP", "DISTINCT") || t.Is(decomposable...) {
+		if t.Is("GROUP", "DISTINCT", "LIMIT") || t.Is(decomposable...) {
 			return true
 		}
 	}
@@ -71,20 +71,20 @@ func Restate(sql string, db Database, mayRollUp bool) (Plan, error) {
 		return Plan{}, nil // it is left to SQLite
 	}
 	p := &planner{db: db, root: q, mayRollUp: mayRollUp, views: map[string]string{}}
-	if rewrite := p.query(q); !rewrite.Empty() {
+	if rewrite := p.query(sql, q); !rewrite.Empty() {
 		p.plan.SQL = rewrite.Apply(sql)
 	}
 	return p.plan, p.err
 }
 
-func (p *planner) query(q *syntax.Query) *syntax.Rewrite {
+func (p *planner) query(sql string, q *syntax.Query) *syntax.Rewrite {
 	rewrite := &syntax.Rewrite{}
 	syntax.Visitor{
 		Core: func(q *syntax.Query, c *syntax.Core, scope *syntax.Scope) {
 			if len(q.Cores) > 1 && slices.ContainsFunc(q.OrderBy, isFormula) {
 				return // it must match a result column as that was written
 			}
-			if !p.count(rewrite, q, c, scope) && !scope.InExpression() {
+			if !p.count(rewrite, q, c, scope) && !scope.InExpression() && !p.top(rewrite, sql, q, c, scope) {
 				p.summarize(rewrite, q, c, scope)
 			}
 		},
@@ -144,7 +144,7 @@ func (p *planner) twin(sql string) string {
 	if err != nil {
 		return ""
 	}
-	rewrite := p.query(view.Query)
+	rewrite := p.query(sql, view.Query)
 	if rewrite.Empty() {
 		return ""
 	}

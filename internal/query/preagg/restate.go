@@ -32,11 +32,11 @@ func restate(s *shape, isRollup bool) *restatement {
 		switch function := table.Fold(call.Name()); {
 		case function == "min" || function == "max":
 			r.extreme(call, function, column)
-		case call.Call.Distinct && function == "count" && isRollup && column >= 0 && isExact(s.largest.Layout.Columns[column]):
-			r.gains, r.sums = true, true
-			r.replace(call, distinctFunction, r.partial(scan.Cells, column))
 		case call.Call.Distinct: // it doesn't matter here how often a value comes
 			r.gains = true
+			if function == "count" && isRollup {
+				r.countDistinct(call, column)
+			}
 		case function == "count":
 			r.count(call, column)
 		default:
@@ -96,6 +96,13 @@ func (r *restatement) count(call *syntax.Expr, column int) {
 	r.rewrite.Wrap(call.Args[0].Span, "((", ") IS NOT NULL) * "+r.weight())
 }
 
+func (r *restatement) countDistinct(call *syntax.Expr, column int) {
+	if column >= 0 && isExact(r.largest.Layout.Columns[column]) {
+		r.sums = true
+		r.replace(call, distinctFunction, r.partial(scan.Cells, column))
+	}
+}
+
 func (r *restatement) sum(call *syntax.Expr, function string, column int) {
 	r.gains = true
 	r.sums = true
@@ -118,8 +125,8 @@ func isNumber(t value.Type) bool { return t.Class() == value.ClassInt || t.Class
 // findFiltered finds the columns that are named only in partials and in terms such as "depth > 2".
 func (r *restatement) findFiltered() {
 	for _, term := range r.Where.Terms() {
-		if slices.Contains([]string{"=", "<", "<=", ">", ">="}, term.Op) && isConstant(term.Args[1]) && r.column(term.Args[0]) >= 0 {
-			r.summary.Filtered[r.column(term.Args[0])]++
+		if column := r.filtered(term); column >= 0 {
+			r.summary.Filtered[column]++
 			r.gone = append(r.gone, term.Args[0])
 		}
 	}
@@ -128,6 +135,14 @@ func (r *restatement) findFiltered() {
 			delete(r.summary.Filtered, r.column(e))
 		}
 	}
+}
+
+// filtered returns the column of such a term, or -1.
+func (s *shape) filtered(term *syntax.Expr) int {
+	if !slices.Contains([]string{"=", "<", "<=", ">", ">="}, term.Op) || !isConstant(term.Args[1]) {
+		return -1
+	}
+	return s.column(term.Args[0])
 }
 
 func isConstant(e *syntax.Expr) bool {

@@ -115,13 +115,18 @@ func (s *shape) accepts(e *syntax.Expr, at place) bool {
 	case syntax.Function:
 		if isDecomposable(e) {
 			s.aggregates = append(s.aggregates, e)
-		} else if natureOf(e) != pure && (!e.Call.Over || s.GroupBy == nil || natureOf(e) != aggregate) {
+		} else if !s.isOfGroups(e) {
 			return false
 		}
 	default:
 		return false
 	}
 	return !slices.ContainsFunc(e.Children(), func(child *syntax.Expr) bool { return !s.accepts(child, at) })
+}
+
+// isOfGroups reports whether a call gives the same however the rows of a group were added up.
+func (s *shape) isOfGroups(call *syntax.Expr) bool {
+	return natureOf(call) == pure || natureOf(call) == aggregate && call.Call.Over && s.GroupBy != nil
 }
 
 var decomposable = []string{"count", "sum", "total", "avg", "min", "max"}

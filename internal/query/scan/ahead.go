@@ -67,7 +67,7 @@ type decoder struct {
 	rest  []value.Value // of the batch, from the present row on
 }
 
-func (c *cursor) decode(s *rankRange, parents []parent) *decoder {
+func (c *cursor) newDecoder(parents []parent) *decoder {
 	d := &decoder{parents: parents, spare: sync.Pool{New: func() any { return &batch{} }}}
 	count := len(c.table.Columns) + hiddenColumns
 	if c.table.summary != nil {
@@ -79,6 +79,12 @@ func (c *cursor) decode(s *rankRange, parents []parent) *decoder {
 			d.columns = append(d.columns, i)
 		}
 	}
+	return d
+}
+
+func (c *cursor) decode(s *rankRange, parents []parent) *decoder {
+	d := c.newDecoder(parents)
+	bar := c.newBar()
 	d.pipeline = startPipeline(c.table.registry.ctx, s.divide(pieceSize), func(n int, yield func(*batch) error) error {
 		b := d.spare.Get().(*batch)
 		finders := make([]*tree.Cursor, len(parents))
@@ -86,6 +92,9 @@ func (c *cursor) decode(s *rankRange, parents []parent) *decoder {
 			finders[i] = finder(p.rows)
 		}
 		err := s.read(n, func(row *reader) error {
+			if !bar.passes(row) {
+				return nil
+			}
 			for _, i := range d.columns {
 				var v value.Value
 				v, b.texts = row.column(i).KeptIn(b.texts)

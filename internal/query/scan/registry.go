@@ -50,6 +50,7 @@ type Stats struct {
 	Hashed     int64 // hash tables built
 	ReadAhead  int64 // scans handed to other cores
 	Summarized int64 // scans that pre-aggregated rows
+	Barred     int64 // scans that held back all but the top rows
 	RolledUp   int64 // rollups that were read
 	Fetched    int64 // parents that a join found fetched already
 	Sorted     int64 // scans that had to sort their rows

@@ -20,6 +20,8 @@ type Summary struct {
 	// Filtered gives, for each column that the query reads only to compare it with constants, in how many terms.
 	// If the scan applies that many itself, rows need not agree in the column.
 	Filtered map[int]int
+	// Top, if it has a Count, says that no rows are aggregated. Filtered then has all of the query's conditions.
+	Top Top
 }
 
 // A Partial is one aggregate of a column, over the rows that one row of a Summary stands for.
@@ -74,21 +76,25 @@ func (p Partial) of(row *table.Row) value.Value {
 
 // agreeing returns the columns in which rows must agree to be aggregated together, and whether any two rows can.
 func (c *cursor) agreeing() (columns []int, can bool) {
-	if c.table.summary == nil {
+	if c.table.summary == nil || c.table.summary.Top.Count > 0 {
 		return nil, false
 	}
 	for i := range c.table.Columns {
-		applied := 0
-		for _, t := range c.predicates {
-			if t.column == i && !t.unsure {
-				applied++
-			}
-		}
-		if wanted := c.table.summary.Filtered[i]; c.plan.uses(i) && (wanted == 0 || applied != wanted) {
+		if wanted := c.table.summary.Filtered[i]; c.plan.uses(i) && (wanted == 0 || c.applied(i) != wanted) {
 			columns = append(columns, i)
 		}
 	}
 	return columns, c.table.Keyless() || slices.ContainsFunc(c.table.KeyColumns, func(i int) bool { return !slices.Contains(columns, i) })
+}
+
+// applied returns how many of a column's terms the scan decides.
+func (c *cursor) applied(column int) (n int) {
+	for _, t := range c.predicates {
+		if t.column == column && !t.unsure {
+			n++
+		}
+	}
+	return n
 }
 
 const (
