@@ -63,7 +63,12 @@ func (a *app) conflicts(ctx context.Context, db *tabletrail.DB, filter tabletrai
 		err = a.report(nil, "%v", tabletrail.ErrNoMerge)
 	case formatName == listFormat:
 		list := &conflictList{page: a.page(), width: a.width(), wholeRows: map[[2]string]bool{}}
-		list.rowless = sync.OnceValues(func() (map[string]bool, error) { return rowlessCells(ctx, state) })
+		list.rowless = sync.OnceValues(func() (map[string]bool, error) { return namesOfConflicts(ctx, state, isRowless) })
+		if region, _ := state.Working().Region(); region != "" {
+			if list.left, err = namesOfConflicts(ctx, state, func(c *tabletrail.Conflict) bool { return c.Left }); err != nil {
+				return err
+			}
+		}
 		if list.locks, err = state.Locks(ctx); err != nil {
 			return err
 		}
@@ -79,15 +84,19 @@ func (a *app) conflicts(ctx context.Context, db *tabletrail.DB, filter tabletrai
 	return err
 }
 
-// rowlessCells names the conflicts over cells whose rows have gone since. SQL shows their ours as NULL.
-func rowlessCells(ctx context.Context, state *tabletrail.State) (map[string]bool, error) {
+// isRowless reports whether a conflict is over a cell whose row has gone since. SQL shows its ours as NULL.
+func isRowless(c *tabletrail.Conflict) bool { return c.Kind == "cell" && c.Absent[tabletrail.Ours] }
+
+// namesOfConflicts returns those of the conflicts that are wanted.
+func namesOfConflicts(ctx context.Context, state *tabletrail.State, wanted func(*tabletrail.Conflict) bool) (map[string]bool, error) {
 	names := map[string]bool{}
 	for c, err := range state.Conflicts(ctx) {
 		if err != nil {
 			return nil, err
 		}
-		if c.Kind == "cell" && c.Absent[tabletrail.Ours] {
-			names[conflictName([]string{c.Table, c.RowKey, c.Column}, c.Kind, c.Source)] = true
+		if wanted(c) {
+			place := slices.DeleteFunc([]string{c.Table, c.RowKey, c.Column}, func(part string) bool { return part == "" })
+			names[conflictName(place, c.Kind, c.Source)] = true
 		}
 	}
 	return names, nil

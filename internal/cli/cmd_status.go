@@ -54,6 +54,11 @@ func (p page) status(s *tabletrail.Status, links []tabletrail.Link) error {
 	if line := safetyLine(s); line != "" {
 		p.line("%s", line)
 	}
+	if s.NotInWhole > 0 {
+		p.line("in the region %s, with %s that the whole survey has yet to take up, %d of them yours", oneLine(s.Region), plural(s.NotInWhole, "commit"), s.OwnNotInWhole)
+	} else if s.Region != "" {
+		p.line("in the region %s, and the whole survey has all that has landed there", oneLine(s.Region))
+	}
 	if s.MovedTo != "" {
 		p.line("the survey's home has moved to %s, so later work is missing here: give that address to 'tabletrail remote set origin'", oneLine(s.MovedTo))
 	}

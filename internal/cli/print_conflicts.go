@@ -39,6 +39,8 @@ type conflictList struct {
 	cut bool
 	// rowless returns the names of the conflicts over cells whose rows have gone since.
 	rowless func() (map[string]bool, error)
+	// left has the names of those over a row that has left the region.
+	left map[string]bool
 	// wholeRows has the table and key of each printed conflict that is about more than a cell of a row.
 	wholeRows map[[2]string]bool
 	// reaching counts the printed conflicts whose answers may reach other rows.
@@ -96,6 +98,9 @@ func (l *conflictList) conflict(row map[string]tabletrail.Value) error {
 		rowIsGone = rowless[name]
 	}
 	l.sides(row, rowIsGone)
+	if l.left[name] {
+		l.wrapped("  ", "nothing is deleted: the row has left this region. Either answer passes the change on to the whole survey", "")
+	}
 	return nil
 }
 

@@ -89,6 +89,7 @@ var fieldWays = map[history.Tag]ways{
 	history.TagOnlyJoins: neither,
 	history.TagMustWait:  neither,
 	history.TagDeparted:  neither,
+	history.TagLeft:      neither,
 	history.TagStandsIn:  neither,
 	// Only a survey's first commit has this.
 	history.TagFounds: neither,

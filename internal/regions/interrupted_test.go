@@ -4,22 +4,27 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 
+	"tabletrail/internal/base/must"
 	"tabletrail/internal/lab/apitest"
 	"tabletrail/internal/lab/long"
+	"tabletrail/internal/remote/format"
 )
 
 // A tripwire is a bucket that calls a function before it answers one request of an exchange.
 type tripwire struct {
 	bucket http.Handler
-	left   atomic.Int64
-	trip   atomic.Pointer[func()]
+	// isCounted, if it is set, picks the requests that count.
+	isCounted func(*http.Request) bool
+	left      atomic.Int64
+	trip      atomic.Pointer[func()]
 }
 
 func (w *tripwire) ServeHTTP(out http.ResponseWriter, r *http.Request) {
-	if w.left.Add(-1) == 0 {
+	if (w.isCounted == nil || w.isCounted(r)) && w.left.Add(-1) == 0 {
 		(*w.trip.Load())()
 	}
 	w.bucket.ServeHTTP(out, r)
@@ -80,4 +85,31 @@ func TestPeopleMayWorkDuringARound(t *testing.T) {
 		w.do("tom", fmt.Sprintf(addToCount, 1_000_000_000))
 		return 1_001_000_000
 	})
+}
+
+func TestPhotosArriveThoughTheirCopyIsCutShortAnywhere(t *testing.T) {
+	_, bucket := apitest.NewBucket(t)
+	wire := &tripwire{bucket: bucket, isCounted: func(r *http.Request) bool {
+		return r.Method == http.MethodPut || strings.Contains(r.URL.Path, format.ShipmentsFolder)
+	}}
+	w := newWorldAt(t, true, "s3://surveys/rivers", apitest.Serve(t, wire))
+	w.addColumn("photo FILE")
+	w.sync("tom")
+	for request, tripped := 1, true; tripped; request += long.Costly(3, 1) {
+		up, down := fmt.Sprint("Ana's heron ", request), fmt.Sprint("the office's map ", request)
+		anas, offices := w.attach("ana", "v11", up), w.attach("office", "v31", down)
+		w.sync("ana", "office")
+		ctx, stop := context.WithCancel(t.Context())
+		wire.trip.Store(new(func() { stop() }))
+		wire.left.Store(int64(request))
+		if _, err := w.db("hub").Exchange(ctx); ctx.Err() == nil {
+			w.check(err)
+		}
+		tripped = wire.left.Swap(0) <= 0
+		stop()
+		must.Get(w.db([]string{"hub", "tom"}[request%2]).Exchange(t.Context())) // the same laptop goes on, or another
+		w.wantPhoto("office", anas, up)
+		w.wantPhoto("cy", offices, down)
+	}
+	w.end()
 }

@@ -42,6 +42,24 @@ var encryptedStories = map[string]func(*world){
 			}
 		}
 	},
+	"a crew shares a stick, which no other region can read": func(w *world) {
+		w.addColumn("photo FILE")
+		photo := w.attach("ana", "v11", "Ana's heron")
+		w.edit("ana", "UPDATE visits SET note = 'by the willow' WHERE id = 'v11'")
+		w.sync("ben")
+		w.syncOnStick("ana", "ben")
+		stick := filepath.Join(w.dir, "stick")
+		w.wantNowhereIn(stick, "Ana's heron")
+		w.check(w.db("cy").AddRemote(w.Context(), "stick", stick, ""))
+		if _, err := w.db("cy").Fetch(w.Context(), "stick"); !errors.Is(err, tabletrail.ErrNoHostKey) {
+			w.Error(err)
+		}
+		w.check(w.db("cy").RemoveRemote("stick"))
+		w.sync("ben")
+		w.exchange()
+		w.want("office", "SELECT note FROM visits WHERE id = 'v11'", "by the willow")
+		w.wantPhoto("office", photo, "Ana's heron")
+	},
 	"a revoked member reads no more": func(w *world) {
 		w.sync("office")
 		must.Get(w.db("office").Revoke(w.Context(), "ana@example.org", ""))

@@ -102,3 +102,40 @@ func (r *region) lag() (syncs int, since time.Time, err error) {
 	}
 	return len(slices.DeleteFunc(ends, (*history.Commit).IsLanders)), since, err
 }
+
+// Progress says how far the whole survey has got with a region's work, as of the last fetch.
+type Progress struct {
+	// Region is empty on a full copy.
+	Region string
+	// Ahead counts the commits on the region's main that the whole has not confirmed, and OwnAhead this person's among them.
+	Ahead, OwnAhead int
+}
+
+// ProgressOf returns that of a laptop.
+func ProgressOf(w *repo.Work, self repo.Self) (p Progress, err error) {
+	if p.Region, err = border.Own(w.Data); p.Region == "" || err != nil {
+		return p, err
+	}
+	head, err := w.RemoteHead(repo.Survey, repo.MainBranch)
+	if head == nil {
+		return p, err
+	}
+	confirmed := w.Repo.Graph.Ancestry()
+	for receipt, err := range w.Repo.Graph.LogOf(history.Tagged(history.TagLowered), head) {
+		if err != nil {
+			return p, err
+		}
+		confirmed.Add(receipt)
+		break
+	}
+	ahead, err := confirmed.Missing(head)
+	for _, c := range ahead {
+		if !c.IsLanders() && c.Holding() == nil && c.LoweredFrom().IsZero() && !members.IsJoining(c) {
+			p.Ahead++
+			if self.Is(c.Author) {
+				p.OwnAhead++
+			}
+		}
+	}
+	return p, err
+}

@@ -100,6 +100,34 @@ var memberStories = map[string]func(*world){
 		w.want("tom", mayflies, "15")
 		w.want("tom", heldRows, "")
 	},
+	"one who is revoked and then invited elsewhere no longer writes in her old region": func(w *world) {
+		must.Get(w.db("hub").Revoke(w.Context(), "ana@example.org", ""))
+		inv := w.invite("ana", "south")
+		apitest.WantError(w.T, w.db("ana").Accept(w.Context(), inv), `has the region "north" of the survey`)
+		w.openAs("moved", "ana", func(dir string) (*tabletrail.DB, error) {
+			return tabletrail.Join(w.Context(), inv, dir, tabletrail.JoinOptions{})
+		}).Author = ""
+		w.do("moved", "UPDATE visits SET depth = 2 WHERE id = 'v31'")
+		w.exchange()
+		w.sync("ana")
+		w.do("ana", "UPDATE visits SET depth = 1 WHERE id = 'v11'")
+		w.exchange()
+		w.want("tom", "SELECT id FROM visits WHERE depth < 10", "v31")
+		w.wantWhy("tom", `from the region "north"`)
+	},
+	"a full laptop becomes a region's, and its unsent work is saved": func(w *world) {
+		w.edit("early", "UPDATE visits SET depth = 2 WHERE id = 'v31'")
+		inv := w.invite("early", "north")
+		apitest.WantError(w.T, w.db("early").Accept(w.Context(), inv), "has the whole survey")
+		w.openAs("slim", "early", func(dir string) (*tabletrail.DB, error) {
+			return tabletrail.Join(w.Context(), inv, dir, tabletrail.JoinOptions{Seed: filepath.Join(w.dir, "early")})
+		}).Author = ""
+		w.do("slim", "UPDATE visits SET depth = 1 WHERE id = 'v11'")
+		w.sync("early")
+		w.exchange()
+		w.want("tom", "SELECT id FROM visits WHERE depth < 10", "v11, v31")
+		w.want("slim", "SELECT id FROM sites", "1, 2")
+	},
 	"another curator's laptop takes the exchange over": func(w *world) {
 		w.do("ana", fmt.Sprintf(addToCount, 1))
 		w.exchange()

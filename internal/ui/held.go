@@ -49,7 +49,7 @@ func held(ctx context.Context, state *tabletrail.State, in struct{ Table string 
 			return found, err
 		}
 		shown := heldRow{Table: row.Table, Author: row.Author, Own: row.Own, Reason: plainReason(row.Reason), Branch: row.Branch, Since: row.Since}
-		shown.Edited = strings.Contains(row.Reason, "someone else deleted the row")
+		shown.Edited = strings.Contains(row.Reason, "someone else deleted the row") || strings.Contains(row.Reason, "the row has left its region")
 		if n := len(found.Rows) - mostHeld; n >= 0 && found.Rows[n].Branch == row.Branch {
 			found.More = true
 			continue

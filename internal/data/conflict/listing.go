@@ -8,11 +8,13 @@ import (
 	"fmt"
 	"hash/crc32"
 	"iter"
+	"maps"
 
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
+	"tabletrail/internal/storage/chunk"
 )
 
 // A Row is a conflict row as people see it.
@@ -38,6 +40,8 @@ type Row struct {
 	Sum    value.Value
 	// InDoubt says that it is over a child which may or may not have gone with a parent that was kept.
 	InDoubt bool
+	// Left says that the row which a side lacks, or the parent of an orphan, has only left the region.
+	Left bool
 	// Before is what a count was when theirs began, if Adding is record.Included. Values then has theirs as the base.
 	Before value.Value
 	// Rule is the name of the rule, in a conflict of that kind.
@@ -178,6 +182,9 @@ func (o *Open) list(ctx context.Context, c *record.Conflict) (Row, error) {
 	row, err := o.show(shown)
 	row.Sum, row.Adding = sumOf(stands) // ours has the additions already
 	row.Overtaken = overtaken
+	if err == nil {
+		row.Left, err = o.isOverRowThatLeft(c)
+	}
 	if row.Adding == record.Included {
 		row.Before = cellsOf(c)[Base]
 	}
@@ -196,6 +203,25 @@ func (o *Open) list(ctx context.Context, c *record.Conflict) (Row, error) {
 		row.Values[record.KindColumn+1+int(keeper)] = value.Text(string(c.Sides[keeper].Data) + stake)
 	}
 	return row, err
+}
+
+func (o *Open) isOverRowThatLeft(c *record.Conflict) (bool, error) {
+	if c.Kind != record.Delete && c.Kind != record.ForeignKey || len(o.Parents) == 0 || o.Sources[c.Source].Theirs.Commit.IsZero() {
+		return false, nil
+	}
+	if o.left[c.Source] == nil {
+		sides, err := o.graph.LoadAll([]chunk.Hash{o.Parents[0], o.Sources[c.Source].Theirs.Commit})
+		if err != nil {
+			return false, err
+		}
+		bases, err := o.graph.Ancestry(sides[0]).Bases(sides[1])
+		if err != nil {
+			return false, err
+		}
+		o.left = maps.Collect(maps.All(o.left))
+		o.left[c.Source] = o.graph.LeftRows(bases, sides...)
+	}
+	return c.IsOverRowThatLeft(o.left[c.Source], o.asChecked().editor)
 }
 
 // show returns a conflict as people see it.

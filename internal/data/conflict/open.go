@@ -82,6 +82,8 @@ type Open struct {
 	found     workingRows
 	moved     whereabouts
 	versions  map[storedVersion]*versionReader
+	// left has, by source, the rows that have left the region on either side.
+	left map[int]*history.LeftRows
 }
 
 // header is the payload of an open merge's chunk.
