@@ -62,14 +62,8 @@ func (a *app) conflicts(ctx context.Context, db *tabletrail.DB, filter tabletrai
 	case !state.Merging() && (formatName == listFormat || format == render.Table):
 		err = a.report(nil, "%v", tabletrail.ErrNoMerge)
 	case formatName == listFormat:
-		list := &conflictList{page: a.page(), width: a.width(), wholeRows: map[[2]string]bool{}}
-		list.rowless = sync.OnceValues(func() (map[string]bool, error) { return namesOfConflicts(ctx, state, isRowless) })
-		if region, _ := state.Working().Region(); region != "" {
-			if list.left, err = namesOfConflicts(ctx, state, func(c *tabletrail.Conflict) bool { return c.Left }); err != nil {
-				return err
-			}
-		}
-		if list.locks, err = state.Locks(ctx); err != nil {
+		var list *conflictList
+		if list, err = a.newConflictList(ctx, state); err != nil {
 			return err
 		}
 		if _, err = session.Run(ctx, script, list.print); err == nil && list.reaching+list.guarded > 0 {
@@ -82,6 +76,19 @@ func (a *app) conflicts(ctx context.Context, db *tabletrail.DB, filter tabletrai
 		_, err = a.printScript(ctx, session, script, render.New(a.stdout, format, isTerminal(a.stdout)), verbatim)
 	}
 	return err
+}
+
+func (a *app) newConflictList(ctx context.Context, state *tabletrail.State) (list *conflictList, err error) {
+	list = &conflictList{page: a.page(), width: a.width(), wholeRows: map[[2]string]bool{}}
+	list.rowless = sync.OnceValues(func() (map[string]bool, error) { return namesOfConflicts(ctx, state, isRowless) })
+	region, err := state.Working().Region()
+	if region != "" {
+		list.left, err = namesOfConflicts(ctx, state, func(c *tabletrail.Conflict) bool { return c.Left })
+	}
+	if err == nil {
+		list.locks, err = state.Locks(ctx)
+	}
+	return list, err
 }
 
 // isRowless reports whether a conflict is over a cell whose row has gone since. SQL shows its ours as NULL.

@@ -38,8 +38,8 @@ func TestADeclarationThatCannotWorkIsRefusedWithItsCause(t *testing.T) {
 
 func TestOnlyACuratorsFullCopyDeclaresAndExchanges(t *testing.T) {
 	withRegions(t, func(w *world) {
-		w.sync("early")
-		for name, cause := range map[string]string{"early": "only a curator can", "rita": `only the region "north"`} {
+		w.sync("fay")
+		for name, cause := range map[string]string{"fay": "only a curator can", "rita": `only the region "north"`} {
 			_, err := w.db(name).DeclareRegions(w.Context(), "sites.region")
 			apitest.WantError(t, err, cause)
 			_, err = w.db(name).Exchange(w.Context())

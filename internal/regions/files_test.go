@@ -56,7 +56,7 @@ func photosFollowRows(w *world) {
 	if report := w.exchange(); report.Files != 3 {
 		w.Errorf("%+v", report)
 	}
-	w.wantPhoto("early", anas, "Ana's heron")
+	w.wantPhoto("fay", anas, "Ana's heron")
 	w.wantPhoto("ben", offices, "the office's map")
 	w.do("office", moveSouth)
 	w.exchange()

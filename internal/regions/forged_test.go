@@ -62,7 +62,7 @@ var forgeries = map[string]func(*world){
 	"a lowered commit on a region's host": func(w *world) {
 		f := w.forger("ben")
 		head := f.Head("main")
-		whole := w.forger("early").Head("main")
+		whole := w.forger("fay").Head("main")
 		forged := f.Write("hub <hub@example.org>", withoutCounts(f.Tables(head)), history.Fields{history.LoweredField(whole.Hash)}, head)
 		members.Relayer{Address: "ben@example.org", Key: f.Key}.Relay(f.Repo.Graph, forged, true)
 		members.Relayer{Address: "hub@example.org", Key: f.Key}.Relay(f.Repo.Graph, forged, true)
@@ -100,27 +100,27 @@ var forgeries = map[string]func(*world){
 		w.wantOnlyAnasWork()
 	},
 	"a lifted commit that is synced to the whole": func(w *world) {
-		f := w.forger("early")
+		f := w.forger("fay")
 		f.Submit(forgeLifted(w, f))
-		if report := w.sync("early"); !report.WaitsWhole {
+		if report := w.sync("fay"); !report.WaitsWhole {
 			w.Errorf("%+v", report)
 		}
 		w.wantOnlyAnasWork()
 		w.wantWhy("tom", "passes for an exchange's")
 	},
 	"a lifted commit that is pushed to the whole": func(w *world) {
-		f := w.forger("early")
+		f := w.forger("fay")
 		f.Put(forgeLifted(w, f))
 		w.wantWarning("office", "passes for an exchange's")
 		w.wantOnlyAnasWork()
 	},
 	"a merge in the whole that claims to bring nothing": func(w *world) {
 		w.exchange()
-		f := w.forger("early")
+		f := w.forger("fay")
 		head := f.Head("main")
 		parents := must.Get(f.Repo.Graph.LoadAll(head.Parents))
-		f.Submit(f.Write("early <early@example.org>", withoutCounts(f.Tables(head)), history.Fields{{Tag: history.TagOnlyJoins}}, head, parents[0]))
-		w.sync("early")
+		f.Submit(f.Write("early <fay@example.org>", withoutCounts(f.Tables(head)), history.Fields{{Tag: history.TagOnlyJoins}}, head, parents[0]))
+		w.sync("fay")
 		w.wantOnlyAnasWork()
 		w.wantWhy("tom", "passes for an exchange's")
 	},
@@ -130,9 +130,9 @@ var forgeries = map[string]func(*world){
 func forgeLifted(w *world, f *apitest.Forger) *history.Commit {
 	head := f.Head("main")
 	lifting := history.Lifting{Region: "north", Original: w.forger("ana").Head("main").Hash, Basis: head.Hash}
-	forged := f.Write("early <early@example.org>", f.Tables(head), history.Fields{lifting.Field()}, head)
+	forged := f.Write("early <fay@example.org>", f.Tables(head), history.Fields{lifting.Field()}, head)
 	own := members.Proof{Key: must.Get(f.Repo.OwnKey())}
-	members.Relayer{Address: "early@example.org", Key: f.Key}.Relay(f.Repo.Graph, forged, true, own)
+	members.Relayer{Address: "fay@example.org", Key: f.Key}.Relay(f.Repo.Graph, forged, true, own)
 	return forged
 }
 

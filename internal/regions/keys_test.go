@@ -83,13 +83,13 @@ var encryptedStories = map[string]func(*world){
 		w.wantShutOut("office", "regions", "south")
 	},
 	"one who gives up her full copy for a region loses the other keys": func(w *world) {
-		full := must.Get(w.db("early").LaptopKey())
-		w.join("slim", w.invite("early", "north")).Author = ""
+		full := must.Get(w.db("fay").LaptopKey())
+		w.join("slim", w.invite("fay", "north")).Author = ""
 		w.exchange()
-		must.Get(w.db("hub").Revoke(w.Context(), "early@example.org", full))
+		must.Get(w.db("hub").Revoke(w.Context(), "fay@example.org", full))
 		w.share("hub")
-		delete(w.people, "early")
-		for _, laptop := range []string{"early", "slim"} {
+		delete(w.people, "fay")
+		for _, laptop := range []string{"fay", "slim"} {
 			w.wantShutOut(laptop)
 			w.wantShutOut(laptop, "regions", "south")
 		}

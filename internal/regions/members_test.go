@@ -39,8 +39,8 @@ var memberStories = map[string]func(*world){
 	"a region lists its own members and the national ones": func(w *world) {
 		w.do("ana", "UPDATE visits SET depth = 1 WHERE id = 'v11'")
 		w.exchange()
-		w.want("ana", listed, "ana, ben, early, hub, office, rita")
-		w.want("cy", listed, "cy, early, hub, office")
+		w.want("ana", listed, "ana, ben, hub, office, rita")
+		w.want("cy", listed, "cy, hub, office")
 		if found := apitest.FilesWith(filepath.Join(w.dir, "cy"), "ana@example.org"); len(found) > 0 {
 			w.Error(found)
 		}
@@ -116,14 +116,14 @@ var memberStories = map[string]func(*world){
 		w.wantWhy("tom", `from the region "north"`)
 	},
 	"a full laptop becomes a region's, and its unsent work is saved": func(w *world) {
-		w.edit("early", "UPDATE visits SET depth = 2 WHERE id = 'v31'")
-		inv := w.invite("early", "north")
-		apitest.WantError(w.T, w.db("early").Accept(w.Context(), inv), "has the whole survey")
-		w.openAs("slim", "early", func(dir string) (*tabletrail.DB, error) {
-			return tabletrail.Join(w.Context(), inv, dir, tabletrail.JoinOptions{Seed: filepath.Join(w.dir, "early")})
+		w.edit("fay", "UPDATE visits SET depth = 2 WHERE id = 'v31'")
+		inv := w.invite("fay", "north")
+		apitest.WantError(w.T, w.db("fay").Accept(w.Context(), inv), "has the whole survey")
+		w.openAs("slim", "fay", func(dir string) (*tabletrail.DB, error) {
+			return tabletrail.Join(w.Context(), inv, dir, tabletrail.JoinOptions{Seed: filepath.Join(w.dir, "fay")})
 		}).Author = ""
 		w.do("slim", "UPDATE visits SET depth = 1 WHERE id = 'v11'")
-		w.sync("early")
+		w.sync("fay")
 		w.exchange()
 		w.want("tom", "SELECT id FROM visits WHERE depth < 10", "v11, v31")
 		w.want("slim", "SELECT id FROM sites", "1, 2")

@@ -1,7 +1,6 @@
 package regions_test
 
 import (
-	"context"
 	"fmt"
 	"maps"
 	"os"
@@ -12,6 +11,7 @@ import (
 
 	"tabletrail"
 	"tabletrail/internal/base/must"
+	"tabletrail/internal/base/seq"
 	"tabletrail/internal/lab/long"
 )
 
@@ -43,34 +43,49 @@ func (w *world) openAs(name, laptop string, open func(dir string) (*tabletrail.D
 	return w.keep(name, db)
 }
 
-// newProvedWorld is newWorld with names proved.
-func newProvedWorld(t *testing.T) *world {
-	return newProvedWorldOn(t, (*tabletrail.DB).AddRemoteWithKey)
+// newProvedWorld is newWorld with names proved, in which some others have joined too.
+func newProvedWorld(t *testing.T, others ...string) *world {
+	return newProvedWorldOn(t, (*tabletrail.DB).AddRemoteWithKey, others...)
 }
 
-func newProvedWorldOn(t *testing.T, addRemote func(db *tabletrail.DB, ctx context.Context, name, url, endpoint string, key tabletrail.Key) error) *world {
+func newProvedWorldOn(t *testing.T, addRemote remoteAdder, others ...string) *world {
 	w := &world{T: t, hasRegions: true, dir: t.TempDir(), home: filepath.Join(t.TempDir(), "host"), people: map[string]*tabletrail.DB{}, provesNames: true}
 	hub := w.openAs("hub", "hub", func(dir string) (*tabletrail.DB, error) { return tabletrail.Init(t.Context(), dir) })
 	must.Get(hub.Exec(t.Context(), survey))
 	must.Do(hub.SetRule(t.Context(), "curators", "hub@example.org,office@example.org,tom@example.org,rita@example.org,di@example.org"))
 	must.Do(addRemote(hub, t.Context(), "origin", w.home, "", tabletrail.Key{}))
 	w.do("hub", "")
-	w.db("early")
-	must.Get(hub.DeclareRegions(t.Context(), "sites.region"))
-	w.do("hub", "UPDATE sites SET name = 'Tarn' WHERE id = 4")
-	w.exchange()
-	for _, name := range []string{"ana", "ben", "cy", "office"} {
-		w.db(name)
-	}
+	office := w.invite("office", "") // names are proved from here on
+	w.divide()
+	w.join("office", office)
+	w.joinAll(append([]string{"ana", "ben", "cy"}, others...))
 	w.exchange()
 	w.sync("ana", "ben", "cy", "office")
 	return w
 }
 
+// joinAll invites some people in one commit, which takes one exchange.
+func (w *world) joinAll(names []string) {
+	var invitations []tabletrail.Invitation
+	people := seq.Map(names, func(name string) tabletrail.InviteOptions { return inviting(name, homes[name]) })
+	w.check(w.db("hub").InviteAll(w.Context(), people, func(inv tabletrail.Invitation) error {
+		invitations = append(invitations, inv)
+		return nil
+	}))
+	w.share("hub")
+	for _, inv := range invitations {
+		w.join(inv.Name, inv)
+	}
+}
+
+func inviting(name, region string) tabletrail.InviteOptions {
+	return tabletrail.InviteOptions{Person: fmt.Sprintf("%s <%[1]s@example.org>", name), Region: region}
+}
+
 // invite has the hub invite somebody to a region, or else to the whole survey.
 func (w *world) invite(name, region string) tabletrail.Invitation {
 	w.Helper()
-	inv, err := w.db("hub").Invite(w.Context(), tabletrail.InviteOptions{Person: fmt.Sprintf("%s <%[1]s@example.org>", name), Region: region})
+	inv, err := w.db("hub").Invite(w.Context(), inviting(name, region))
 	w.check(err)
 	w.share("hub")
 	return inv
@@ -114,8 +129,7 @@ func (w *world) wantAllProved() {
 // withProvedRegions is withRegions with names proved.
 func withProvedRegions(t *testing.T, play func(*world)) string {
 	t.Parallel()
-	w := newProvedWorld(t)
-	w.db("rita")
+	w := newProvedWorld(t, "rita")
 	play(w)
 	end := w.end()
 	w.wantAllProved()

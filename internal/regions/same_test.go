@@ -223,7 +223,7 @@ var sameStories = map[string]func(*world){
 		w.want("ben", heldRows, `visits ["v11"] ana`)
 		w.want("ben", mayflies, "15")
 	},
-	"a laptop from before the regions goes on working": func(w *world) {
+	earlyStory: func(w *world) {
 		w.edit("early", "UPDATE visits SET depth = 3 WHERE id IN ('v11', 'v31'); UPDATE counts SET n = n + 1")
 		w.edit("ben", fmt.Sprintf(addToCount, 100))
 		w.do("ana", "UPDATE visits SET depth = 4 WHERE id = 'v11'; UPDATE counts SET n = n + 10 WHERE visit = 'v12'")

@@ -134,6 +134,9 @@ func concerned(ctx context.Context, g *history.Graph, since *history.Commit, w *
 			return w.made, nil
 		}
 		regions = append(regions, person.Regions()...)
+		if row.Region != "" { // a national member may be invited to one too
+			regions = append(regions, row.Region)
+		}
 	}
 	return slices.Compact(slices.Sorted(slices.Values(regions))), nil
 }

@@ -103,7 +103,7 @@ func TestANewRowBelongsToItsWritersRegion(t *testing.T) {
 
 func TestAMembersMoveToANewRegionWaits(t *testing.T) {
 	const slip = "UPDATE sites SET region = iif(id = 1, 'soutth', region), name = 'checked' WHERE id < 3"
-	for _, name := range []string{"ana", "early"} {
+	for _, name := range []string{"ana", "fay"} {
 		t.Run(name, func(t *testing.T) {
 			withRegions(t, func(w *world) {
 				w.sync(name)

@@ -30,7 +30,7 @@ INSERT INTO counts SELECT v.id, k.id, 10 FROM visits v, species k WHERE k.id < 3
 var homes = map[string]string{"ana": "north", "ben": "north", "rita": "north", "cy": "south", "di": "south"}
 
 // A world is a survey and its people. Without regions all of them have full copies, and an exchange does nothing.
-// The exchange runs on the copy of "hub", and "early" has cloned the survey before it had regions.
+// The exchange runs on the copy of "hub". Ana, Ben, Cy and the office have copies from the start, and others from when they are named.
 type world struct {
 	*testing.T
 	hasRegions bool
@@ -52,17 +52,27 @@ func newWorldAt(t *testing.T, hasRegions bool, home, endpoint string) *world {
 	must.Get(hub.Exec(t.Context(), survey))
 	must.Do(hub.SetRule(t.Context(), "curators", "hub@example.org,office@example.org,tom@example.org,rita@example.org,di@example.org"))
 	must.Do(hub.AddRemote(t.Context(), "origin", home, endpoint))
-	w.do("hub", "")
-	w.db("early")
-	if hasRegions {
-		must.Get(hub.DeclareRegions(t.Context(), "sites.region"))
-	}
-	w.do("hub", "UPDATE sites SET name = 'Tarn' WHERE id = 4")
-	w.exchange()
+	w.divide()
 	for _, name := range []string{"ana", "ben", "cy", "office"} {
 		w.db(name)
 	}
 	return w
+}
+
+// earlyStory is the one in which "early" has cloned the survey before it had regions. A copy is most of a world's cost.
+const earlyStory = "a laptop from before the regions goes on working"
+
+// divide shares the hub's survey, and makes its regions.
+func (w *world) divide() {
+	if strings.HasSuffix(w.Name(), strings.ReplaceAll(earlyStory, " ", "_")) {
+		w.do("hub", "")
+		w.db("early")
+	}
+	if w.hasRegions {
+		must.Get(w.db("hub").DeclareRegions(w.Context(), "sites.region"))
+	}
+	w.do("hub", "UPDATE sites SET name = 'Tarn' WHERE id = 4")
+	w.exchange()
 }
 
 func (w *world) keep(name string, db *tabletrail.DB) *tabletrail.DB {
@@ -199,13 +209,14 @@ func (w *world) end() string {
 	if again := w.exchange(); !again.IsIdle() {
 		w.Errorf("the exchange has not come to rest: %+v", again)
 	}
-	for _, name := range []string{"tom", "ben", "di"} {
-		w.sync(name)
-		v, err := w.db(name).VerifyRemote(w.Context(), "", false)
-		w.check(err)
-		w.check(errors.Join(v.Damage...))
-	}
+	w.sync("tom", "ben")
+	hosts, err := w.db("tom").VerifyRemote(w.Context(), "", false) // the regions' too
+	w.check(err)
+	w.check(errors.Join(hosts.Damage...))
 	if w.hasRegions {
+		if hosts.Regions < 2 {
+			w.Errorf("%d regions' hosts were checked", hosts.Regions)
+		}
 		v, err := w.db("tom").VerifyRegions(w.Context())
 		w.check(errors.Join(err, errors.Join(v.Faults...)))
 		for name, region := range map[string]string{"ben": "north", "di": "south"} {

@@ -167,7 +167,8 @@ func publicID(c *record.Conflict) []byte {
 func (o *Open) list(ctx context.Context, c *record.Conflict) (Row, error) {
 	stands, overtaken, errStands := o.asItStands(ctx, c)
 	kept, err := o.asChecked().asKept(ctx, c)
-	if err := errors.Join(errStands, err); err != nil {
+	left, errLeft := o.isOverRowThatLeft(c)
+	if err := errors.Join(errStands, errLeft, err); err != nil {
 		return Row{}, err
 	}
 	if overtaken {
@@ -182,9 +183,7 @@ func (o *Open) list(ctx context.Context, c *record.Conflict) (Row, error) {
 	row, err := o.show(shown)
 	row.Sum, row.Adding = sumOf(stands) // ours has the additions already
 	row.Overtaken = overtaken
-	if err == nil {
-		row.Left, err = o.isOverRowThatLeft(c)
-	}
+	row.Left = left
 	if row.Adding == record.Included {
 		row.Before = cellsOf(c)[Base]
 	}

@@ -168,11 +168,7 @@ func Accept(ctx context.Context, l *laptop.Laptop, inv Invitation) error {
 	if err != nil {
 		return err
 	}
-	another := hosts.OtherSurveyError(fmt.Sprintf("%s holds another survey than the one in this invitation", l.Repo.Dir))
-	if part := otherPart(l, notes, inv); part != "" {
-		another = hosts.OtherSurveyError(fmt.Sprintf("%s has %s, and this invitation is to another part of it: sync this copy, "+
-			"join in a new folder, and delete this one once its status shows nothing unsaved", l.Repo.Dir, part))
-	}
+	another := otherSurvey(l, notes, inv)
 	if own == (format.ID{}) {
 		return another
 	}
