@@ -102,7 +102,8 @@ func TestPhotosArriveThoughTheirCopyIsCutShortAnywhere(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		wire.trip.Store(new(func() { stop() }))
 		wire.left.Store(int64(request))
-		if _, err := w.db("hub").Exchange(ctx); ctx.Err() == nil {
+		_, err := w.db("hub").Exchange(ctx)
+		if ctx.Err() == nil {
 			w.check(err)
 		}
 		tripped = wire.left.Swap(0) <= 0
