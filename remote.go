@@ -146,10 +146,6 @@ func (db *DB) SetHome(ctx context.Context, name string, o HomeOptions) error {
 	case o.Also:
 		return hosts.NameAddress(ctx, db.laptop, name)
 	}
-	if notes, err := db.repo.Metadata(); err == nil && standby.IsAt(notes, name) {
-		_, err := standby.Promote(ctx, db.laptop, name, o.Force) // the next sync has the same notes
-		return err
-	}
 	return regions.SetHome(ctx, db.laptop, name, o.Force, repoOptions())
 }
 

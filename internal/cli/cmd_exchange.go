@@ -44,6 +44,7 @@ It exits 3 if the whole survey has held any rows for review.`,
 
 func (a *app) exchange(ctx context.Context, db *tabletrail.DB, _ []string) error {
 	report, err := db.Exchange(ctx)
+	a.tellAll(report.Notes)
 	switch {
 	case err != nil && report.IsIdle():
 		return err

@@ -2,7 +2,11 @@ package cli
 
 import (
 	"context"
+	"encoding/csv"
 	"fmt"
+	"io"
+	"os"
+	"strings"
 	"time"
 
 	"tabletrail"
@@ -13,6 +17,7 @@ import (
 func (a *app) remoteStandbyCommand() *cobra.Command {
 	var o tabletrail.StandbyOptions
 	var none bool
+	var regionKeys string
 	cmd := &cobra.Command{
 		Use:   "standby URL | --none",
 		Short: "Name a second host, so that the survey outlives its home",
@@ -21,6 +26,8 @@ Every laptop learns of it with its next sync, and from then on puts its work on 
 turn to the standby by themselves. If the home is gone for good, 'remote home standby --force' makes the standby the home.
 
 A key is sealed for the admitted laptops. Without one, each laptop uses its own.
+On a full copy this covers all regions. Give each a key for its own part with --region-keys, in a CSV file whose columns are
+region, key_id and secret, or let them share the one key.
 Run it again to change the key, to fill a standby that was emptied, or to name another. Once the rules name curators, only they may.`,
 		Example: "  tabletrail remote standby gs://rivers-spare/rivers --secret - < spare-key.json\n  tabletrail remote standby --none",
 		Args:    cobra.MaximumNArgs(1),
@@ -30,6 +37,9 @@ Run it again to change the key, to fill a standby that was emptied, or to name a
 				return err
 			}
 			if o.Key, err = a.readKey(ctx, o.Key); err != nil {
+				return err
+			}
+			if o.RegionKeys, err = readRegionKeys(regionKeys, o.Key.Region); err != nil {
 				return err
 			}
 			notes, err := db.SetStandby(ctx, url, o)
@@ -46,7 +56,34 @@ Run it again to change the key, to fill a standby that was emptied, or to name a
 	cmd.Flags().StringVar(&o.Endpoint, "endpoint", "", "the `URL` of an S3 host other than AWS, or several with commas between")
 	cmd.Flags().BoolVar(&none, "none", false, "leave the survey with no standby")
 	addKeyFlags(cmd, &o.Key)
+	cmd.Flags().StringVar(&regionKeys, "region-keys", "", "a CSV `file` with a key for each region")
+	cmd.Flags().BoolVar(&o.RegionsShareKey, "regions-share-key", false, "give the key to regions that have none, whose laptops can then read every region")
 	return cmd
+}
+
+// readRegionKeys reads the file at a path, which may be empty. Its errors quote nothing of it.
+func readRegionKeys(path, bucketRegion string) (map[string]tabletrail.Key, error) {
+	if path == "" {
+		return nil, nil
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	const mostBytes = 16 << 20
+	rows, err := csv.NewReader(io.LimitReader(file, mostBytes)).ReadAll()
+	if err != nil || len(rows) == 0 || strings.TrimPrefix(strings.Join(rows[0], ","), "\uFEFF") != "region,key_id,secret" {
+		return nil, fmt.Errorf("%s must be a CSV file of up to 16 MB, whose columns are region, key_id and secret", path)
+	}
+	keys := map[string]tabletrail.Key{}
+	for i, row := range rows[1:] {
+		if _, repeated := keys[row[0]]; repeated || row[2] == "" {
+			return nil, fmt.Errorf("row %d of %s has no secret, or repeats a region", i+2, path)
+		}
+		keys[row[0]] = tabletrail.Key{ID: row[1], Secret: row[2], Region: bucketRegion}
+	}
+	return keys, nil
 }
 
 // listenForSaved has a sync say where its work is safe. It returns the function that tells of a second copy which came late.

@@ -33,6 +33,8 @@ type follower struct {
 	retry time.Duration
 	// read is the generation of the region's host that the last round left, and readWhole that of the whole's.
 	read, readWhole uint64
+	// keepAt is when the region's standby is next tended.
+	keepAt time.Time
 
 	// lookout is a client of the follower's own, for a copy that may have been closed since.
 	lookout *remote.Client
@@ -45,6 +47,9 @@ type follower struct {
 func (f *follower) run(ctx context.Context) {
 	f.due = true
 	for {
+		if f.round == nil {
+			f.keepIfDue(ctx)
+		}
 		if f.round == nil && f.isDue() {
 			f.handOver(ctx)
 		}

@@ -239,7 +239,7 @@ func (w *watch) followWhole(ctx context.Context, end context.CancelCauseFunc) {
 			err = w.syncWhole(ctx, isDue)
 			synced, syncedAt = host.Generation, time.Now()
 		}
-		if w.isOver() {
+		if w.isOver() || w.hasMoved(notes) {
 			end(errWatchIsOver)
 		}
 	}

@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -15,7 +16,7 @@ const (
 	// longSilence is how long a host may leave every request unanswered, before the other one is turned to or it is given up.
 	longSilence = 5 * time.Second
 	// silentTrips takes its place on a link where that many round trips take longer.
-	silentTrips = 15
+	silentTrips = 10
 	listenEvery = 250 * time.Millisecond
 )
 
@@ -25,6 +26,8 @@ type ear struct {
 	// asked counts the calls that are under way, and since is when the first began that came after the last answer.
 	asked int
 	since time.Time
+	// quickest is the least time that an answer has taken.
+	quickest time.Duration
 }
 
 // listenTo returns a client like one that has made no request yet, whose answers the ear hears.
@@ -32,19 +35,16 @@ func (e *ear) listenTo(client *remote.Client) (*remote.Client, error) {
 	return remote.New(client.Repo, client.Name, heard{client.Bucket, e}, client.Options)
 }
 
-func (e *ear) silence() time.Duration {
+func (e *ear) isSilent() bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.asked == 0 {
-		return 0
-	}
-	return time.Since(e.since)
+	return e.asked > 0 && time.Since(e.since) >= max(longSilence, silentTrips*e.quickest)
 }
 
-// awaitSilence returns true once the host has been silent for too long, given the link's round trip, and false if ctx ends.
-func (e *ear) awaitSilence(ctx context.Context, roundTrip func() time.Duration) bool {
+// awaitSilence returns true once the host has been silent for too long, and false if ctx ends.
+func (e *ear) awaitSilence(ctx context.Context) bool {
 	for async.Pause(ctx, listenEvery) {
-		if e.silence() >= max(longSilence, silentTrips*roundTrip()) {
+		if e.isSilent() {
 			return true
 		}
 	}
@@ -57,12 +57,14 @@ func hear[T any](e *ear, call func() (T, error)) (T, error) {
 		e.since = time.Now()
 	}
 	e.mu.Unlock()
+	began := time.Now()
 	value, err := call()
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.asked--
 	if err == nil || errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrNotModified) || errors.Is(err, bucket.ErrConflict) {
 		e.since = time.Now()
+		e.quickest = min(cmp.Or(e.quickest, time.Hour), time.Since(began))
 	}
 	return value, err
 }

@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/json"
@@ -45,6 +46,19 @@ func keysFolder(d format.Declaration) string { return "standby/" + d.KeySum.Stri
 
 func lacksKey(d format.Declaration, stored repo.Remote) bool {
 	return d.KeySum != format.Digest{} && stored.Key == ""
+}
+
+// SealedKey returns the key that is sealed for the members, which may be zero. It fails if the laptop has another.
+func SealedKey(n *repo.Metadata) (dial.Key, error) {
+	d := noteIn(n).Declared
+	if d.KeySum == (format.Digest{}) {
+		return dial.Key{}, nil
+	}
+	key, err := dial.KeyOf(n.Remotes[n.StandbyRemote()])
+	if sumOf(key) != d.KeySum {
+		return dial.Key{}, cmp.Or(err, errNoKey)
+	}
+	return key, nil
 }
 
 // withSealedKey returns a remote with the key that has been sealed for this laptop or for its invitation, if there is one.

@@ -5,6 +5,7 @@ import (
 
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
 )
 
 // A State is what a laptop last knew of the standby.
@@ -45,6 +46,9 @@ func StateOf(w *repo.Work) (*State, error) {
 
 // Declared returns the declaration that a laptop believes.
 func Declared(n *repo.Metadata) format.Declaration { return noteIn(n).Declared }
+
+// LastMain returns the head of the standby's main, as the laptop last saw it.
+func LastMain(n *repo.Metadata) chunk.Hash { return noteIn(n).Seen.Main }
 
 // noteVisit keeps what a command has found of the standby, which is nil if it has not answered.
 func noteVisit(r *repo.Repo, h *host, trouble error) error {

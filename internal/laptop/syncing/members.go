@@ -29,7 +29,7 @@ func ShareMembers(ctx context.Context, l *laptop.Laptop) (shared bool, err error
 		err = l.RenewHostKey(ctx)
 	}
 	if shared && err == nil {
-		_ = standby.Tell(ctx, l) // status says how far behind it is, and the next sync tries again
+		standby.Tell(ctx, l)
 	}
 	return shared && err == nil, err
 }

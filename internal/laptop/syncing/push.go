@@ -75,8 +75,8 @@ func tryPush(ctx context.Context, l *laptop.Laptop, remoteName, name string) (Pu
 		return err
 	})
 	if err == nil && result.Remote == w.Metadata.HomeRemote() {
-		_ = l.RenewHostKey(ctx)  // the push is done, and the next sync does this first
-		_ = standby.Tell(ctx, l) // status says how far behind it is
+		_ = l.RenewHostKey(ctx) // the push is done, and the next sync does this first
+		standby.Tell(ctx, l)
 	}
 	return result, err
 }
