@@ -15,8 +15,8 @@ type rehearsal struct {
 	fork   *Merger
 }
 
-// Rehearse is TryAdd, but leaves m as it is. It returns the merged tables, which must not be changed, and the rows that were
-// put in them. The tables are nil if anything clashes, or if it can't list those rows. A TryAdd of the same commit that
+// Rehearse is Add, but leaves m as it is. It returns the merged tables, which must not be changed, and the rows that were put
+// in them. The tables are nil if it can't list those rows. Unless anything has clashed, a TryAdd of the same commit that
 // follows at once costs nothing.
 func (m *Merger) Rehearse(ctx context.Context, theirs *history.Commit) (*table.Editor, []table.Writes, error) {
 	if _, err := m.InputFor(ctx, theirs); err != nil {
@@ -24,10 +24,15 @@ func (m *Merger) Rehearse(ctx context.Context, theirs *history.Commit) (*table.E
 	}
 	fork, start := m.Fork(), m.editor.Noting()
 	fork.editor = start
-	if clashes, err := fork.TryAdd(ctx, theirs); clashes > 0 || err != nil {
+	clashes, err := fork.TryAdd(ctx, theirs)
+	if clashes > 0 && err == nil {
+		_, err = fork.Add(ctx, theirs, "")
+	} else if err == nil {
+		m.rehearsed = rehearsal{next: m.next, editor: m.editor, fork: fork}
+	}
+	if err != nil {
 		return nil, nil, err
 	}
-	m.rehearsed = rehearsal{next: m.next, editor: m.editor, fork: fork}
 	writes, listed := fork.editor.WritesSince(start)
 	if !listed {
 		return nil, nil, nil

@@ -64,19 +64,28 @@ func (t Target) trial(ctx context.Context) rules.Trial {
 	}
 }
 
-// withoutClearedChecks returns some rules without their checks, if no row that a backlog's merge writes meets any. So most
-// syncs are merged only once, and no tree is built for them: see journal/checks.md.
-func (t Target) withoutClearedChecks(ctx context.Context, inForce rules.Rules, commits []*history.Commit, change func() (table.Delta, error)) (rules.Rules, error) {
+// withoutClearedChecks returns some rules without their checks, if no row meets any that a merge of a tip writes. The tip is
+// a backlog's, or stands in for that. So no tree is built for most syncs, and they are merged only once: see journal/checks.md.
+func (t Target) withoutClearedChecks(ctx context.Context, inForce rules.Rules, commits []*history.Commit, tip *history.Commit,
+	change func() (table.Delta, error),
+) (rules.Rules, error) {
 	isMembers := func(c *history.Commit) bool { return !inForce.Trusts(c.Author) }
-	if !t.rehearses || len(inForce.Checks) == 0 || !slices.ContainsFunc(commits, isMembers) {
+	isLarge := func(c *history.Commit) bool { return c.Rows().Total() >= table.MostNoted }
+	if len(inForce.Checks) == 0 || slices.ContainsFunc(commits, isLarge) || !slices.ContainsFunc(commits, isMembers) {
 		return inForce, nil
 	}
-	delta, errDelta := change()
-	m, err := t.start()
-	if err := cmp.Or(errDelta, err); err != nil || !inForce.MayDoubt(delta) {
+	if delta, err := change(); err != nil || !inForce.MayDoubt(delta) {
 		return inForce, err
 	}
-	merged, writes, err := m.Rehearse(ctx, commits[len(commits)-1])
+	m, err := t.start()
+	if err != nil {
+		return inForce, err
+	}
+	if !t.rehearses {
+		m = m.Fork()
+		m.Guard()
+	}
+	merged, writes, err := m.Rehearse(ctx, tip)
 	if merged == nil {
 		return inForce, err
 	}
@@ -96,12 +105,16 @@ func (s *Splitter) crossedBy(ctx context.Context, b *backlog, instead *history.C
 	if s.Rules.Waived || !s.Rules.HasFence() {
 		return nil, nil
 	}
+	change := func() (table.Delta, error) { return b.change, nil }
 	inForce, err := s.locks.Follow(ctx, s.Graph, s.Rules, b.target().heads)
+	if err == nil {
+		inForce, err = b.target().withoutClearedChecks(ctx, inForce, b.input.Brought, instead, change)
+	}
 	if err != nil {
 		return nil, err
 	}
 	try := func(*history.Commit) (fence.Effect, error) { return b.target().trial(ctx)(instead) }
-	breaches, err := s.judge(ctx, inForce, b.target(), b.input.Brought, func() (table.Delta, error) { return b.change, nil }, try)
+	breaches, err := s.judge(ctx, inForce, b.target(), b.input.Brought, change, try)
 	return slices.DeleteFunc(breaches, func(breach rules.Breach) bool { return !breach.Tried }), err
 }
 

@@ -11,8 +11,8 @@ type Writes struct {
 	Rows  iter.Seq2[[]byte, []byte]
 }
 
-// mostNoted is how many rows of one table an editor notes.
-const mostNoted = 1 << 17
+// MostNoted is how many rows of one table an editor notes.
+const MostNoted = 1 << 17
 
 // A write is one of a list that an editor shares with its clones.
 type write struct {
@@ -44,7 +44,7 @@ func (r *Rows) note(key, cells []byte) {
 	if r.noted != nil {
 		count += r.noted.count
 	}
-	if count <= mostNoted {
+	if count <= MostNoted {
 		both := slices.Concat(key, cells)
 		r.noted = &write{key: both[:len(key)], cells: both[len(key):], earlier: r.noted, count: count}
 	}
@@ -59,7 +59,7 @@ func (e *Editor) WritesSince(start *Editor) (all []Writes, ok bool) {
 			continue
 		}
 		latest := r.noted
-		if latest.count == mostNoted {
+		if latest.count == MostNoted {
 			return nil, false
 		}
 		all = append(all, Writes{Table: r.Layout, Rows: func(yield func(key, cells []byte) bool) {
