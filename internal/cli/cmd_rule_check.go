@@ -20,7 +20,7 @@ func (a *app) checkCommand() *cobra.Command {
 		Use:   `check [NAME ["TABLE WHERE CONDITION" -m WHY]] [--rows] [--unset]`,
 		Short: "Show or set the checks that hold doubtful rows",
 		Long: `Show or set the checks. A check warns whoever writes a row that meets its condition. Once a curator is named,
-others' sync holds just those rows. A row that has landed waits again only if something that the check reads changes.
+others' sync holds just those rows. A row that has landed waits again only if a cell of it that the check reads changes.
 
 The condition may read the row, and its parents by their foreign keys, as in visit.plot.open. It may also
 read any one row by its key, as in (SELECT most FROM limits WHERE code = species). It may not read the clock.`,

@@ -7,46 +7,49 @@ import (
 	"tabletrail/internal/data/table"
 )
 
-// A rehearsal is a fork to which the merger's next source has been added.
+// AddNoting is Add for a source without a name. It also returns the rows that it has put in the tables, or nil if it can't list them.
+func (m *Merger) AddNoting(ctx context.Context, theirs *history.Commit) (clashes int, _ *table.Noted, err error) {
+	return m.addNoting(ctx, theirs, false)
+}
+
+func (m *Merger) addNoting(ctx context.Context, theirs *history.Commit, trying bool) (int, *table.Noted, error) {
+	start := m.editor.Noting()
+	m.editor = start
+	clashes, err := m.add(ctx, theirs, "", trying)
+	return clashes, m.editor.NotedSince(start), err
+}
+
+// A rehearsal is a fork on which the merger's next source has been tried.
 type rehearsal struct {
 	// next and editor are what the merger had then.
-	next   *source
-	editor *table.Editor
-	fork   *Merger
+	next    *source
+	editor  *table.Editor
+	fork    *Merger
+	clashes int
 }
 
-// Rehearse is Add, but leaves m as it is. It returns the merged tables, which must not be changed, and the rows that were put
-// in them. The tables are nil if it can't list those rows. Unless anything has clashed, a TryAdd of the same commit that
-// follows at once costs nothing.
-func (m *Merger) Rehearse(ctx context.Context, theirs *history.Commit) (*table.Editor, []table.Writes, error) {
+// Rehearse is TryAdd, but leaves m as it is, and returns the rows as AddNoting does. A TryAdd of the same commit that follows
+// at once costs nothing.
+func (m *Merger) Rehearse(ctx context.Context, theirs *history.Commit) (clashes int, noted *table.Noted, err error) {
 	if _, err := m.InputFor(ctx, theirs); err != nil {
-		return nil, nil, err
+		return 0, nil, err
 	}
-	fork, start := m.Fork(), m.editor.Noting()
-	fork.editor = start
-	clashes, err := fork.TryAdd(ctx, theirs)
-	if clashes > 0 && err == nil {
-		_, err = fork.Add(ctx, theirs, "")
-	} else if err == nil {
-		m.rehearsed = rehearsal{next: m.next, editor: m.editor, fork: fork}
+	fork := m.Fork()
+	if clashes, noted, err = fork.addNoting(ctx, theirs, true); err == nil {
+		m.rehearsed = rehearsal{next: m.next, editor: m.editor, fork: fork, clashes: clashes}
 	}
-	if err != nil {
-		return nil, nil, err
-	}
-	writes, listed := fork.editor.WritesSince(start)
-	if !listed {
-		return nil, nil, nil
-	}
-	return fork.editor, writes, nil
+	return clashes, noted, err
 }
 
-// takeRehearsed adds a commit, if that has been rehearsed and nothing has happened to m since.
-func (m *Merger) takeRehearsed(theirs *history.Commit) bool {
+// takeRehearsed is TryAdd, if that has been rehearsed and nothing has happened to m since.
+func (m *Merger) takeRehearsed(theirs *history.Commit) (clashes int, ok bool) {
 	r := m.rehearsed
 	m.rehearsed = rehearsal{}
 	if r.fork == nil || r.next != m.next || r.editor != m.editor || r.next.theirs.Commit.Hash != theirs.Hash {
-		return false
+		return 0, false
 	}
-	*m = *r.fork
-	return true
+	if r.clashes == 0 {
+		*m = *r.fork
+	}
+	return r.clashes, true
 }

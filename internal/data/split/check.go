@@ -110,6 +110,7 @@ func (b *backlog) movesClashesToReview(ctx context.Context, first, second *histo
 	if err != nil {
 		return false, err
 	}
+	b.lastTried(first, landing)
 	if landing.count > 0 {
 		return false, b.held.holdConflicts(ctx, landing)
 	}

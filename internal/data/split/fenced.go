@@ -11,6 +11,7 @@ import (
 	"tabletrail/internal/data/rules/checks"
 	"tabletrail/internal/data/rules/fence"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
 )
 
 // Locked columns, frozen rows and checks are judged by what a merge would do to the shared tables. The part of a split that is
@@ -23,6 +24,7 @@ type Target struct {
 	start starter
 	// rehearses says that the backlog will be added to that very merger, unless a rule holds it.
 	rehearses bool
+	tried     tried
 }
 
 // TargetAt returns the branch that has a head.
@@ -64,40 +66,61 @@ func (t Target) trial(ctx context.Context) rules.Trial {
 	}
 }
 
-// withoutClearedChecks returns some rules without their checks, if no row meets any that a merge of a tip writes. The tip is
-// a backlog's, or stands in for that. So no tree is built for most syncs, and they are merged only once: see journal/checks.md.
+// withoutClearedChecks returns some rules without their checks, if those doubt no row that a merge of a tip writes. The tip is
+// a backlog's, or stands in for that. So no tree is built for most syncs, and none is merged again: see journal/checks.md.
 func (t Target) withoutClearedChecks(ctx context.Context, inForce rules.Rules, commits []*history.Commit, tip *history.Commit,
 	change func() (table.Delta, error),
 ) (rules.Rules, error) {
 	isMembers := func(c *history.Commit) bool { return !inForce.Trusts(c.Author) }
-	isLarge := func(c *history.Commit) bool { return c.Rows().Total() >= table.MostNoted }
-	if len(inForce.Checks) == 0 || slices.ContainsFunc(commits, isLarge) || !slices.ContainsFunc(commits, isMembers) {
+	if len(inForce.Checks) == 0 || !slices.ContainsFunc(commits, isMembers) {
 		return inForce, nil
 	}
 	if delta, err := change(); err != nil || !inForce.MayDoubt(delta) {
 		return inForce, err
 	}
-	m, err := t.start()
-	if err != nil {
-		return inForce, err
-	}
-	if !t.rehearses {
-		m = m.Fork()
-		m.Guard()
-	}
-	merged, writes, err := m.Rehearse(ctx, tip)
-	if merged == nil {
-		return inForce, err
-	}
-	cleared, err := checks.NewSieve(inForce.Checks, merged).ClearsAll(ctx, writes)
+	cleared, err := t.clears(ctx, inForce.Checks, commits, tip)
 	if cleared {
 		inForce.Checks = nil
 	}
 	return inForce, err
 }
 
+func (t Target) clears(ctx context.Context, all []checks.Check, commits []*history.Commit, tip *history.Commit) (bool, error) {
+	if t.tried.commit == tip.Hash {
+		return checks.Clear(ctx, all, t.tried.noted)
+	}
+	isLarge := func(c *history.Commit) bool { return c.Rows().Total() >= table.MostNoted }
+	if !t.rehearses || slices.ContainsFunc(commits, isLarge) {
+		return false, nil
+	}
+	m, err := t.start()
+	if err != nil {
+		return false, err
+	}
+	clashes, noted, err := m.Rehearse(ctx, tip)
+	if clashes > 0 || err != nil { // it won't land as it is, and its split is judged in full
+		return err == nil, err
+	}
+	return checks.Clear(ctx, all, noted)
+}
+
+// tried has the rows that the merge of a commit into some merger has written, if it could list them.
+type tried struct {
+	commit chunk.Hash
+	into   *merge.Merger
+	noted  *table.Noted
+}
+
+func (b *backlog) lastTried(c *history.Commit, t *trial) {
+	b.tried = tried{commit: c.Hash, into: b.shared, noted: t.noted}
+}
+
 func (b *backlog) target() Target {
-	return targetOf(func() (*merge.Merger, error) { return b.shared, nil })
+	t := targetOf(func() (*merge.Merger, error) { return b.shared, nil })
+	if b.tried.into == b.shared {
+		t.tried = b.tried
+	}
+	return t
 }
 
 // crossedBy returns what the fence holds of a backlog, if another commit is merged in its place.

@@ -1,23 +1,25 @@
 package table
 
-import (
-	"iter"
-	"slices"
-)
+import "slices"
 
-// Writes are the rows that have been put in one table of an editor, the latest first. One may have been replaced since.
-type Writes struct {
-	Table *Layout
-	Rows  iter.Seq2[[]byte, []byte]
+// Noted are the rows that were put in the tables between two editors. Without building any tree, they say which rows may be
+// new or changed. Neither editor may be written to.
+type Noted struct {
+	Before, After *Editor
+	// Tables has them by position in the catalog, in the order of writing. One may have been replaced since.
+	Tables [][]Write
 }
+
+// A Write is one row that was put in a table.
+type Write struct{ Key, Cells []byte }
 
 // MostNoted is how many rows of one table an editor notes.
 const MostNoted = 1 << 17
 
-// A write is one of a list that an editor shares with its clones.
-type write struct {
-	key, cells []byte
-	earlier    *write
+// A note is one of a list that an editor shares with its clones.
+type note struct {
+	Write
+	earlier *note
 	// count is the length of the list.
 	count int
 }
@@ -46,27 +48,29 @@ func (r *Rows) note(key, cells []byte) {
 	}
 	if count <= MostNoted {
 		both := slices.Concat(key, cells)
-		r.noted = &write{key: both[:len(key)], cells: both[len(key):], earlier: r.noted, count: count}
+		r.noted = &note{Write: Write{Key: both[:len(key)], Cells: both[len(key):]}, earlier: r.noted, count: count}
 	}
 }
 
-// WritesSince ends the noting, and returns all rows that were put since Noting gave an editor. Without building any tree,
-// that says which rows may be new or changed. It reports false if e doesn't stem from that editor, or there were too many.
-func (e *Editor) WritesSince(start *Editor) (all []Writes, ok bool) {
+// NotedSince ends the noting, and returns all rows that were put since Noting gave an editor. It returns nil if e doesn't
+// stem from that one, or there were too many.
+func (e *Editor) NotedSince(start *Editor) *Noted {
 	defer e.setNoting(nil)
-	for _, r := range e.opened {
+	if e.noting != start {
+		return nil
+	}
+	all := &Noted{Before: start, After: e, Tables: make([][]Write, len(e.opened))}
+	for i, r := range e.opened {
 		if r == nil || r.noted == nil {
 			continue
 		}
-		latest := r.noted
-		if latest.count == MostNoted {
-			return nil, false
+		if r.noted.count == MostNoted {
+			return nil
 		}
-		all = append(all, Writes{Table: r.Layout, Rows: func(yield func(key, cells []byte) bool) {
-			for w := latest; w != nil && yield(w.key, w.cells); {
-				w = w.earlier
-			}
-		}})
+		all.Tables[i] = make([]Write, r.noted.count)
+		for n := r.noted; n != nil; n = n.earlier {
+			all.Tables[i][n.count-1] = n.Write
+		}
 	}
-	return all, e.noting == start
+	return all
 }

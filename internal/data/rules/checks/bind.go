@@ -25,8 +25,8 @@ type input struct {
 	hops   []hop
 	table  *table.Layout
 	column int
-	// start and end say where the condition has it.
-	start, end int
+	// from and to say where the condition has it.
+	from, to int
 }
 
 // A mention is a token that names a column or, if that is -1, a table.
@@ -73,8 +73,8 @@ func bind(c Check, catalog *table.Catalog) (*binding, error) {
 		for n, h := range in.hops {
 			in.hops[n].goal = fmt.Sprint(h.to.Name, h.key)
 		}
-		in.start = t.Pos
-		in.end = end
+		in.from = t.Pos
+		in.to = end
 		b.inputs = append(b.inputs, in)
 	}
 	return b, nil

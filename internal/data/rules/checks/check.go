@@ -6,7 +6,7 @@
 //  1. A check's text (check.go) is bound to one catalog (bind.go), which gives a [Test] (test.go).
 //  2. [Doubts] runs the tests on the rows that differ between two versions of the tables (doubts.go).
 //
-// A row is doubted only if something that the check reads has changed for it. So an acceptance lasts, and none is stored.
+// An old row is doubted only if a cell of its own has changed what the check reads. So an acceptance lasts, and none is stored.
 package checks
 
 import (

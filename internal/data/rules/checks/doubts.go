@@ -27,7 +27,7 @@ type suite struct {
 	checks []Check
 	// tests has a nil for each check that doesn't fit.
 	tests []*Test
-	// either, unless it is nil, is met by each row that meets any of them. So one statement clears nearly every row.
+	// either, unless it is nil, is met by each row that meets any of them. So one statement clears nearly every new row.
 	either *Test
 }
 
@@ -52,17 +52,38 @@ func suiteOf(env *table.Env, catalog *table.Catalog, all []Check, l *table.Layou
 	return s
 }
 
-// met returns the positions of the checks that a row meets, or that don't fit.
-func (s suite) met(ctx context.Context, r *reader, row *table.Row) (met []int, err error) {
-	if s.either != nil {
-		if meets, err := r.meets(ctx, s.either, row); !meets || err != nil {
+// A pair is a row as it was and as it is.
+type pair struct {
+	was, now *table.Row
+	isNew    bool
+}
+
+func newPair(l *table.Layout) *pair { return &pair{was: l.NewRow(), now: l.NewRow()} }
+
+func (p *pair) reset(change table.RowChange) error {
+	p.isNew = change.Old == nil
+	if p.isNew {
+		return p.now.Reset(change.NewKey, change.New)
+	}
+	return cmp.Or(p.was.Reset(change.OldKey, change.Old), p.now.Reset(change.NewKey, change.New))
+}
+
+// concerns reports whether the row is new, or differs in a cell of its own that a test reads or looks up by.
+func (p *pair) concerns(t *Test) bool {
+	return p.isNew || slices.ContainsFunc(t.own, func(i int) bool { return rowops.Wrote(p.was, p.now, i) })
+}
+
+// met returns the positions of the checks that a changed row concerns and meets, and of those that don't fit.
+func (s suite) met(ctx context.Context, r *reader, p *pair) (met []int, err error) {
+	if s.either != nil && p.isNew {
+		if meets, err := r.meets(ctx, s.either, p.now); !meets || err != nil {
 			return nil, err
 		}
 	}
 	for i, t := range s.tests {
 		meets := t == nil
-		if !meets {
-			if meets, err = r.meets(ctx, t, row); err != nil {
+		if !meets && p.concerns(t) {
+			if meets, err = r.meets(ctx, t, p.now); err != nil {
 				return nil, err
 			}
 		}
@@ -74,7 +95,7 @@ func (s suite) met(ctx context.Context, r *reader, row *table.Row) (met []int, e
 }
 
 // Doubts returns, in order of table, what some checks have against the change from one version of the tables to another.
-// They have the names of the later. A row is left out if the check had the same inputs for it before.
+// They have the names of the later. A row is left out if it has kept its own cells that the check reads, or all its inputs.
 func Doubts(ctx context.Context, all []Check, before, after table.Snapshot) (doubts []Doubt, err error) {
 	if len(all) == 0 {
 		return nil, nil
@@ -111,7 +132,7 @@ func (c comparison) doubtsIn(ctx context.Context, s suite, t table.TableDelta) (
 		doubts[i] = Doubt{Check: check, From: t.From, To: t.To}
 		_, doubts[i].Misfit = check.Compile(c.after.Env, c.after.Catalog)
 	}
-	row := t.To.NewRow()
+	p := newPair(t.To)
 	for change, err := range table.DiffByID(t.Rows) {
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return nil, err
@@ -119,13 +140,13 @@ func (c comparison) doubtsIn(ctx context.Context, s suite, t table.TableDelta) (
 		if change.New == nil || !change.Moved() && table.SameCells(change.Old, change.New) {
 			continue
 		}
-		if err := row.Reset(change.NewKey, change.New); err != nil {
+		if err := p.reset(change); err != nil {
 			return nil, err
 		}
-		met, err := s.met(ctx, c.now, row)
+		met, err := s.met(ctx, c.now, p)
 		for n := 0; n < len(met) && err == nil; n++ {
 			var same bool
-			if same, err = c.hadSameInputs(ctx, s.tests[met[n]], t.To, change, row); !same {
+			if same, err = c.hadSameInputs(ctx, s.tests[met[n]], p); !same {
 				doubts[met[n]].add(change)
 			}
 		}
@@ -143,18 +164,14 @@ func (d *Doubt) add(change table.RowChange) {
 	})
 }
 
-// hadSameInputs reports whether all that a test, which may be nil, reads for a changed row of a table is as it was before.
+// hadSameInputs reports whether all that a test, which may be nil, reads for a changed row is as it was before.
 // It can't tell if a table that it looks up has been redefined meanwhile.
-func (c comparison) hadSameInputs(ctx context.Context, t *Test, l *table.Layout, change table.RowChange, now *table.Row) (bool, error) {
-	if change.Old == nil || t == nil || !t.looksUpAlike(c.before.Catalog) {
+func (c comparison) hadSameInputs(ctx context.Context, t *Test, p *pair) (bool, error) {
+	if p.isNew || t == nil || !t.looksUpAlike(c.before.Catalog) {
 		return false, nil
 	}
-	was := l.NewRow()
-	if err := was.Reset(change.OldKey, change.Old); err != nil {
-		return false, err
-	}
-	earlier, errThen := c.then.inputs(ctx, t, was)
-	inputs, err := c.now.inputs(ctx, t, now)
+	earlier, errThen := c.then.inputs(ctx, t, p.was)
+	inputs, err := c.now.inputs(ctx, t, p.now)
 	return rowops.EqualValues(earlier, inputs), cmp.Or(errThen, err)
 }
 
@@ -192,28 +209,45 @@ func (s *Sieve) Covers(l *table.Layout) bool { return len(s.suiteOf(l).checks) >
 // Met returns the checks that a row of one of the tables meets, and any of that table's that don't fit.
 func (s *Sieve) Met(ctx context.Context, l *table.Layout, row *table.Row) (met []Check, err error) {
 	own := s.suiteOf(l)
-	positions, err := own.met(ctx, s.reader, row)
+	positions, err := own.met(ctx, s.reader, &pair{now: row, isNew: true})
 	for _, i := range positions {
 		met = append(met, own.checks[i])
 	}
 	return met, err
 }
 
-// ClearsAll reports whether some writes, which led to the sieve's tables, leave Doubts nothing to find. If not, there
-// may still be nothing.
-func (s *Sieve) ClearsAll(ctx context.Context, writes []table.Writes) (bool, error) {
-	for _, w := range writes {
-		if !s.Covers(w.Table) {
-			continue
+// Clear reports whether some writes, which may be nil, surely leave Doubts nothing to find.
+func Clear(ctx context.Context, all []Check, noted *table.Noted) (bool, error) {
+	if noted == nil {
+		return false, nil
+	}
+	s := NewSieve(all, noted.After)
+	for i, writes := range noted.Tables {
+		if l := noted.After.Catalog().Tables[i]; len(writes) > 0 && s.Covers(l) {
+			if cleared, err := s.clears(ctx, noted.Before, l, writes); !cleared {
+				return false, err
+			}
 		}
-		own, row := s.suiteOf(w.Table), w.Table.NewRow()
-		for key, cells := range w.Rows {
-			if err := row.Reset(key, cells); err != nil {
-				return false, err
-			}
-			if met, err := own.met(ctx, s.reader, row); len(met) > 0 || err != nil {
-				return false, err
-			}
+	}
+	return true, nil
+}
+
+func (s *Sieve) clears(ctx context.Context, before *table.Editor, l *table.Layout, writes []table.Write) (bool, error) {
+	rows, err := before.Table(l.Name)
+	if err != nil {
+		return false, err
+	}
+	own, earlier, p := s.suiteOf(l), rows.Finder(), newPair(l)
+	for _, w := range writes {
+		old, _, err := earlier.Get(w.Key)
+		if !table.SameID(old, w.Cells) {
+			old = nil
+		}
+		if err := cmp.Or(err, p.reset(table.RowChange{OldKey: w.Key, Old: old, NewKey: w.Key, New: w.Cells})); err != nil {
+			return false, err
+		}
+		if met, err := own.met(ctx, s.reader, p); len(met) > 0 || err != nil {
+			return false, err
 		}
 	}
 	return true, nil

@@ -32,27 +32,30 @@ var edits = []string{
 
 // A sight is one capture, as plain SQL says the three checks see it.
 type sight struct {
-	key, cells string
-	// met has, by check, the inputs of those whose condition holds.
-	met map[string]string
+	key string
+	// own has, by check, the row's cells that it reads. met has its inputs, if its condition holds.
+	own, met map[string]string
 }
 
 func sights(p apitest.Person) map[string]sight {
 	all := map[string]sight{}
-	for _, line := range ask(p, `SELECT c.note, 'captures[' || c.id || ']', concat_ws('/', c.id, c.visit, c.kind, c.wgt, c.ticks),
+	byCheck := func(cells []string) map[string]string {
+		return map[string]string{"heavy": cells[0], "shut": cells[1], "ticks": cells[2]}
+	}
+	for _, line := range ask(p, `SELECT c.note, 'captures[' || c.id || ']', c.kind || '/' || c.wgt, c.visit, c.ticks,
 		iif(c.wgt > s.maxwgt, c.wgt || '/' || s.maxwgt, '-'), iif(NOT p.open, 'shut', '-'), iif(c.ticks > 10, c.ticks, '-')
 		FROM captures c JOIN species s ON s.code = c.kind JOIN visits v ON v.id = c.visit JOIN plots p ON p.id = v.plot`) {
 		cells := strings.Fields(line)
-		all[cells[0]] = sight{cells[1], cells[2], map[string]string{"heavy": cells[3], "shut": cells[4], "ticks": cells[5]}}
+		all[cells[0]] = sight{cells[1], byCheck(cells[2:]), byCheck(cells[5:])}
 	}
 	return all
 }
 
-// doubtful returns the captures that are new or changed, and that meet a check with other inputs than before.
+// doubtful returns the captures that meet a check with other inputs than before, and with other cells of their own.
 func doubtful(before, after map[string]sight) (keys []string) {
 	for name, now := range after {
 		for check, inputs := range now.met {
-			if was := before[name]; inputs != "-" && now.cells != was.cells && inputs != was.met[check] {
+			if was := before[name]; inputs != "-" && now.own[check] != was.own[check] && inputs != was.met[check] {
 				keys = append(keys, now.key)
 			}
 		}

@@ -19,6 +19,8 @@ type Test struct {
 	// inputs are the different cells that it reads, and cells a table with a column for each.
 	inputs []input
 	cells  *table.Layout
+	// own are the row's columns among them, and those by which it looks the others up.
+	own []int
 	// condition is over that table.
 	condition string
 	holds     table.Condition
@@ -55,9 +57,10 @@ func compile(env *table.Env, catalog *table.Catalog, c Check) (*Test, error) {
 		if at < 0 {
 			at = len(t.inputs)
 			t.inputs = append(t.inputs, in)
-			cells.Columns = append(cells.Columns, in.asColumn(cells, c.Condition[in.start:in.end]))
+			t.own = append(t.own, in.start()...)
+			cells.Columns = append(cells.Columns, in.asColumn(cells, c.Condition[in.from:in.to]))
 		}
-		edits = append(edits, sqltext.Edit{From: in.start, To: in.end, Text: sqltext.Quote(cells.Columns[at].Name)})
+		edits = append(edits, sqltext.Edit{From: in.from, To: in.to, Text: sqltext.Quote(cells.Columns[at].Name)})
 	}
 	if len(t.inputs) == 0 {
 		return nil, fmt.Errorf("the condition reads no column of %s", b.table.Name)
@@ -67,6 +70,14 @@ func compile(env *table.Env, catalog *table.Catalog, c Check) (*Test, error) {
 		t.holds, err = env.Condition(t.cells, t.condition)
 	}
 	return t, err
+}
+
+// start returns the columns of the row itself that an input depends on.
+func (in input) start() []int {
+	if len(in.hops) > 0 {
+		return in.hops[0].from
+	}
+	return []int{in.column}
 }
 
 func (in input) is(other input) bool {
