@@ -18,6 +18,7 @@ type importFlags struct {
 	all             bool
 	separator       string
 	types, columns  []string
+	lookups         []string
 }
 
 func (a *app) importCommand() *cobra.Command {
@@ -34,6 +35,9 @@ Any other file does what the flags say, and asks before it overwrites or deletes
 With --source, the file is a form server's download, such as ODK Central's zip or Kobo's workbook. Only what the source
 has added or changed since the last one comes in. TABLE and the other flags are remembered.
 
+With --rejects, the good rows come in, and the bad ones go to a file with their reasons, to be corrected and imported.
+A source's later downloads always pass over a bad submission, and status names it until it has come in.
+
 With --all in place of TABLE, the edits in every table of a linked file, or of one that export --all made, are merged together.
 
 Nothing is guessed silently: where the result depends on something that the file doesn't say, such as the version
@@ -41,6 +45,7 @@ that it began as, the error lists the flags that settle it.`,
 		Example: `  tabletrail import sites sites.csv --key site_id
   tabletrail import samples edited.xlsx --update --dry-run
   tabletrail import counts from-r.csv --null NA --dates dmy
+  tabletrail import captures old.xlsx --rejects bad.xlsx --lookup visit=plot,day
   tabletrail import --source households households.zip
   tabletrail import --all survey.gpkg`,
 		Args: func(cmd *cobra.Command, args []string) error {
@@ -68,6 +73,8 @@ that it began as, the error lists the flags that settle it.`,
 	flags.StringVar(&f.Respelled, "respelled", "", "the `fate` of a text that a spreadsheet may have respelled, as 7 for 007: keep the old one, or take the new; or another answer that a question offers")
 	flags.StringVar(&f.Private, "private", "", "the `fate` of a private cell that you can't read, and that the file has a value for: keep or replace")
 	flags.BoolVar(&f.ExactKeys, "exact-keys", false, "take keys at their word: those that look alike are different, and no row has taken another's")
+	flags.StringVar(&f.Rejects, "rejects", "", "import the good rows, and write the bad ones to this `file`")
+	flags.StringArrayVar(&f.lookups, "lookup", nil, "fill a reference by its parent's unique columns, as `COLUMN=NAMES`")
 	flags.BoolVar(&f.DryRun, "dry-run", false, "show what would change, and change nothing")
 	flags.StringArrayVar(&f.Null, "null", nil, "read this `text` as no value")
 	flags.StringArrayVar(&f.columns, "column", nil, "the column that a heading means, as `HEADING=COLUMN`")
@@ -116,6 +123,14 @@ func (f *importFlags) options() (tabletrail.ImportOptions, error) {
 	if o.Columns, err = byHeading(f.columns, "--column", "_id=server_id"); err != nil {
 		return o, err
 	}
+	named, err := byHeading(f.lookups, "--lookup", "visit=plot,day")
+	if err != nil {
+		return o, err
+	}
+	o.Lookups = map[string][]string{}
+	for column, by := range named {
+		o.Lookups[column] = strings.Split(by, ",")
+	}
 	return o, o.Check()
 }
 
@@ -150,6 +165,7 @@ func (a *app) runImport(ctx context.Context, db *tabletrail.DB, name, path strin
 		return err
 	}
 	a.tellNotes(done.Notes)
+	a.tellRejected(done)
 	a.tellKept(done)
 	summary := summarizeImport(done)
 	next := "see them with 'tabletrail conflicts', where \"theirs\" is the file"
@@ -188,6 +204,9 @@ func summarizeImport(done *tabletrail.Imported) string {
 	}
 	if done.Table != "" {
 		lines = append(lines, fmt.Sprintf("%s: %d added, %d changed, %d deleted", done.Table, done.Added, done.Changed, done.Deleted))
+	}
+	if done.Rejected > 0 {
+		lines = append(lines, fmt.Sprintf("left out as bad: %d", done.Rejected))
 	}
 	if lines == nil && done.Conflicts > 0 {
 		return "all the file's new edits clash"
@@ -232,6 +251,16 @@ func flagFor(a tabletrail.Answer) string {
 		return "--removed " + a.Removed
 	}
 	return "--verbatim"
+}
+
+// tellRejected shows the first of the bad rows that were left out.
+func (a *app) tellRejected(done *tabletrail.Imported) {
+	for _, reason := range done.RejectedRows {
+		a.tell("  %s", oneLine(reason))
+	}
+	if more := done.Rejected - int64(len(done.RejectedRows)); more > 0 {
+		a.tell("  and %d more", more)
+	}
 }
 
 // tellKept shows the rows that were taken out of the file, and that stay in the table.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -109,6 +110,10 @@ func (p page) waiting(s *tabletrail.Status) {
 	}
 	if len(s.WouldBeHeld) > 0 {
 		p.line("%s", wouldBeHeldLine(s.WouldBeHeld))
+	}
+	for _, source := range slices.Sorted(maps.Keys(s.PassedOver)) {
+		keys := s.PassedOver[source]
+		p.line("warning: the source %s has %s that can't be imported: %s", oneLine(source), plural(len(keys), "submission"), oneLine(some(keys)))
 	}
 	if len(s.Reviews) > 0 {
 		p.line("%d waiting for review: see 'tabletrail review --list'", len(s.Reviews))

@@ -24,9 +24,9 @@ import (
 // For a file without a log it also heeds Base, SameAs, ExactKeys, Ignore, Null and Verbatim. What SameAs and Ignore name may start
 // with a table and a dot, and is otherwise for every table. Base is only for the tables whose labels name a version that is not here.
 func ImportAll(ctx context.Context, r *repo.Repo, from io.Reader, o ImportOptions) (*Imported, error) {
-	if o.Mode == Update || len(o.Key)+len(o.Types)+len(o.Skip) > 0 || o.Sheet+o.Removed+o.Source != "" {
-		return nil, o.Spell.Reword(setting.Errorf("%v, %v, %v, %v, %v, %v and %v are for the import of one table",
-			setting.Update, setting.Removed, setting.Key, setting.Type, setting.Skip, setting.Sheet, setting.Source))
+	if o.Mode == Update || len(o.Key)+len(o.Types)+len(o.Skip)+len(o.Lookups) > 0 || o.Sheet+o.Removed+o.Source+o.Rejects != "" {
+		return nil, o.Spell.Reword(setting.Errorf("%v, %v, %v, %v, %v, %v, %v, %v and %v are for the import of one table",
+			setting.Update, setting.Removed, setting.Key, setting.Type, setting.Skip, setting.Sheet, setting.Lookup, setting.Rejects, setting.Source))
 	}
 	o.Mode = Replace
 	if err := o.Check(); err != nil {

@@ -11,6 +11,7 @@ import (
 // the download is the newest.
 const (
 	answerBeginAgain = "begin-again"
+	answerGone       = "gone"
 	answerNewKeys    = "new-keys"
 	answerSameKeys   = "same-keys"
 	answerNotSecret  = "not-secret"
@@ -49,7 +50,7 @@ func (j *sourceImport) choice(text string, answers ...string) Choice {
 func (j *sourceImport) refuseUnknownAnswers() error {
 	for _, answer := range splitSaves(j.SameAs) {
 		isAboutOne := slices.ContainsFunc([]string{emptiedPrefix, renamedPrefix, retiredPrefix, repeatPrefix}, func(prefix string) bool { return strings.HasPrefix(answer, prefix) })
-		known := []string{SameAsNone, answerBeginAgain, answerNewKeys, answerSameKeys, answerNotSecret, answerRefilled, answerReturned, answerSameSheets}
+		known := []string{SameAsNone, answerBeginAgain, answerGone, answerNewKeys, answerSameKeys, answerNotSecret, answerRefilled, answerReturned, answerSameSheets}
 		if !slices.Contains(known, answer) && !isAboutOne {
 			return fmt.Errorf("%q answers no question that a source asks", answer)
 		}

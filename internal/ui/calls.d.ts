@@ -63,7 +63,7 @@ interface Status extends DiffSummary {
   branch: string; head: string; clean: boolean; upstream: string; ahead: number; behind: number; unsaved: number;
   emptied?: boolean; doubted?: boolean; unsaved_links?: string[];
   shared: boolean; merging: string[]; conflicts: number; reviews: string[]; rescued?: string[]; rewound: boolean; unshared_tags: string[] | null; queued: number; held_rows: number;
-  home: string; on_carrier: number; to_carry: number; carriers: string[]; waits_on?: string; would_be_held?: string[]; doubts?: Doubt[];
+  home: string; on_carrier: number; to_carry: number; carriers: string[]; waits_on?: string; would_be_held?: string[]; doubts?: Doubt[]; passed_over?: Record<string, string[]>;
   unsent_files: number; unsent_bytes: number; files_on_carrier: number; warnings?: { commit: string; text: string }[];
 }
 interface PageStatus {
@@ -132,6 +132,7 @@ interface Settlement extends Effects, Refusals {
 interface Decision extends Clash { by: Entry; take: string; result: Cell; mine: "" | Side; kept: boolean[]; fate: "" | "deleted" | "revived" }
 
 interface Imported {
+  rejected?: number; rejected_rows?: string[];
   table: string; rows: number; added: number; changed: number; deleted: number; conflicts: number;
   created_columns?: string[]; notes?: string[]; kept?: number; kept_rows?: string[]; like: string; preview: TableChanges[] | null; seen: string;
 }

@@ -22,6 +22,9 @@ type importRequest struct {
 	Thousands, MissingFiles, Respelled                 string
 	// Files is the folder on this laptop in which a FILE column's paths start.
 	Files string
+	// Rejects is the file on this laptop for the bad rows.
+	Rejects string
+	Lookups map[string][]string
 	// Answers are those of the choices that the person made.
 	Answers []tabletrail.Answer
 	// Seen is that of the trial. Without it, this is the trial.
@@ -37,6 +40,7 @@ func (in importRequest) options() (tabletrail.ImportOptions, error) {
 		Name:  in.Name, DryRun: in.Seen == "", Key: in.Key, Types: in.Types, Null: in.Null, Ignore: in.Ignore, Skip: in.Skip,
 		Decimal: in.Decimal, Dates: in.Dates, Thousands: in.Thousands, Columns: in.Columns, MissingFiles: in.MissingFiles,
 		Encoding: in.Encoding, HeaderLine: in.HeaderLine, Sheet: in.Sheet, Verbatim: in.Verbatim, Quotes: in.Quotes, Respelled: in.Respelled,
+		Lookups: in.Lookups,
 	}
 	mode, ok := map[string]tabletrail.ImportMode{"insert": tabletrail.Insert, "update": tabletrail.Update, "replace": tabletrail.Replace}[in.Mode]
 	if !ok {
@@ -101,9 +105,10 @@ func (s *Server) importFile(db *tabletrail.DB, w http.ResponseWriter, r *http.Re
 		return err
 	}
 	o.Files = s.fullPath(in.Files)
+	o.Rejects = s.fullPath(in.Rejects)
 	var result importResult
 	o.Preview = func(done *tabletrail.Imported, before, after *tabletrail.Snapshot) (err error) {
-		result.Seen = digest(before.Version(), done.Rows, done.Added, done.Changed, done.Deleted, done.Conflicts)
+		result.Seen = digest(before.Version(), done.Rows, done.Added, done.Changed, done.Deleted, done.Conflicts, done.Rejected)
 		if o.DryRun {
 			result.Like = tableLike(before, after, done)
 			result.Preview, err = preview(r.Context(), before, after)

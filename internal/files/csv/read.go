@@ -26,7 +26,7 @@ const (
 // A reader reads the rows below a header.
 type reader struct {
 	dialect
-	refuse    func(line int64, err error) error
+	refuse    func(line int64, cells []grid.Cell, err error) error
 	data      *io.SectionReader
 	label     string
 	start     int64 // the offset of the first row
@@ -157,7 +157,7 @@ func (r *reader) visitAll(p *parser, visit grid.Visitor) error {
 func (r *reader) visitRow(p *parser, line int64, visit grid.Visitor) error {
 	if len(p.cells) != r.width {
 		if err := r.fitWidth(p, line); err != nil && r.refuse != nil {
-			return r.refuse(line, err)
+			return r.refuse(line, p.cells, err)
 		} else if err != nil {
 			return err
 		}

@@ -85,6 +85,23 @@ func AppendRow(dst []byte, separator byte, row []value.Value, verbatim bool) (li
 	return append(dst, '\n'), guarded
 }
 
+// AppendCells is AppendRow for cells that hold texts. It keeps the quotes of those that had any, which may mean that they are no NULL.
+func AppendCells(dst []byte, separator byte, cells []grid.Cell, verbatim bool) []byte {
+	for _, c := range cells {
+		switch {
+		case !verbatim && hasFormula(c.Bytes()):
+			dst = appendQuoted(dst, Guard(c.Bytes()))
+		case c.Form == grid.Quoted:
+			dst = appendQuoted(dst, c.Bytes())
+		default:
+			dst = appendValue(dst, c.Value)
+		}
+		dst = append(dst, separator)
+	}
+	dst[len(dst)-1] = '\n'
+	return dst
+}
+
 // Header returns names as a row.
 func Header(names []string) []value.Value {
 	row := make([]value.Value, len(names))

@@ -1,4 +1,7 @@
-// A check warns while a row is typed, and a viewer is told that she can't commit.
+// A check warns while a row is typed, a viewer is told that she can't commit, and an import leaves bad rows out.
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
 import { test } from "node:test";
 import { rig, run } from "./rig.js";
 
@@ -49,4 +52,20 @@ test("a viewer is told that she can't commit", async (t) => {
   run(dash, "config", "user.email", "dash@example.org");
   run(dash, "sql", "DELETE FROM captures");
   await (await open(dash, "#/changes")).see("You are a viewer of this survey, so you can't commit.");
+});
+
+test("an import looks references up, and leaves its bad rows in a file", async (t) => {
+  const { database, open } = await rig(t);
+  const dir = database("Ines", `CREATE TABLE species (id INTEGER PRIMARY KEY, name TEXT UNIQUE); INSERT INTO species VALUES (7, 'PP');
+    CREATE TABLE captures (id INTEGER PRIMARY KEY, kind INTEGER REFERENCES species)`);
+  const { page, press, see } = await open(dir, "#/import?table=captures");
+  await page.getByLabel("File to import").setInputFiles({ name: "captures.csv", mimeType: "text/csv", buffer: Buffer.from("id,kind\n1,PP\n2,XX\n") });
+  await see("there are 2 problems");
+  await page.getByLabel("References to look up").fill("kind=name");
+  await page.getByLabel("File for the bad rows").fill(join(dir, "bad.csv"));
+  await see("It leaves out 1 bad row");
+  await press("Import");
+  await see("The file that you named has the 1 bad row.");
+  assert.match(readFileSync(join(dir, "bad.csv"), "utf8"), /^id,kind,trail_reason\n2,XX,.*no row of species/);
+  assert.match(run(dir, "sql", "--format", "csv", "SELECT * FROM captures"), /^id,kind\s+1,7\s*$/);
 });

@@ -69,6 +69,10 @@ export function heldCallout() {
   return doubts?.map(({ check, rows, table }) => h("p", "callout", `${count(rows, "row")} of ${visible(table)}: ${doubtedBy(check)}`));
 }
 
+/** Names the submissions that a form server's downloads have had to pass over. */
+export const passedOverCards = () => Object.entries(now.status.passed_over ?? {}).map(([source, keys]) =>
+  h("p", "callout", `The source ${visible(source)} has ${count(keys.length, "submission")} that can't be imported: ${visible(keys.slice(0, 10).join(", "))}`));
+
 /** @param {Rules} rules */
 function askRules({ values, may_review }) {
   const fields = {

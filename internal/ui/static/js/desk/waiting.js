@@ -10,7 +10,7 @@ import { sync } from "../frame/sync.js";
 import { icon } from "../icons.js";
 import { changing, now } from "../state.js";
 import { stopUndoAt } from "../table/undo.js";
-import { rulesCard } from "./rules.js";
+import { passedOverCards, rulesCard } from "./rules.js";
 
 /**
  * Opens a merge of some branches as they were last fetched, which needs no host.
@@ -153,5 +153,5 @@ export async function showWaiting(into, signal, check) {
       now.rules.may_review && clashing.length > 1 &&
         button(`Review all ${clashing.length}${clashing.length < reviews.length ? " that clash" : ""}`, () => openReview(clashing), "primary")),
     reviews.length === 0 ? noneListed() : [h("p", "muted", advice()), reviews.map((review) => waitingCard(review, signal))],
-    now.status.rescued?.map(rescuedCard), rulesCard(now.rules));
+    now.status.rescued?.map(rescuedCard), passedOverCards(), rulesCard(now.rules));
 }

@@ -97,6 +97,7 @@ export function importView(params, signal) {
     stopUndoAt("the import");
     location.hash = done.conflicts > 0 ? address("review") : done.table ? address("table", { name: done.table }) : address("changes");
     toast(done.conflicts > 0 ? "note" : "good", `Imported: ${number(done.added)} added, ${number(done.changed)} changed, ${number(done.deleted)} deleted.`,
+      done.rejected !== undefined && ` The file that you named has the ${count(done.rejected, "bad row")}.`,
       done.conflicts > 0 && ` Now settle ${clashes(done.conflicts)} between the file (“Incoming”) and newer work.`);
   }
 
@@ -105,11 +106,12 @@ export function importView(params, signal) {
    * @param {object} options
    */
   function showVerdict(trial, options) {
-    const idle = !trial.created_columns && trial.added + trial.changed + trial.deleted + trial.conflicts === 0;
+    const idle = !trial.created_columns && !trial.rejected && trial.added + trial.changed + trial.deleted + trial.conflicts === 0;
     const label = trial.deleted > 0 ? `Import, and delete ${count(trial.deleted, "row")}` : "Import";
     const importer = button(label, () => load({ ...options, seen: trial.seen }), trial.deleted > 0 ? "danger" : "primary");
     fill(verdict,
       trial.notes?.map((note) => h("p", "callout question", reading.offer(note))),
+      trial.rejected ? h("div", "callout", `It leaves out ${count(trial.rejected, "bad row")}, such as:`, trial.rejected_rows?.map((why) => h("div", {}, reword(why)))) : false,
       h("div", "callout row", trial.table && h("b", {}, `The file has ${count(trial.rows, "row")}.`), showCounts(trial),
         trial.conflicts > 0 && h("span", "chip deleted", `${clashes(trial.conflicts)} with newer work`),
         h("span", {}, idle ? "It would change nothing." : "Nothing is saved yet."), h("span", "spacer"), !idle && importer),
@@ -141,6 +143,7 @@ export function importView(params, signal) {
       const question = error instanceof Failure && error.question;
       reading.point(String(error));
       fill(verdict, question ? answers.showQuestion(question) : h("p", { className: "problem", role: "alert" }, design.offer(error, reading.offer)));
+      if (/there are (more than )?\d+ problems/.test(String(error))) reading.point(`${error} --rejects`);
     }
   }
 

@@ -11,7 +11,7 @@ const labels = {
   encoding: "Encoding", quotes: "Quotation marks", verbatim: "Take cells as they stand",
   thousands: "Mark between thousands", column: "Headings and their columns", "missing-files": "Photos that have not arrived",
   update: "Add and update rows", replace: "Replace the table", key: "Key", type: "Type", files: "Folder of the photos",
-  respelled: "Cells that a program may have spoilt",
+  respelled: "Cells that a program may have spoilt", rejects: "File for the bad rows", lookup: "References to look up",
 };
 
 /**
@@ -38,6 +38,13 @@ function pairs(text) {
   }));
 }
 
+/** @param {string} text such as "visit=plot,day; species=name" */
+const lookups = (text) => Object.fromEntries(text.split(";").filter((item) => item.trim()).map((item) => {
+  const [column, by] = item.split("=");
+  if (!by) throw new Error(`“${item}” needs a column, an equals sign and the columns of its parent.`);
+  return [column.trim(), list(by)];
+}));
+
 /** @param {[string, string][]} options */
 const choice = (...options) => select([["", "Work it out"], ...options]);
 
@@ -57,6 +64,8 @@ export function readingSettings(changed) {
     { flag: "skip", name: "skip", input: text("such as 2, 148"), read: (t) => list(t).map(whole) },
     { flag: "ignore", name: "ignore", input: text("headings or numbers"), read: list },
     { flag: "column", name: "columns", input: text("such as name=head"), read: pairs },
+    { flag: "lookup", name: "lookups", input: text("such as visit=plot,day"), read: lookups },
+    { flag: "rejects", name: "rejects", input: text("such as ~/Downloads/bad.xlsx") },
     { flag: "missing-files", name: "missingFiles", input: select([["", "Refuse the file"], ["skip", "Leave their cells as they are"]]) },
     { flag: "separator", name: "separator", input: choice([",", "comma"], [";", "semicolon"], ["\t", "tab"], ["|", "bar"]) },
     { flag: "encoding", name: "encoding", input: text("such as windows-1252") },
