@@ -237,7 +237,8 @@ func (s *Sieve) clears(ctx context.Context, before *table.Editor, l *table.Layou
 	if err != nil {
 		return false, err
 	}
-	own, earlier, p := s.suiteOf(l), rows.Finder(), newPair(l)
+	own, p := s.suiteOf(l), newPair(l)
+	earlier := rows.Finder()
 	for _, w := range writes {
 		old, _, err := earlier.Get(w.Key)
 		if !table.SameID(old, w.Cells) {
