@@ -175,9 +175,7 @@ func joinOrAccept(ctx context.Context, inv Invitation, dir string, o JoinOptions
 		return nil, errors.Join(err, db.Close())
 	}
 	if o.From == "" {
-		if mustSync, _ := roster.UseUpInvitation(ctx, db.laptop); mustSync { // each sync tries again
-			_, _ = db.ShareMembers(ctx)
-		}
+		_ = roster.UseUpInvitation(ctx, db.laptop) // each sync tries again
 	}
 	if o.From != "" && inv.HostKeys != "" { // nothing else may be able to read an encrypted backup, so the copy stays
 		if err := invite.CheckBackup(ctx, db.repo, invite.Invitation(inv)); err != nil {

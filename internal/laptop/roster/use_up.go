@@ -2,32 +2,19 @@ package roster
 
 import (
 	"context"
-	"errors"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/laptop"
 	"tabletrail/internal/members"
 	"tabletrail/internal/remote"
+	"tabletrail/internal/remote/land"
 	"tabletrail/internal/repo"
 )
 
-// joiningPushes is how often the row that lists a laptop races for main.
-const joiningPushes = 3
-
 // UseUpInvitation lists on the survey's home a laptop that has joined and has no work yet, so that its invitation admits no other.
-// If that fails, as with a key that can only read, the branch is left with nothing to send. But if main keeps moving, the row
-// is committed on the branch, and mustSync is set: a sync's queue takes it without a race.
-func UseUpInvitation(ctx context.Context, l *laptop.Laptop) (mustSync bool, err error) {
-	for range joiningPushes {
-		if err := pushJoining(ctx, l); !errors.Is(err, remote.ErrNotFastForward) {
-			return false, err
-		}
-	}
-	err = l.Edit(ctx, func(w *repo.Work, who repo.Authorship) error { return w.Join(ctx, who) })
-	return err == nil, err
-}
-
-func pushJoining(ctx context.Context, l *laptop.Laptop) error {
+// The row goes through the queue, since a whole training course may join at once. If that fails, as with a key that can
+// only read, the branch is left with nothing to send.
+func UseUpInvitation(ctx context.Context, l *laptop.Laptop) error {
 	before, err := l.Repo.View()
 	if err != nil || before.Branch != repo.MainBranch {
 		return err
@@ -50,11 +37,12 @@ func pushJoining(ctx context.Context, l *laptop.Laptop) error {
 	if joined == nil {
 		return err
 	}
-	err = l.OnRemote(ctx, home, func(client *remote.Client) error {
-		_, err := client.Push(ctx, repo.MainBranch, joined)
+	var landed bool
+	err = l.OnRemote(ctx, home, func(client *remote.Client) (err error) {
+		landed, err = land.Submit(ctx, client, who, joined)
 		return err
 	})
-	if err != nil {
+	if !landed {
 		return err
 	}
 	return l.Repo.Edit(ctx, func(w *repo.Work) error {

@@ -74,7 +74,7 @@ func sendMembersFirst(ctx context.Context, l *laptop.Laptop, w *repo.Work, remot
 	if remoteName != w.Metadata.HomeRemote() {
 		return sent, nil
 	}
-	_, _ = roster.UseUpInvitation(ctx, l)                              // a key that can only read fails here, and still fetches
+	_ = roster.UseUpInvitation(ctx, l)                                 // a key that can only read fails here, and still fetches
 	sent.mayHaveLanded, sent.failure = roster.LandMembersApart(ctx, l) // or else they go with the rest
 	return sent, l.RenewHostKey(ctx)
 }
