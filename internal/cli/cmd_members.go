@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -90,16 +91,24 @@ func lastSyncText(m tabletrail.Member) string {
 }
 
 func (a *app) revokeCommand() *cobra.Command {
-	var key string
+	var key, list string
 	cmd := &cobra.Command{
-		Use:   "revoke MAIL [--key KEY]",
-		Short: "Shut out a person, or one laptop",
+		Use:   "revoke MAIL [--key KEY] | revoke --list FILE",
+		Short: "Shut out a person, one laptop, or a list of people",
 		Long: `Revoke all of a person's laptops and invitations, or with --key one laptop under every name that it has. Whatever
 arrives from those from now on waits for a curator. Unless the host is encrypted, they can still read it until their
-key to the bucket is withdrawn.`,
-		Example: "  tabletrail members revoke ana@example.org\n  tabletrail members revoke ana@example.org --key 3f9a61c07be2d418",
-		Args:    cobra.ExactArgs(1),
+key to the bucket is withdrawn. --list revokes everybody in a file that has a column email, or an address on each line.`,
+		Example: `  tabletrail members revoke ana@example.org
+  tabletrail members revoke ana@example.org --key 3f9a61c07be2d418
+  tabletrail members revoke --list leavers.csv`,
+		Args: cobra.MaximumNArgs(1),
 		RunE: a.inDB(func(ctx context.Context, db *tabletrail.DB, args []string) error {
+			if (list != "") == (len(args) == 1) || list != "" && key != "" {
+				return usageError{errors.New("give one address, or only --list")}
+			}
+			if list != "" {
+				return a.revokeList(ctx, db, list)
+			}
 			revoked, err := db.Revoke(ctx, args[0], key)
 			if err != nil {
 				return err
@@ -112,7 +121,26 @@ key to the bucket is withdrawn.`,
 		}),
 	}
 	cmd.Flags().StringVar(&key, "key", "", "the start of one laptop's `key`")
+	cmd.Flags().StringVar(&list, "list", "", "revoke everybody in this `file`")
 	return cmd
+}
+
+func (a *app) revokeList(ctx context.Context, db *tabletrail.DB, list string) error {
+	f, err := os.Open(list)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	people, err := db.ReadAddresses(ctx, list, f)
+	if err != nil {
+		return err
+	}
+	revoked, err := db.RevokeAll(ctx, people)
+	if err != nil {
+		return err
+	}
+	result := map[string]any{"emails": people, "keys": revoked, "shared": a.shareMembers(ctx, db)}
+	return a.report(result, "revoked everybody in %s", list)
 }
 
 func (a *app) admitCommand() *cobra.Command {

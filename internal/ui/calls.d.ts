@@ -210,6 +210,7 @@ interface Calls {
   members: [{}, { members: Member[]; needs_key: boolean }];
   invite: [{ name?: string; email?: string; listName?: string; list?: string; keyID: string; secret: string; noKey: boolean }, MemberChange & { people: number; file_name: string; address: string }];
   revoke: [{ email: string; key: string }, MemberChange];
+  "revoke-list": [{ listName: string; list: string }, MemberChange];
   vouch: [{ email: string; key: string }, MemberChange & { code: string }];
   admit: [{ email: string; key: string }, MemberChange];
   "end-warnings": [{ here: boolean }, MemberChange];

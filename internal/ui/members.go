@@ -119,6 +119,23 @@ func revoke(ctx context.Context, db *tabletrail.DB, in laptopRequest) (memberCha
 	return share(ctx, db), nil
 }
 
+// A listRequest has the file of a list of people.
+type listRequest struct {
+	ListName string
+	List     []byte
+}
+
+func revokeList(ctx context.Context, db *tabletrail.DB, in listRequest) (memberChange, error) {
+	people, err := db.ReadAddresses(ctx, in.ListName, bytes.NewReader(in.List))
+	if err == nil {
+		_, err = db.RevokeAll(ctx, people)
+	}
+	if err != nil {
+		return memberChange{}, err
+	}
+	return share(ctx, db), nil
+}
+
 func admit(ctx context.Context, db *tabletrail.DB, in laptopRequest) (memberChange, error) {
 	if _, err := db.Admit(ctx, in.Email, in.Key); err != nil {
 		return memberChange{}, err

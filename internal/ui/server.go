@@ -204,6 +204,7 @@ func (s *Server) calls(lifetime context.Context, quit func()) map[string]http.Ha
 		"members":      viewing(s, listMembers),
 		"invite":       inDB(s, signed(stoppable(&s.waits, s.invite))),
 		"revoke":       inDB(s, signed(stoppable(&s.waits, revoke))),
+		"revoke-list":  inDB(s, signed(stoppable(&s.waits, revokeList))),
 		"vouch":        inDB(s, signed(stoppable(&s.waits, vouch))),
 		"admit":        inDB(s, signed(stoppable(&s.waits, admit))),
 		"end-warnings": inDB(s, signed(stoppable(&s.waits, endWarnings))),

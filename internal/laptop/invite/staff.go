@@ -1,6 +1,7 @@
 package invite
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -21,8 +22,8 @@ const (
 	largestStaffList = 64 << 20
 )
 
-// ReadStaff reads a list of people to invite, in any format that Import takes.
-func ReadStaff(ctx context.Context, l *laptop.Laptop, fileName string, from io.Reader, common Options) ([]Options, error) {
+// readList returns the rows of a list of people. One with nothing but an address on each line needs no heading.
+func readList(ctx context.Context, l *laptop.Laptop, fileName string, from io.Reader) ([]files.ListRow, error) {
 	content, err := io.ReadAll(io.LimitReader(from, largestStaffList+1))
 	if err != nil {
 		return nil, err
@@ -30,7 +31,11 @@ func ReadStaff(ctx context.Context, l *laptop.Laptop, fileName string, from io.R
 	if len(content) > largestStaffList {
 		return nil, fmt.Errorf("%s is larger than %d MB, which no list of staff is", fileName, largestStaffList>>20)
 	}
-	rows, err := files.ReadList(ctx, fileName, content, mostStaff, l.Repo.Env.TempDir())
+	format, heading := fileName, int64(0)
+	if startsWithAddress.Match(content) {
+		content, format, heading = append([]byte("email\n"), bytes.TrimPrefix(content, []byte("\uFEFF"))...), "list.csv", 1
+	}
+	rows, err := files.ReadList(ctx, format, content, mostStaff, l.Repo.Env.TempDir())
 	switch {
 	case ctx.Err() != nil:
 		return nil, context.Cause(ctx)
@@ -38,6 +43,36 @@ func ReadStaff(ctx context.Context, l *laptop.Laptop, fileName string, from io.R
 		return nil, withoutContents(fileName, err)
 	case len(rows) == 0:
 		return nil, fmt.Errorf("%s: it lists nobody", fileName)
+	}
+	for i := range rows {
+		rows[i].Line -= heading
+	}
+	return rows, nil
+}
+
+var startsWithAddress = regexp.MustCompile(`^\s*[^\s,;"{\[]+@[^\s,;"]+ *(\r?\n|$)`)
+
+// ReadAddresses returns those of a list of people, in any format that Import takes.
+func ReadAddresses(ctx context.Context, l *laptop.Laptop, fileName string, from io.Reader) ([]string, error) {
+	rows, err := readList(ctx, l, fileName, from)
+	addresses := make([]string, len(rows))
+	for i, row := range rows {
+		if addresses[i] = emailIn(row.Cells); !strings.Contains(addresses[i], "@") {
+			return nil, fmt.Errorf("%s, line %d: each person needs an address, in a column headed email", fileName, row.Line)
+		}
+	}
+	return addresses, err
+}
+
+func emailIn(cells map[string]string) string {
+	return cmp.Or(cells["email"], cells["e-mail"], cells["mail"], cells["email address"])
+}
+
+// ReadStaff reads a list of people to invite, in any format that Import takes.
+func ReadStaff(ctx context.Context, l *laptop.Laptop, fileName string, from io.Reader, common Options) ([]Options, error) {
+	rows, err := readList(ctx, l, fileName, from)
+	if err != nil {
+		return nil, err
 	}
 	regions, err := regionsOf(l)
 	if err != nil {
@@ -91,7 +126,7 @@ func withoutContents(fileName string, err error) error {
 
 func staffMember(cells map[string]string, o Options) (Options, error) {
 	name := cmp.Or(cells["name"], cells["full name"], cells["full_name"])
-	email := cmp.Or(cells["email"], cells["e-mail"], cells["mail"], cells["email address"])
+	email := emailIn(cells)
 	if name == "" || !strings.Contains(email, "@") {
 		return o, errors.New("each person needs a name and an address, in columns headed name and email")
 	}

@@ -52,9 +52,10 @@ func FewOf(addresses []string) string {
 }
 
 func findMember(all []census.Member, person string) (census.Member, error) {
-	at := slices.IndexFunc(all, func(m census.Member) bool { return m.Address == members.Address(person) })
+	address := members.Address(person)
+	at := slices.IndexFunc(all, func(m census.Member) bool { return m.Address == address })
 	if at < 0 {
-		return census.Member{}, fmt.Errorf("nobody has the address %s in this survey", members.Address(person))
+		return census.Member{}, fmt.Errorf("nobody has the address %s in this survey", address)
 	}
 	return all[at], nil
 }

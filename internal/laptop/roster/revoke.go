@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"tabletrail/internal/base/seq"
 	"tabletrail/internal/data/rules"
 	"tabletrail/internal/laptop"
 	"tabletrail/internal/members"
@@ -22,7 +23,7 @@ import (
 const (
 	// askHomeFor is how long Revoke waits for the home before it takes the laptop to be offline.
 	askHomeFor = 10 * time.Second
-	// revokeMessage, with an address, is the message of a commit that revokes a person.
+	// revokeMessage starts the message of a commit that revokes people. FewOf them follow.
 	revokeMessage = "Revoke "
 )
 
@@ -31,40 +32,65 @@ var errRevokedAlready = errors.New("nothing is left to revoke")
 // Revoke shuts out all of a person's laptops and invitations or, if the start of a key is given, that one laptop under every
 // name that it has.
 func Revoke(ctx context.Context, l *laptop.Laptop, person, key string) (revoked int, err error) {
+	if key == "" {
+		return RevokeAll(ctx, l, []string{person})
+	}
+	return revoke(ctx, l, func(all []census.Member, onMain members.Roster) ([]members.Row, string, error) {
+		m, err := findMember(all, person)
+		if err != nil {
+			return nil, "", err
+		}
+		chosen, err := oneKey(m, keysOf(m.AllKeys().Laptops()), key)
+		if err != nil {
+			return nil, "", err
+		}
+		rows := rowsOfLaptop(all, chosen)
+		return revoking(rows), fmt.Sprintf("Revoke the laptop %s of %s", chosen.Short(), m.Address), checkNoneMissed(onMain, m.Address, chosen, rows)
+	})
+}
+
+// RevokeAll shuts out all the laptops and invitations of some people by one commit, or those of none.
+func RevokeAll(ctx context.Context, l *laptop.Laptop, people []string) (revoked int, err error) {
+	return revoke(ctx, l, func(all []census.Member, onMain members.Roster) (rows []members.Row, _ string, _ error) {
+		var addresses []string
+		for _, address := range slices.Compact(slices.Sorted(slices.Values(seq.Map(people, members.Address)))) {
+			m, err := findMember(all, address)
+			if err == nil {
+				err = checkNoneMissed(onMain, address, "", m.Keys)
+			}
+			if err != nil {
+				return nil, "", err
+			}
+			if open := revoking(m.Keys); len(open) > 0 {
+				rows, addresses = append(rows, open...), append(addresses, address)
+			}
+		}
+		return rows, revokeMessage + FewOf(addresses), nil
+	})
+}
+
+// revoke commits the rows that choose returns, given the members here and at the home, and counts them.
+func revoke(ctx context.Context, l *laptop.Laptop, choose func([]census.Member, members.Roster) ([]members.Row, string, error)) (revoked int, err error) {
 	if err := requireNamesProved(l); err != nil {
 		return 0, err
 	}
 	asking, cancel := context.WithTimeout(ctx, askHomeFor)
 	defer cancel()
 	onMain, _ := fetchMembers(asking, l) // a later sync looks again
-	err = revokeRows(ctx, l, func(all []census.Member) (rows []members.Row, message string, err error) {
-		m, err := findMember(all, person)
-		if err != nil {
-			return nil, "", err
+	err = revokeRows(ctx, l, func(all []census.Member) ([]members.Row, string, error) {
+		rows, message, err := choose(all, onMain)
+		if revoked = len(rows); revoked == 0 && err == nil {
+			err = errRevokedAlready
 		}
-		rows = m.Keys
-		message = revokeMessage + m.Address
-		var chosen signature.Key
-		if key != "" {
-			if chosen, err = oneKey(m, keysOf(m.AllKeys().Laptops()), key); err != nil {
-				return nil, "", err
-			}
-			rows = rowsOfLaptop(all, chosen)
-			message = fmt.Sprintf("Revoke the laptop %s of %s", chosen.Short(), m.Address)
-		}
-		if err := checkNoneMissed(onMain, m.Address, chosen, rows); err != nil {
-			return nil, "", err
-		}
-		rows = revoking(rows)
-		if revoked = len(rows); revoked == 0 {
-			return nil, "", errRevokedAlready
-		}
-		return rows, message, nil
+		return rows, message, err
 	})
-	if errors.Is(err, errRevokedAlready) { // which may not have been sent yet
+	switch {
+	case errors.Is(err, errRevokedAlready): // which may not have been sent yet
 		return 0, nil
+	case err != nil:
+		return 0, err
 	}
-	return revoked, err
+	return revoked, nil
 }
 
 // revokeRows commits a revocation on the branch or, since an open merge leaves no room for it there, on the home's.

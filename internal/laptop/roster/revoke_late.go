@@ -2,6 +2,8 @@ package roster
 
 import (
 	"context"
+	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -77,8 +79,8 @@ func missedByRevocations(ctx context.Context, before, w *repo.Work, people map[s
 		return nil, err
 	}
 	for _, c := range log.edits {
-		address, revokes := strings.CutPrefix(c.Message, revokeMessage)
-		if !revokes || people[address] == nil {
+		meant := mayBeRevokedBy(c, people)
+		if len(meant) == 0 {
 			continue
 		}
 		if !c.IsStamped() {
@@ -88,13 +90,29 @@ func missedByRevocations(ctx context.Context, before, w *repo.Work, people map[s
 				continue
 			}
 		}
-		rows, err := log.missedBy(ctx, c, people[address])
-		if err != nil {
-			return nil, err
+		for _, address := range meant {
+			rows, err := log.missedBy(ctx, c, people[address])
+			if err != nil {
+				return nil, err
+			}
+			missed = append(missed, revoking(rows)...)
 		}
-		missed = append(missed, revoking(rows)...)
 	}
 	return missed, nil
+}
+
+// revokesSeveral matches the message of a commit that shuts out everybody whose rows it writes.
+var revokesSeveral = regexp.MustCompile(`^` + revokeMessage + `\d+ people$`)
+
+// mayBeRevokedBy returns the addresses of those among some people whom a commit has shut out, if it writes their rows.
+func mayBeRevokedBy(c *history.Commit, people map[string]members.Person) []string {
+	if revokesSeveral.MatchString(c.Message) {
+		return slices.Sorted(maps.Keys(people))
+	}
+	if address, revokes := strings.CutPrefix(c.Message, revokeMessage); revokes && people[address] != nil {
+		return []string{address}
+	}
+	return nil
 }
 
 // A memberLog has the commits that edit the members, merges aside.

@@ -138,7 +138,7 @@ test("a curator invites someone, sees her work arrive, revokes her and lets her 
   assert.deepEqual(query(office, "SELECT individuals FROM counts"), ["99"]);
 });
 
-test("a staff list is invited in one step, and the curator can't revoke herself", async (t) => {
+test("a staff list is invited and revoked in one step, and the curator can't revoke herself", async (t) => {
   const tools = await rig(t);
   const { carla } = await survey(tools, tools.folder("host"));
   const list = join(tools.root, "staff.csv");
@@ -153,6 +153,11 @@ test("a staff list is invited in one step, and the curator can't revoke herself"
   await carla.see("Nobody", carla.page.locator(".placeholder"));
   await carla.page.getByLabel("Show").selectOption("Nothing yet");
   await carla.see("the first 200 of 250");
+  await carla.press("Revoke a list…");
+  await carla.page.getByLabel("List of people", { exact: true }).setInputFiles(list);
+  await carla.confirm("Revoke");
+  await carla.see("Everybody in staff.csv is revoked");
+  await carla.see("Nobody", carla.page.locator(".placeholder"));
   await carla.page.getByLabel("Show").selectOption("Everybody");
   await carla.page.getByLabel("Find a person").fill("carla@");
   await carla.press("Revoke…");

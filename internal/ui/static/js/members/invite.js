@@ -1,4 +1,4 @@
-// Inviting one person, or a staff list.
+// Inviting one person or a staff list, and revoking a list.
 import { call, stopWaiting } from "../api.js";
 import { ask, toast } from "../dialog.js";
 import { h, labelled } from "../dom.js";
@@ -79,4 +79,17 @@ export function askInviteList(needsKey) {
     const [file] = chooser.files ?? [];
     return { listName: file.name, list: await encoded(file), ...key.value() };
   });
+}
+
+export function askRevokeList() {
+  const chooser = h("input", { required: true, type: "file" });
+  const body = [
+    labelled("List of people", chooser, "A spreadsheet with a column email."),
+    h("p", {}, "Whatever arrives from their laptops from now on waits for a curator. Work that has landed stays."),
+  ];
+  async function action() {
+    const [file] = chooser.files ?? [];
+    tellChange(await changing(call("revoke-list", { listName: file.name, list: await encoded(file) })), `Everybody in ${visible(file.name)} is revoked.`);
+  }
+  return ask({ title: "Revoke a list of people?", body, confirm: "Revoke", look: "danger", action, stop: stopWaiting });
 }
