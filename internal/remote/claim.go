@@ -16,6 +16,8 @@ const (
 	// longestJoin is the time after which a sync starts no more files, and claimLife that after which its claim has lapsed.
 	longestJoin = time.Minute
 	claimLife   = 2 * longestJoin
+	// thinGap is the time between two claims from which syncs count as coming slowly.
+	thinGap = 3 * time.Second
 	// longestClaim is the most generations at the end of the log that a sync joins.
 	longestClaim = 1 << 14
 )
@@ -28,33 +30,33 @@ type holes struct {
 }
 
 // noteHole remembers records that were read for want of a joined file, if they are worth joining.
-func (client *Client) noteHole(v *View, records []*format.Record) {
+func (joiner *Joiner) noteHole(v *View, records []*format.Record) {
 	claimed := v.Joining.Claimed
 	records = slices.DeleteFunc(slices.Clone(records), func(rec *format.Record) bool { return rec.Generation > claimed })
 	lapsed := time.Since(v.Local(v.Joining.Time)).Abs() > claimLife
-	if !lapsed || len(client.cutRuns(format.Mark{}, records)) == 0 {
+	if !lapsed || len(joiner.cutRuns(format.Mark{}, records)) == 0 {
 		return
 	}
-	client.mu.Lock()
-	defer client.mu.Unlock()
-	if client.holes.claimTime != v.Joining.Time {
-		client.holes = holes{claimTime: v.Joining.Time}
+	joiner.mu.Lock()
+	defer joiner.mu.Unlock()
+	if joiner.holes.claimTime != v.Joining.Time {
+		joiner.holes = holes{claimTime: v.Joining.Time}
 	}
 	first, last := records[0].Generation, records[len(records)-1].Generation
-	known := slices.DeleteFunc(client.holes.stretches, func(s Stretch) bool { return s.Last >= first })
-	client.holes.stretches = append(known, Stretch{first, last})
+	known := slices.DeleteFunc(joiner.holes.stretches, func(s Stretch) bool { return s.Last >= first })
+	joiner.holes.stretches = append(known, Stretch{first, last})
 }
 
 // ClaimJoining changes the manifest of this laptop's last swap, which follows v, so that it takes on any joining that
 // is due. It returns what the laptop must join if the swap wins.
-func (client *Client) ClaimJoining(v *View, next *format.Manifest) (claim []Stretch) {
-	client.mu.Lock()
-	defer client.mu.Unlock()
-	if client.holes.claimTime == next.Joining.Time {
-		claim = slices.Clone(client.holes.stretches)
+func (joiner *Joiner) ClaimJoining(v *View, next *format.Manifest) (claim []Stretch) {
+	joiner.mu.Lock()
+	defer joiner.mu.Unlock()
+	if joiner.holes.claimTime == next.Joining.Time {
+		claim = slices.Clone(joiner.holes.stretches)
 	}
-	due := client.IsJoinDue(next.Joining.Effort)
-	if len(claim) == 0 && !due || client.quickest > slowestJoiner {
+	due := joiner.isDueAfter(v, next)
+	if len(claim) == 0 && !due || joiner.client.RoundTrip() > slowestJoiner {
 		return nil
 	}
 	if !due { // the end of the log is left for a fuller file
@@ -72,8 +74,16 @@ func firstUnclaimed(m *format.Manifest) uint64 {
 }
 
 // IsJoinDue reports whether the end of the log is worth a claim, if it takes this effort.
-func (client *Client) IsJoinDue(effort uint64) bool {
-	return effort >= uint64(client.Options.JoinAfter)*format.RequestEffort
+func (joiner *Joiner) IsJoinDue(effort uint64) bool {
+	return effort >= uint64(joiner.client.Options.JoinAfter)*format.RequestEffort
+}
+
+// isDueAfter reports whether the end of next, which follows v, is worth a claim or a job. Where syncs come slowly enough
+// for each file to be there before the next is due, shorter ends are joined, since every reader needs the end.
+func (joiner *Joiner) isDueAfter(v *View, next *format.Manifest) bool {
+	effort := next.Joining.Effort
+	isThin := next.Joining.Time > 0 && v.Now().Sub(time.Unix(next.Joining.Time, 0)).Abs() >= thinGap
+	return joiner.IsJoinDue(effort) || isThin && joiner.IsJoinDue(effort*8/3)
 }
 
 // TakeOn tells other laptops that all of m's log is being joined.
@@ -82,14 +92,14 @@ func TakeOn(m *format.Manifest, now time.Time) {
 }
 
 // Join joins the stretches that this laptop has claimed. It reads smaller joined files in place of their packs.
-func (client *Client) Join(ctx context.Context, claim []Stretch, smaller ...format.Joined) error {
+func (joiner *Joiner) Join(ctx context.Context, claim []Stretch, smaller ...format.Joined) error {
 	began := time.Now()
-	v, runs, err := client.Runs(ctx, claim)
+	v, runs, err := joiner.Runs(ctx, claim)
 	if err != nil {
 		return err
 	}
 	for i, r := range runs {
-		runs[i].parts = client.partsOf(r, smaller)
+		runs[i].parts = joiner.partsOf(r, smaller)
 	}
-	return client.JoinRuns(ctx, v.Identity, runs, func(Run, format.Joined) bool { return time.Since(began) < longestJoin })
+	return joiner.JoinRuns(ctx, v.Identity, runs, func(Run, format.Joined) bool { return time.Since(began) < longestJoin })
 }

@@ -73,6 +73,12 @@ func (r *race) awaitSlowMerge(ctx context.Context) (*View, error) {
 
 // next returns the view on which to try again after a loss.
 func (r *race) next(ctx context.Context) (*View, error) {
+	if pause := r.client.Refusals.Pause(r.client.Current(), r.client.Chance()); pause > 0 { // nobody wins, so it is no race
+		if err := async.Sleep(ctx, pause); err != nil {
+			return nil, err
+		}
+		return r.client.ReadManifest(ctx)
+	}
 	if r.losses == 0 {
 		r.firstLostAt = time.Now()
 	}

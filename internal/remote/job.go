@@ -18,15 +18,23 @@ const (
 	jobTime = 5 * time.Second
 	// jobSpan is about how many generations a job has, or all those that are under way in a dense storm.
 	jobSpan = 24
-	// holeReach is how many generations back a laptop with a job looks for those that were never done.
-	holeReach = 256
+	// holeReach is how many generations back a laptop takes on jobs that were never done, and mostUndone how many at a time.
+	holeReach  = 256
+	mostUndone = 3
 )
+
+// A Job is a stretch that a lander has marked off.
+type Job struct {
+	Stretch
+	// round counts the pledges for it that have lapsed.
+	round uint64
+}
 
 // OfferJob changes the manifest of a lander's swap, which follows v, so that it offers any joining that is due. own is
 // the lander's request.
-func (client *Client) OfferJob(v *View, next *format.Manifest, rec *format.Record, own format.ID) {
+func (joiner *Joiner) OfferJob(v *View, next *format.Manifest, rec *format.Record, own format.ID) {
 	mayTakeIt := func(verdict format.Verdict) bool { return verdict.Request != own && verdict.Outcome != format.SetAside }
-	if client.IsJoinDue(next.Joining.Effort) && slices.ContainsFunc(rec.Verdicts, mayTakeIt) {
+	if joiner.isDueAfter(v, next) && slices.ContainsFunc(rec.Verdicts, mayTakeIt) {
 		rec.JobFrom = firstUnclaimed(next)
 		TakeOn(next, v.Now())
 	}
@@ -36,22 +44,20 @@ func jobOf(rec *format.Record) Stretch {
 	return Stretch{max(rec.JobFrom, rec.Generation-min(rec.Generation, longestClaim)+1), rec.Generation}
 }
 
-// TakeJob tries for a stretch that a lander has offered, and reports whether this laptop is to do it.
-func (client *Client) TakeJob(ctx context.Context, job Stretch) bool {
-	own := format.Pledge{Identity: client.Current().Identity, First: job.First, Last: job.Last}
-	return client.RoundTrip() <= slowestJoiner && client.pledge(ctx, own)
-}
-
-// pledge reports whether a job is this laptop's. In doubt it is, since a job that is done twice does no harm.
-func (client *Client) pledge(ctx context.Context, p format.Pledge) bool {
-	_, err := client.Bucket.Swap(ctx, p.String(), "", nil)
+// TakeJob tries for a stretch that a lander has offered, and reports whether this laptop is to do it. In doubt it is,
+// since a job that is done twice does no harm.
+func (joiner *Joiner) TakeJob(ctx context.Context, job Job) bool {
+	if joiner.client.RoundTrip() > slowestJoiner {
+		return false
+	}
+	pledge := format.Pledge{Identity: joiner.client.Current().Identity, First: job.First, Last: job.Last, Round: job.round}
+	_, err := joiner.client.Bucket.Swap(ctx, pledge.String(), "", nil)
 	return err == nil || !bucket.NotApplied(err)
 }
 
-// DoJob joins the stretch that this laptop has taken, and then the holes that others have left before it. If
-// that would take much of the link, it first waits until idle is closed.
-func (client *Client) DoJob(ctx context.Context, job Stretch, idle <-chan struct{}) error {
-	records, err := client.RecordsBetween(ctx, client.Current(), job.First, job.Last)
+// DoJob joins the stretch that this laptop has taken. If that would take much of the link, it first waits until idle is closed.
+func (joiner *Joiner) DoJob(ctx context.Context, job Stretch, idle <-chan struct{}) error {
+	records, err := joiner.client.RecordsBetween(ctx, joiner.client.Current(), job.First, job.Last)
 	if err != nil {
 		return err
 	}
@@ -62,16 +68,7 @@ func (client *Client) DoJob(ctx context.Context, job Stretch, idle <-chan struct
 			return context.Cause(ctx)
 		}
 	}
-	if err := client.Join(ctx, []Stretch{job}); err != nil {
-		return err
-	}
-	holes, err := client.holesBefore(ctx, job.First)
-	for _, hole := range holes {
-		if err == nil && client.pledge(ctx, hole) {
-			err = client.Join(ctx, []Stretch{{hole.First, hole.Last}})
-		}
-	}
-	return err
+	return joiner.Join(ctx, []Stretch{job})
 }
 
 // hasLargePacks reports whether the packs of some records are so large that their bytes count, and not their requests.
@@ -84,27 +81,31 @@ func hasLargePacks(records []*format.Record) bool {
 	return size > int64(1+len(format.PacksOf(records)))*2*requestBytes
 }
 
-// holesBefore returns pledges for the jobs, shortly before a generation, that nobody has done or is doing.
-func (client *Client) holesBefore(ctx context.Context, generation uint64) (holes []format.Pledge, err error) {
-	v := client.Current()
-	after := generation - min(generation, holeReach)
-	listing, err := client.listJoinedFolder(ctx, v, after, generation)
-	if err != nil {
-		return nil, err
-	}
+// noteUndone remembers the last jobs among the steps of a plan that its listing shows neither done nor under way. The laptop
+// is about to read their packs one by one, and so can spare those who come later that.
+func (joiner *Joiner) noteUndone(v *View, listing bucket.Listing, steps []step) {
 	taken, rounds := takenJobs(listing)
-	for _, gap := range Gaps(fewestCovering(taken, after), after, generation-1) {
-		records, err := client.RecordsBetween(ctx, v, gap.First, min(gap.Last, generation-1)) // the listing may show later files too
-		if err != nil {
-			return nil, err
+	var undone []Job
+	for _, s := range steps {
+		if s.rec == nil || s.rec.JobFrom == 0 || s.rec.Generation+holeReach < v.Generation {
+			continue
 		}
-		for _, rec := range records {
-			if rec.JobFrom > 0 {
-				holes = append(holes, format.Pledge{Identity: v.Identity, First: jobOf(rec).First, Last: rec.Generation, Round: rounds[rec.Generation]})
-			}
+		last := s.rec.Generation
+		if !slices.ContainsFunc(taken, func(j format.Joined) bool { return j.After.Generation < last && last <= j.Last.Generation }) {
+			undone = append(undone, Job{jobOf(s.rec), rounds[last]})
 		}
 	}
-	return holes, nil
+	joiner.mu.Lock()
+	defer joiner.mu.Unlock()
+	joiner.undone = append(joiner.undone, undone[max(0, len(undone)-mostUndone):]...)
+}
+
+// Undone returns the jobs that catch-ups have found undone since the last call.
+func (joiner *Joiner) Undone() (jobs []Job) {
+	joiner.mu.Lock()
+	defer joiner.mu.Unlock()
+	jobs, joiner.undone = joiner.undone, nil
+	return jobs
 }
 
 // takenJobs returns a listing's joined files and those that are on their way, in the order of their starts. It also counts

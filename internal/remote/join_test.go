@@ -106,6 +106,19 @@ func TestSyncsJoinWithAKeyThatCannotDelete(t *testing.T) {
 	})
 }
 
+func TestTheEndOfALogThatGrowsSlowlyIsKeptShort(t *testing.T) {
+	inOffice(t, func(t *testing.T, o *office) {
+		o.workUntilJoined(1)
+		for range 12 {
+			time.Sleep(time.Second)
+			o.Save(o.change(packRows))
+		}
+		if joined := o.joined(); len(joined) != 2 {
+			t.Errorf("joined files: %v", joined)
+		}
+	})
+}
+
 // joinedRead syncs a copy of a laptop, checks its rows, and returns the stretches of the joined files that it read.
 func (o *office) joinedRead(l *sim.Rig) []remote.Stretch {
 	var mu sync.Mutex

@@ -98,8 +98,8 @@ func (client *Client) ReadIndex(ctx context.Context, s format.Span) (format.Inde
 	return x, err
 }
 
-// lockFile has the readers of one file take turns.
-func (client *Client) lockFile(ctx context.Context, name format.FileName) (unlock func(), err error) {
+// lockFile has the readers of one file take turns, given its FileName or a rolledPlace in it.
+func (client *Client) lockFile(ctx context.Context, name any) (unlock func(), err error) {
 	stored, _ := client.fileLocks.LoadOrStore(name, semaphore.NewWeighted(1))
 	lock := stored.(*semaphore.Weighted)
 	return func() { lock.Release(1) }, lock.Acquire(ctx, 1)

@@ -45,8 +45,9 @@ func (client *Client) placeAt(ctx context.Context, v *View, place format.Mark) (
 			return found, nil
 		}
 		if client.isInRoll(ctx, *missing, place) {
-			client.places.Store(rolledPlace{file: missing.FileName, place: place}, true)
-		} else if _, err := client.ReadIndex(ctx, *missing); err != nil {
+			continue
+		}
+		if _, err := client.ReadIndex(ctx, *missing); err != nil {
 			return format.Mark{}, err
 		}
 	}
@@ -81,13 +82,14 @@ const recentPlaces = 4096
 // LearnPlaces reads what HasPlace needs for any recent place, as far as it can. In a storm each laptop has its own.
 func (client *Client) LearnPlaces(ctx context.Context, v *View) {
 	first := v.Generation - min(v.Generation, recentPlaces)
+	ctx = bucket.Aside(ctx)
 	var reading sync.WaitGroup
 	for _, s := range v.Index {
 		switch {
 		case s.Last < first:
 		case s.HasRoll():
 			s.First = max(s.First, first)
-			reading.Go(func() { client.rolls.LoadOrStore(s.FileName, client.rollOf(bucket.Aside(ctx), s)) })
+			reading.Go(func() { client.rolls.LoadOrStore(s.FileName, client.rollOf(ctx, s)) })
 		default:
 			reading.Go(func() { _, _ = client.ReadIndex(ctx, s) }) // FindPlace meets the error again, if it matters
 		}
@@ -108,13 +110,27 @@ func (client *Client) knownRoll(s format.Span) []byte {
 	return roll
 }
 
+// isInRoll asks the host once, however many callers want to know.
 func (client *Client) isInRoll(ctx context.Context, s format.Span, place format.Mark) bool {
 	if !s.HasRoll() || place.ID == (format.ID{}) {
 		return false
 	}
+	rolled := rolledPlace{file: s.FileName, place: place}
+	unlock, err := client.lockFile(ctx, rolled)
+	if err != nil {
+		return false
+	}
+	defer unlock()
+	if _, ok := client.places.Load(rolled); ok {
+		return true
+	}
 	offset, size := s.RollAt(place.Generation)
 	got, err := client.Bucket.Get(ctx, s.String(), bucket.GetOptions{Offset: offset, Length: size})
-	return err == nil && bytes.Equal(got.Data, place.ID[:])
+	if err != nil || !bytes.Equal(got.Data, place.ID[:]) {
+		return false
+	}
+	client.places.Store(rolled, true)
+	return true
 }
 
 // rollOver returns the roll of an index file that lists these spans. It leaves out the oldest records, as far as the

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tabletrail/internal/base/async"
+	"tabletrail/internal/bucket"
 	"tabletrail/internal/remote/format"
 )
 
@@ -94,10 +95,10 @@ func (client *Client) passHeld(ctx context.Context, v *View) error {
 func (client *Client) planJoined(ctx context.Context, v *View, last uint64, patient bool) ([]step, error) {
 	from, claimed := client.Mirror.Fetched, min(v.Joining.Claimed, v.Generation)
 	patient = patient && hasJobUnderWay(v)
-	var files []format.Joined
+	var listing bucket.Listing
 	group, reading := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		files, _ = client.ListJoined(reading, v, from.Generation+1, claimed) // without them, it only takes longer
+		listing, _ = client.listJoinedFolder(reading, v, from.Generation+1, claimed) // without them, it only takes longer
 		return nil
 	})
 	if !patient {
@@ -112,7 +113,7 @@ func (client *Client) planJoined(ctx context.Context, v *View, last uint64, pati
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	cover, err := client.coverOf(ctx, v, files, func(files []format.Joined) []format.Joined {
+	cover, err := client.coverOf(ctx, v, joinedIn(listing), func(files []format.Joined) []format.Joined {
 		cover := cheapCover(files, from.Generation)
 		if patient {
 			last = min(last, beforeYoungGap(v, cover))
@@ -122,7 +123,9 @@ func (client *Client) planJoined(ctx context.Context, v *View, last uint64, pati
 	if err != nil {
 		return nil, err
 	}
-	return client.fillGaps(ctx, v, from.Generation, cover, last)
+	steps, err := client.fillGaps(ctx, v, from.Generation, cover, last)
+	client.Joiner.noteUndone(v, listing, steps)
+	return steps, err
 }
 
 // upTo returns the files of a cover that begin before the end of a generation.
@@ -146,7 +149,7 @@ func (client *Client) fillGaps(ctx context.Context, v *View, after uint64, cover
 		records, err := gap.Wait()
 		failure.Set(err)
 		if err == nil {
-			client.noteHole(v, records)
+			client.Joiner.noteHole(v, records)
 		}
 		steps = append(steps, stepsOver(records)...)
 		if i < len(cover) {

@@ -43,6 +43,23 @@ func TestSavingComesFirstWhenReadsAreCapped(t *testing.T) {
 	}
 }
 
+// A national storm has 5,500 reads a second for 10,000 laptops in a minute. The home's marker takes one more than here.
+func TestALaptopOfAMeanRegionKeepsWithinTheHostsCapOnReads(t *testing.T) {
+	long.Only(t)
+	out := playStorm(t, sim.Storm{Laptops: 62, Window: time.Minute, Behind: 155, Spread: true, Staying: 1, Lids: 0.5, CommitBytes: 2600}, 3*time.Second)
+	if reads := out.Stayed.Reads() + out.Closed.Reads(); reads > 32*62 {
+		t.Errorf("each laptop made %d reads", reads/62)
+	}
+}
+
+func TestLaptopsLeaveAHostAloneWhileItTakesNoSwap(t *testing.T) {
+	const laptops, outage = 10, 40 * time.Second
+	out := playStorm(t, sim.Storm{Laptops: laptops, Window: time.Second, Limits: sim.Limits{NoSwaps: true}, Recovery: outage}, outage+7*time.Second)
+	if each := out.Closed.Total() / laptops; each > 100 || out.Again > 0 {
+		t.Errorf("each laptop made %d requests, and %d gave up", each, out.Again)
+	}
+}
+
 func TestClosedLidsHoldUpNobodyForLong(t *testing.T) {
 	playStorm(t, sim.Storm{Laptops: 60, Window: 12 * time.Second, Lids: 1}, 3*time.Second)
 }
@@ -62,6 +79,15 @@ func TestLaptopsThatStayJoinTheWorkOfThoseThatClose(t *testing.T) {
 	out := playStorm(t, sim.Storm{Laptops: 300, Window: 30 * time.Second, Staying: 1, Lids: 0.8, Office: true, CommitBytes: 2600}, 3*time.Second)
 	if each := out.Stayed.Total() / out.Stayed.Syncs; each > 80 {
 		t.Errorf("each laptop that stayed made %d requests", each)
+	}
+}
+
+// Most of those who hear of a job are closed. Whoever then has to read its packs must do it.
+func TestAJobThatNobodyTookIsDoneByItsNextReader(t *testing.T) {
+	long.Only(t)
+	out := playStorm(t, sim.Storm{Laptops: 150, Window: 150 * time.Second, Staying: 1, Lids: 0.7, Office: true, CommitBytes: 2600}, 3*time.Second)
+	if packs := out.Stayed.Requests["get inbox"] / out.Stayed.Syncs; packs > 20 {
+		t.Errorf("each laptop that stayed read %d packs", packs)
 	}
 }
 

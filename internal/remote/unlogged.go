@@ -159,6 +159,6 @@ func (client *Client) findUpload(ctx context.Context, f *upload) (transfer.File,
 // trip. It passes over a failure, which ConfirmSaved meets again.
 func (client *Client) KeepUploadFresh(ctx context.Context) {
 	if len(client.unlogged.olderThan(0)) == 1 {
-		_ = client.confirmFiles(ctx, client.Freshness()-client.RoundTrip()*3/2)
+		_ = client.confirmFiles(ctx, client.Freshness()-client.RoundTrip()*5/2)
 	}
 }

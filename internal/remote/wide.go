@@ -24,25 +24,25 @@ const (
 )
 
 // JoinWide makes a wide file if this laptop's own joining, which ended at a generation, has filled a group.
-func (client *Client) JoinWide(ctx context.Context, own uint64) error {
-	v := client.Current()
+func (joiner *Joiner) JoinWide(ctx context.Context, own uint64) error {
+	v := joiner.client.Current()
 	start := own - own%groupSpan
-	files, err := client.ListJoined(ctx, v, start, own)
+	files, err := joiner.client.ListJoined(ctx, v, start, own)
 	if err != nil {
 		return err
 	}
 	files = slices.DeleteFunc(files, func(j format.Joined) bool {
 		return !mayBeOf(v.Manifest, j) || j.Last.Generation < start || j.Last.Generation > own
 	})
-	return client.Join(bucket.CanWait(ctx), slices.DeleteFunc(fullGroups(files), func(s Stretch) bool { return s.Last != own }), files...)
+	return joiner.Join(bucket.CanWait(ctx), slices.DeleteFunc(fullGroups(files), func(s Stretch) bool { return s.Last != own }), files...)
 }
 
 // partsOf returns, in order, those of the files that stand for records of a run, as far as they don't overlap.
-func (client *Client) partsOf(r Run, files []format.Joined) (parts []format.Joined) {
+func (joiner *Joiner) partsOf(r Run, files []format.Joined) (parts []format.Joined) {
 	reached := r.After.Generation
 	for _, j := range slices.SortedFunc(slices.Values(files), byStart) {
 		endsInRun := slices.ContainsFunc(r.Records, func(rec *format.Record) bool { return rec.Mark() == j.Last })
-		if j.After.Generation >= reached && endsInRun && client.mayUse(j) {
+		if j.After.Generation >= reached && endsInRun && joiner.client.mayUse(j) {
 			parts = append(parts, j)
 			reached = j.Last.Generation
 		}

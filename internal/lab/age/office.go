@@ -99,7 +99,7 @@ func (o *office) swap(ctx context.Context, rec *format.Record, at time.Time) err
 	if err != nil {
 		return err
 	}
-	o.claimed = append(o.claimed, o.client.ClaimJoining(v, next)...)
+	o.claimed = append(o.claimed, o.client.Joiner.ClaimJoining(v, next)...)
 	_, err = o.client.Swap(ctx, o.client.NewRequest(v), v, next)
 	return err
 }
@@ -108,5 +108,5 @@ func (o *office) swap(ctx context.Context, rec *format.Record, at time.Time) err
 func (o *office) join(ctx context.Context) error {
 	claimed := o.claimed
 	o.claimed = nil
-	return table.Each(ctx, len(claimed), func(ctx context.Context, i int) error { return o.client.Join(ctx, claimed[i:i+1]) })
+	return table.Each(ctx, len(claimed), func(ctx context.Context, i int) error { return o.client.Joiner.Join(ctx, claimed[i:i+1]) })
 }

@@ -19,6 +19,8 @@ type Limits struct {
 	Reads, Writes float64
 	// Marker is what a listing takes for each file under its prefix that was ever deleted, as in a versioned bucket.
 	Marker time.Duration
+	// NoSwaps has it answer 503 to every swap of the manifest.
+	NoSwaps bool
 }
 
 // S3Limits are those with which a prefix of an S3 bucket starts.
@@ -56,6 +58,9 @@ func (m *meter) delay(q request) time.Duration {
 func (m *meter) admits(q request) bool {
 	if q.verb == "delete" && m.Marker > 0 {
 		m.markers.Add(q.name)
+	}
+	if m.NoSwaps && q.verb == "swap" && q.name == manifestName {
+		return false
 	}
 	limiter := m.reads
 	if q.writes() {

@@ -26,6 +26,16 @@ func (t *Traffic) Total() (total int) {
 	return total
 }
 
+// Reads returns those that a host's cap on reads counts.
+func (t *Traffic) Reads() (reads int) {
+	for kind, n := range t.Requests {
+		if strings.HasPrefix(kind, "get ") || strings.HasPrefix(kind, "list ") {
+			reads += n
+		}
+	}
+	return reads
+}
+
 func (t *Traffic) count(kind string) {
 	if t.Requests == nil {
 		t.Requests = map[string]int{}

@@ -46,6 +46,9 @@ func joinedPrefix(identity ID, generation uint64, without int) string {
 // JoinedPrefixes returns what to list, to find the joined files that end between two generations.
 func JoinedPrefixes(identity ID, first, last uint64) (prefixes []string) {
 	digits := 2 // a few files too many cost less than a request
+	if last>>(3*digits) > first>>(3*digits) {
+		digits++
+	}
 	for last>>(3*digits)-first>>(3*digits) >= mostListings {
 		digits++
 	}

@@ -16,12 +16,15 @@ type gate struct {
 	inbox  *inbox
 	// searches look for the places on which tickets build.
 	searches map[format.Mark]*async.Task[struct{}]
-	// learning reads all recent places at once. It begins with the first that is unknown, and is not ownBase.
+	// learning reads all recent places at once. It begins once there have been fewSearches.
 	learning *async.Task[struct{}]
 	ownBase  format.Mark
 	// reading brings the records in which requests must be looked for. The driver takes it once it has ended.
 	reading *async.Task[*remote.View]
 }
+
+// fewSearches take one request each, on the connections that are open, where all recent places take many.
+const fewSearches = 3
 
 func newGate(client *remote.Client, in *inbox) *gate {
 	return &gate{client: client, inbox: in, searches: map[format.Mark]*async.Task[struct{}]{}}
@@ -76,17 +79,20 @@ func isAboveFloor(t format.Ticket, v *remote.View) bool { return t.Entry.File.Ep
 // hasBase reports whether v's log is known to have all that a ticket's packs leave out. A restored host may not.
 func (g *gate) hasBase(ctx context.Context, v *remote.View, t format.Ticket) bool {
 	has, known := g.client.HasPlace(v, t.Base)
-	switch {
-	case known:
-	case t.Base == g.ownBase || g.learning != nil && !g.learning.Running():
+	if known {
+		return has
+	}
+	isLearnt := g.learning != nil && !g.learning.Running()
+	if t.Base == g.ownBase || isLearnt || len(g.searches) < fewSearches {
 		g.search(ctx, v, t.Base)
-	case g.learning == nil:
+	}
+	if g.learning == nil && len(g.searches) >= fewSearches {
 		g.learning = g.start(func() error {
 			g.client.LearnPlaces(ctx, v)
 			return nil
 		})
 	}
-	return has
+	return false
 }
 
 // search looks for a place, unless that is being done or has failed.
@@ -94,7 +100,7 @@ func (g *gate) search(ctx context.Context, v *remote.View, place format.Mark) {
 	if g.searches[place].Running() || g.failure(place) != nil {
 		return
 	}
-	if place != g.ownBase {
+	if place != g.ownBase && g.learning != nil {
 		ctx = bucket.Aside(ctx)
 	}
 	g.searches[place] = g.start(func() error { return g.client.FindPlace(ctx, v, place) })

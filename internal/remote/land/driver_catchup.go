@@ -54,6 +54,8 @@ func (d *driver) startCatchUp(ctx context.Context, build bool) {
 	catchUp, landing := d.follower(), d.state.Role() == policy.Landing
 	if build || landing || d.merges.queue {
 		catchUp = d.client.CatchUpUntil
+	} else {
+		ctx = bucket.CanWait(ctx) // its reads of the log too
 	}
 	v, began := d.view, time.Now()
 	d.catchingUp = async.Start(func() (caughtUp, error) {
@@ -100,11 +102,21 @@ func (d *driver) noteCatchUp(ctx context.Context) error {
 	}
 	if known {
 		d.prefetch(ctx, g, done.Queue)
+		d.takeUndoneJobs()
 	}
 	enough := known && g.isMet(done.Generation, done.Queue)
 	large := slices.ContainsFunc(done.Queue, format.Entry.IsLarge)
 	d.push(policy.CaughtUp{Generation: done.Generation, Built: done.built, Took: done.took, Enough: enough, Ahead: ahead, Large: large})
 	return nil
+}
+
+// takeUndoneJobs leaves them for later while the laptop lands, since its swaps need its uplink.
+func (d *driver) takeUndoneJobs() {
+	if d.given != nil && d.view.Lander.ID != d.me {
+		for _, job := range d.client.Joiner.Undone() {
+			d.given(job)
+		}
+	}
 }
 
 // prefetch downloads the entries that will be merged before the goal is met, so that only their merges remain to be fetched.

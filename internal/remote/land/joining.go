@@ -1,7 +1,9 @@
 package land
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"tabletrail/internal/base/async"
@@ -13,14 +15,14 @@ import (
 const longestJob = 15 * time.Second
 
 // startJob tries for a job, and then joins at once, since other laptops of the storm are waiting for the file.
-func (s *syncer) startJob(ctx context.Context, job remote.Stretch) {
+func (s *syncer) startJob(ctx context.Context, job remote.Job) {
 	ctx, cancel := context.WithTimeout(bucket.Aside(ctx), longestJob)
-	offer := offeredJob{Stretch: job, pledging: async.Start(func() (bool, error) { return s.client.TakeJob(ctx, job), nil })}
+	offer := offeredJob{Stretch: job.Stretch, pledging: async.Start(func() (bool, error) { return s.client.Joiner.TakeJob(ctx, job), nil })}
 	s.offered = append(s.offered, offer)
 	s.jobs.Go(func() {
 		defer cancel()
 		if offer.isTaken() {
-			err := s.client.DoJob(ctx, job, s.idle)
+			err := s.client.Joiner.DoJob(ctx, job.Stretch, s.idle)
 			s.client.Options.Trace("joined its job of records %d to %d: %v", job.First, job.Last, err)
 		}
 	})
@@ -49,11 +51,11 @@ func (s *syncer) join(ctx context.Context) {
 	s.jobs.Wait()
 	var err error
 	if len(s.claimed) > 0 {
-		err = s.client.Join(ctx, s.claimed)
+		err = s.client.Joiner.Join(ctx, s.claimed)
 	}
 	if err == nil && !s.options.Hurried {
-		own := s.ownStretches()
-		err = s.client.JoinWide(ctx, own[len(own)-1].Last)
+		last := slices.MaxFunc(s.ownStretches(), func(a, b remote.Stretch) int { return cmp.Compare(a.Last, b.Last) })
+		err = s.client.Joiner.JoinWide(ctx, last.Last)
 	}
 	if err != nil {
 		s.client.Options.Trace("joining: %v", err)

@@ -15,7 +15,7 @@ import (
 func Submit(ctx context.Context, client *remote.Client, who repo.Authorship, tip *history.Commit) (landed bool, err error) {
 	ctx, endRequests := context.WithCancel(ctx)
 	defer endRequests()
-	s := &syncer{client: client, options: Options{Who: who}, began: time.Now()}
+	s := &syncer{client: client, options: Options{Who: who, Second: noSecond{}}, began: time.Now(), onlySubmits: true}
 	client.LookAhead(ctx)
 	host, err := s.catchUpToSubmit(ctx)
 	if err == nil && client.AtHome() {

@@ -39,14 +39,15 @@ func (s *swapper) swap(ctx context.Context, v *remote.View, request *remote.Requ
 	}
 	var claim []remote.Stretch
 	if next.ID != s.me {
-		claim = s.client.ClaimJoining(v, m)
+		claim = s.client.Joiner.ClaimJoining(v, m)
 	} else {
-		s.client.OfferJob(v, m, rec, s.own)
+		s.client.Joiner.OfferJob(v, m, rec, s.own)
 	}
 	result := policy.Swapped{SentAt: time.Now(), Chance: s.client.Chance()}
 	newer, err := s.client.Swap(ctx, request, v, m)
 	if errors.Is(err, bucket.ErrThrottled) {
 		result.Throttled = true
+		result.Pause = s.client.Refusals.Pause(s.client.Current(), result.Chance)
 		return result, nil
 	}
 	result.Won = err == nil && s.client.HasSeen(rec)

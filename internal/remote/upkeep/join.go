@@ -70,7 +70,7 @@ func (c *cleaner) tendJoined(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	v, runs, err := c.client.Runs(ctx, remote.Gaps(s.cover, 0, claimed))
+	v, runs, err := c.client.Joiner.Runs(ctx, remote.Gaps(s.cover, 0, claimed))
 	if err != nil || len(runs) == 0 {
 		return err
 	}
@@ -81,7 +81,7 @@ func (c *cleaner) tendJoined(ctx context.Context) error {
 		}
 		return nil
 	}
-	return c.client.JoinRuns(ctx, v.Identity, runs, func(r remote.Run, j format.Joined) bool {
+	return c.client.Joiner.JoinRuns(ctx, v.Identity, runs, func(r remote.Run, j format.Joined) bool {
 		c.Joined += len(format.PacksOf(r.Records))
 		c.Written.add(j.Size)
 		return true
@@ -97,7 +97,7 @@ func (c *cleaner) claim(ctx context.Context, v *remote.View) (claimed uint64, er
 		effort = remote.Run{Records: records}.Effort()
 		return err
 	})
-	if err != nil || !c.client.IsJoinDue(effort) || v.HasLander() {
+	if err != nil || !c.client.Joiner.IsJoinDue(effort) || v.HasLander() {
 		return v.Joining.Claimed, err
 	}
 	if c.o.DryRun {

@@ -39,6 +39,8 @@ type ManifestSeen struct {
 	Guest bool
 	// Extra is how much longer than another lander it may take.
 	Extra time.Duration
+	// Throttled is set if the host has asked this laptop, or the lander, for fewer requests.
+	Throttled bool
 	// RoundTrip is about how long a small request takes on an idle link.
 	RoundTrip time.Duration
 
@@ -103,8 +105,9 @@ type Swapped struct {
 	// entries that it decided.
 	Won               bool
 	Tickets, Verdicts int
-	// Throttled is set if the host wants fewer swaps.
+	// Throttled is set if the host wants fewer swaps. If it takes none at all, Pause is how long to leave it alone.
 	Throttled bool
+	Pause     time.Duration
 	// Chance is a random number from 0 up to 1.
 	Chance float64
 }
@@ -136,6 +139,7 @@ func (e ManifestSeen) note(s *State) {
 		s.overtaken = overtaken
 		s.heardAt = e.ReadAt
 	}
+	s.isRefused = s.isRefused && e.Generation == s.host.Generation
 	s.host = e
 	if e.Decided && !s.decided {
 		s.decided = true
@@ -186,6 +190,7 @@ func (e CaughtUp) note(s *State) {
 
 func (e Swapped) note(s *State) {
 	s.swapping = false
+	s.isRefused = e.Pause > 0
 	switch {
 	case e.Won:
 		s.won(e)

@@ -50,6 +50,7 @@ func (s *State) stepLanding() {
 		s.become(Following)
 		return
 	}
+	s.watch(true)
 	if !s.merging && s.prepareToMerge() {
 		s.mergeQueue()
 	}
@@ -176,12 +177,13 @@ func (s *State) won(e Swapped) {
 func (s *State) throttled(e Swapped) {
 	if s.leads() {
 		s.shift.pace.throttled(e.SentAt.Sub(s.lastSwapSentBy()))
-		s.shift.restUntil = s.now.Add(format.LeastPoll)
+		s.shift.restUntil = s.now.Add(max(format.LeastPoll, e.Pause))
 		return
 	}
 	s.sawRivals = true
 	s.sawThrottle = true
 	s.backOff(e.Chance, format.LeastPoll+s.host.RoundTrip)
+	s.readAfter = s.readAfter.Add(e.Pause)
 }
 
 // lost has a laptop that swaps for itself wait longer after each loss, since no lander puts it and its rivals in order.

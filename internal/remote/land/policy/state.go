@@ -68,6 +68,8 @@ type State struct {
 	readAfter time.Time
 	// sawRivals is set once a swap has been lost or throttled, and sawThrottle in the second case.
 	sawRivals, sawThrottle bool
+	// isRefused is set while the host seems to take nobody's swaps. Tickets are then not worth listing.
+	isRefused bool
 	// losses counts the swaps that it lost after its ticket had been passed over.
 	losses int
 
@@ -156,6 +158,7 @@ func (s *State) become(role Role) {
 func (s *State) emit(a Action) { s.actions = append(s.actions, a) }
 
 func (s *State) watch(on bool) {
+	on = on && !s.isRefused
 	switch {
 	case on && !s.watching:
 		s.emit(WatchInbox{})

@@ -57,6 +57,9 @@ func (s *State) anotherLeads() bool {
 	if s.isPassedOver() && !s.host.Guest {
 		return false
 	}
+	if s.isUnproven() && !s.sawRivals && s.now.Sub(s.host.LanderAt) > unprovenLife {
+		return false
+	}
 	silence := s.silence(s.ticket.firstAt)
 	patience := s.patience()
 	switch {
@@ -71,6 +74,10 @@ func (s *State) anotherLeads() bool {
 	ahead, known := s.ticketsAhead()
 	return !known || max(silence, 0) < patience+s.turn(ahead)
 }
+
+// unprovenLife is the age of a first swap by which its lander has been closed, if no second has followed. It allows for
+// the host's clock, which counts whole seconds.
+const unprovenLife = 1500 * time.Millisecond
 
 // isUnproven reports whether the lander has yet to show that it stays. Its user may have closed it on seeing that its
 // first swap saved its work, so it soon makes a second one.
