@@ -92,6 +92,9 @@ func (b *budget) take(wanted int64) (size int64, share float64) {
 // would only make more requests.
 func (b *budget) release(size int64, took time.Duration, throttled bool) {
 	pieceTime := max(leastPieceTime, pieceTrips*b.roundTrip())
+	if size > usualPiece && size <= 2*usualPiece { // a whole wide file, of which two must be on their way or the link idles
+		pieceTime = pieceTime * 3 / 2
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.onTheirWay -= size

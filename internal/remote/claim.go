@@ -17,16 +17,21 @@ const (
 	longestJoin = time.Minute
 	claimLife   = 2 * longestJoin
 	// thinGap is the time between two claims from which syncs count as coming slowly.
-	thinGap = 3 * time.Second
+	thinGap = 6 * time.Second
 	// longestClaim is the most generations at the end of the log that a sync joins.
 	longestClaim = 1 << 14
 )
 
 // holes are stretches that a catch-up read from the log, although their claims had lapsed.
 type holes struct {
-	// claimTime is when the last claim before that catch-up was made.
-	claimTime int64
-	stretches []Stretch
+	// claimTimes are those of the last claim before that catch-up, and of the jobs that this laptop has offered since.
+	claimTimes []int64
+	stretches  []Stretch
+}
+
+// areOpenIn reports whether no other laptop has made a claim since, which may have been for them.
+func (h holes) areOpenIn(m *format.Manifest) bool {
+	return slices.Contains(h.claimTimes, m.Joining.Time)
 }
 
 // noteHole remembers records that were read for want of a joined file, if they are worth joining.
@@ -39,8 +44,8 @@ func (joiner *Joiner) noteHole(v *View, records []*format.Record) {
 	}
 	joiner.mu.Lock()
 	defer joiner.mu.Unlock()
-	if joiner.holes.claimTime != v.Joining.Time {
-		joiner.holes = holes{claimTime: v.Joining.Time}
+	if !joiner.holes.areOpenIn(v.Manifest) {
+		joiner.holes = holes{claimTimes: []int64{v.Joining.Time}}
 	}
 	first, last := records[0].Generation, records[len(records)-1].Generation
 	known := slices.DeleteFunc(joiner.holes.stretches, func(s Stretch) bool { return s.Last >= first })
@@ -52,7 +57,7 @@ func (joiner *Joiner) noteHole(v *View, records []*format.Record) {
 func (joiner *Joiner) ClaimJoining(v *View, next *format.Manifest) (claim []Stretch) {
 	joiner.mu.Lock()
 	defer joiner.mu.Unlock()
-	if joiner.holes.claimTime == next.Joining.Time {
+	if joiner.holes.areOpenIn(next) {
 		claim = slices.Clone(joiner.holes.stretches)
 	}
 	due := joiner.isDueAfter(v, next)

@@ -35,8 +35,14 @@ type Job struct {
 func (joiner *Joiner) OfferJob(v *View, next *format.Manifest, rec *format.Record, own format.ID) {
 	mayTakeIt := func(verdict format.Verdict) bool { return verdict.Request != own && verdict.Outcome != format.SetAside }
 	if joiner.isDueAfter(v, next) && slices.ContainsFunc(rec.Verdicts, mayTakeIt) {
+		joiner.mu.Lock()
+		defer joiner.mu.Unlock()
+		now := v.Now()
+		if joiner.holes.areOpenIn(next) {
+			joiner.holes.claimTimes = append(joiner.holes.claimTimes, now.Unix())
+		}
 		rec.JobFrom = firstUnclaimed(next)
-		TakeOn(next, v.Now())
+		TakeOn(next, now)
 	}
 }
 

@@ -330,7 +330,7 @@ func TestHoleIsJoinedOnceByALaptopThatMeetsIt(t *testing.T) {
 		var puts atomic.Int64
 		link := &sim.Tap{Bucket: o.Host, Before: func(kind, name string) error {
 			time.Sleep(50 * time.Millisecond)
-			if kind == "put" && strings.HasPrefix(name, format.JoinedFolder) {
+			if j, ok := format.ParseJoined(bucket.File{Name: name}); ok && kind == "put" && j.After.Generation < joinedSyncs {
 				puts.Add(1)
 			}
 			return nil

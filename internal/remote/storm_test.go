@@ -46,7 +46,7 @@ func TestSavingComesFirstWhenReadsAreCapped(t *testing.T) {
 // A national storm has 5,500 reads a second for 10,000 laptops in a minute. The home's marker takes one more than here.
 func TestALaptopOfAMeanRegionKeepsWithinTheHostsCapOnReads(t *testing.T) {
 	long.Only(t)
-	out := playStorm(t, sim.Storm{Laptops: 62, Window: time.Minute, Behind: 155, Spread: true, Staying: 1, Lids: 0.5, CommitBytes: 2600}, 3*time.Second)
+	out := playStorm(t, sim.Storm{Laptops: 62, Window: time.Minute, Behind: 155, Spread: true, Staying: 1, Lids: 0.5, CommitBytes: 2600}, 6*time.Second)
 	if reads := out.Stayed.Reads() + out.Closed.Reads(); reads > 32*62 {
 		t.Errorf("each laptop made %d reads", reads/62)
 	}
