@@ -33,7 +33,8 @@ func readList(ctx context.Context, l *laptop.Laptop, fileName string, from io.Re
 	}
 	format, heading := fileName, int64(0)
 	if startsWithAddress.Match(content) {
-		content, format, heading = append([]byte("email\n"), bytes.TrimPrefix(content, []byte("\uFEFF"))...), "list.csv", 1
+		content = append([]byte("email\n"), bytes.TrimPrefix(content, []byte("\uFEFF"))...)
+		format, heading = "list.csv", 1
 	}
 	rows, err := files.ReadList(ctx, format, content, mostStaff, l.Repo.Env.TempDir())
 	switch {
