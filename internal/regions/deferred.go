@@ -52,5 +52,6 @@ func (l *lowerer) exactFamily(ctx context.Context, c *history.Commit, f family) 
 	}
 	exact, err := l.familyOf(ctx, c)
 	exact.isOwn = f.isOwn
+	exact.beneath = f.beneath
 	return exact, err
 }

@@ -14,7 +14,7 @@ import (
 
 // Main also has commits whose tables it never had: work that was held or turned down, the holds themselves, and all but the
 // last commit of a sync. A move there, or a key that is taken from another region, would show a region rows that were never
-// its own. So rows enter a region only by a commit that has been main's head, or by a review.
+// its own. So rows enter a region only by a commit that has been main's head, or by a merge of the region's own work.
 
 // A spine is the commits that have been main's head. The home's log says which, so it is the same for every exchange.
 type spine struct {
@@ -52,13 +52,45 @@ func (s *spine) has(c *history.Commit) (bool, error) {
 	return s.found[c.Hash], nil
 }
 
-// mayHide reports whether a commit is a full copy's work, or its hold, that has never been main's head.
-func (l *lowerer) mayHide(c *history.Commit, f family) (bool, error) {
-	if f.isOwn || c.IsChosen() || c.IsLanders() {
+// mayHide reports whether a commit is a full copy's work, or its hold, that has never been main's head. It also sets the
+// family's beneath to a ground whose image can stand for all of it.
+func (l *lowerer) mayHide(ctx context.Context, c *history.Commit, f *family) (bool, error) {
+	if f.isOwn || c.IsLanders() {
 		return false, nil
 	}
-	through, err := l.spine.has(c)
-	return !through, err
+	if through, err := l.spine.has(c); through || err != nil {
+		return false, err
+	}
+	for _, ground := range f.grounds {
+		image, err := l.image(ctx, ground.Hash)
+		if err != nil {
+			return false, err
+		}
+		if stands, err := l.standsForAll(image, f.images); stands || err != nil {
+			f.beneath = ground
+			return stands, err
+		}
+	}
+	return false, nil
+}
+
+// standsForAll reports whether an image has all of some others that the region's main may have: its own work, and the images
+// of heads. If the next image lacked one of those, the region would get its changes a second time.
+func (l *lowerer) standsForAll(image *history.Commit, others []*history.Commit) (bool, error) {
+	left, err := l.local.Ancestry(image).Missing(others...)
+	for _, c := range left {
+		if c.LoweredFrom().IsZero() || l.pairs.hasLifted(c) {
+			return false, nil
+		}
+		original, err := l.whole.Load(c.LoweredFrom())
+		if err != nil {
+			return false, err
+		}
+		if through, err := l.spine.has(original); through || err != nil {
+			return false, err
+		}
+	}
+	return err == nil, err
 }
 
 // hide gives a commit the image of one beneath it. What it changes in the region arrives with the next head.

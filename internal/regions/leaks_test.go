@@ -238,6 +238,48 @@ var leakStories = map[string]func(*world){
 		w.edit("office", "UPDATE counts SET n = n + 1 WHERE visit = 'v31'")
 		w.do("office", moveNorth)
 	},
+	"one that is taken back after a pull": func(w *world) {
+		w.edit("office", "UPDATE counts SET n = n + 1 WHERE visit = 'v31'")
+		w.edit("office", moveSouth)
+		w.do("cy", "UPDATE counts SET n = n + 10 WHERE visit = 'v31'")
+		w.exchange()
+		w.pull("office")
+		w.do("office", moveNorth)
+		w.exchange()
+		w.want("cy", "SELECT DISTINCT n FROM counts WHERE visit = 'v31'", "21")
+	},
+	"or after a merge of main into her own work": func(w *world) {
+		w.edit("office", "UPDATE counts SET n = n + 1 WHERE visit = 'v31'")
+		w.edit("office", moveSouth)
+		w.do("cy", "UPDATE counts SET n = n + 10 WHERE visit = 'v31'")
+		w.exchange()
+		must.Get(w.db("office").Fetch(w.Context(), ""))
+		must.Get(w.db("office").Merge(w.Context(), "origin/main"))
+		w.do("office", moveNorth)
+		w.exchange()
+		w.want("cy", "SELECT DISTINCT n FROM counts WHERE visit = 'v31'", "21")
+	},
+	"one that a review lets in, and its sync takes back": func(w *world) {
+		w.edit("office", moveSouth)
+		w.do("tom", "UPDATE sites SET region = NULL WHERE id = 1")
+		w.sync("office", "tom")
+		must.Get(w.db("tom").Review(w.Context(), tabletrail.ReviewOptions{}))
+		w.answerAll("tom", "theirs")
+		w.edit("tom", "")
+		w.do("tom", moveNorth)
+	},
+	"a key that another region has used for a while": func(w *world) {
+		w.do("office", "INSERT INTO visits VALUES ('k', 1, NULL, 1, NULL)")
+		w.exchange()
+		w.sync("ana")
+		w.edit("ana", "UPDATE visits SET depth = 2 WHERE id = 'k'")
+		w.do("office", "DELETE FROM visits WHERE id = 'k'")
+		w.do("cy", "INSERT INTO visits VALUES ('k', 3, NULL, 1, NULL)")
+		w.do("cy", "DELETE FROM visits WHERE id = 'k'")
+		w.sync("ana")
+		w.exchange()
+		w.review("tom", "ours")
+	},
 	"a move that waits": func(w *world) {
 		w.edit("office", moveSouth+"; UPDATE counts SET n = n + 1 WHERE visit = 'v31'")
 		w.do("tom", "UPDATE sites SET region = 'west' WHERE id = 1")
