@@ -29,7 +29,7 @@ can't give any more are listed. A sound host keeps all that it has.`,
 			if err := a.reportRecovery(name, recovered); err != nil || len(recovered.Unrecovered) == 0 {
 				return err
 			}
-			return late(fmt.Errorf("run this on a laptop of each region that is left: %s", strings.Join(errorTexts(recovered.Unrecovered), "; ")))
+			return late(fmt.Errorf("run this on a laptop of each region that is left, or 'tabletrail regions remake NAME' if it has none: %s", strings.Join(errorTexts(recovered.Unrecovered), "; ")))
 		}),
 	}
 }

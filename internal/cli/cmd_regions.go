@@ -45,8 +45,25 @@ Commit and sync the declaration. 'tabletrail exchange' then makes the regions.`,
 			return a.report(d, "%s now names the regions: %s\ndivided among them: %s\nwhole in each: %s\ncommit and sync to share that, and then run 'tabletrail exchange'",
 				oneLine(d.Column), someOf(d.Names), someOf(d.Regional), someOf(d.Shared))
 		}),
-	})
+	}, a.remakeRegionCommand())
 	return cmd
+}
+
+func (a *app) remakeRegionCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "remake NAME",
+		Short: "Make a region again whose host and laptops are all lost",
+		Long: `Make a region again from the whole survey, if its host is empty. First try 'tabletrail remote recover' here and on
+the region's laptops, which keeps its history and their unsent work. After this, they must all join anew.`,
+		Example: "  tabletrail regions remake north",
+		Args:    cobra.ExactArgs(1),
+		RunE: a.inDB(func(ctx context.Context, db *tabletrail.DB, args []string) error {
+			if err := db.RemakeRegion(ctx, args[0]); err != nil {
+				return err
+			}
+			return a.report(map[string]string{"made": args[0]}, "made the region %s again: invite its people anew", oneLine(args[0]))
+		}),
+	}
 }
 
 // someOf lists the first few of some names.

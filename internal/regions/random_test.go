@@ -28,6 +28,17 @@ func newDay(w *world, seed uint64) *day {
 
 func oneOf[T any](d *day, list ...T) T { return list[d.chance.IntN(len(list))] }
 
+// exchangeAndCompare wants the north's tables right after each exchange of a long run, and not only in the end.
+func (d *day) exchangeAndCompare() {
+	d.Helper()
+	d.exchange()
+	if long.Size(0, 1) == 1 {
+		const sums = "SELECT sum(n), (SELECT sum(seen) FROM species) FROM counts JOIN visits v ON v.id = visit JOIN sites s ON s.id = site WHERE region = 'north'"
+		d.sync("tom")
+		d.want("rita", sums, d.ask("tom", sums))
+	}
+}
+
 // work commits a random edit of a visit among some. A few visits get most of them.
 func (d *day) work(name string, turn int, among string, mayDelete bool) {
 	pick, kind := math.Pow(d.chance.Float64(), 4), d.chance.IntN(5)
@@ -110,7 +121,7 @@ func playDayOfMoves(w *world, seed uint64) {
 	for turn := range 60 {
 		switch name, dice := oneOf(d, workers...), d.chance.Float64(); {
 		case dice < 0.15:
-			d.exchange()
+			d.exchangeAndCompare()
 		case dice < 0.45:
 			d.sync(name)
 		case dice < 0.7 && name == "office":
@@ -135,7 +146,7 @@ func TestEachAdditionCountsOnceThoughLaptopsMergeAndBacklogsWaitWhole(t *testing
 				for turn := range 60 {
 					switch name, dice := oneOf(d, workers...), d.chance.Float64(); {
 					case dice < 0.12:
-						d.exchange()
+						d.exchangeAndCompare()
 					case dice < 0.34:
 						d.sync(name)
 					case dice < 0.42:

@@ -184,6 +184,22 @@ var restoreStories = map[string]func(*world){
 		delete(w.people, "lost")
 		delete(w.people, "ana")
 	},
+	"a region of which nothing is left is made again": func(w *world) {
+		w.sync("tom")
+		clashWithOffice(w)
+		apitest.WantError(w.T, w.db("hub").RemakeRegion(w.Context(), "north"), "is not empty")
+		must.Do(os.RemoveAll(filepath.Join(w.home, "regions", "north")))
+		w.loseTheHub("tom")
+		w.check(w.db("tom").RemakeRegion(w.Context(), "north"))
+		for _, name := range []string{"lost", "ana", "ben", "rita"} {
+			delete(w.people, name)
+		}
+		w.dir = w.TempDir()
+		w.do("ben", fmt.Sprintf(addToCount, 1))
+		w.review("tom", "theirs")
+		w.wantCounts("11, 10")
+		w.want("ben", depth, "14")
+	},
 	"and a laptop that comes back after that adds nothing twice": func(w *world) {
 		loseARegionsRounds(w)
 		w.loseTheHub("tom")
