@@ -65,6 +65,7 @@ interface Status extends DiffSummary {
   shared: boolean; merging: string[]; conflicts: number; reviews: string[]; rescued?: string[]; rewound: boolean; unshared_tags: string[] | null; queued: number; held_rows: number;
   home: string; on_carrier: number; to_carry: number; carriers: string[]; waits_on?: string; would_be_held?: string[]; doubts?: Doubt[]; passed_over?: Record<string, string[]>;
   unsent_files: number; unsent_bytes: number; files_on_carrier: number; warnings?: { commit: string; text: string }[];
+  standby?: { remote: string; url: string; seen_at?: string; copied_at?: string; behind: number; trouble?: string };
 }
 interface PageStatus {
   folder: string; name: string; version: string; status: Status; safety: Safety; elsewhere: string[]; only_carries: boolean; sync: SyncStage;
@@ -74,7 +75,7 @@ interface PageStatus {
   by_itself: boolean; watch_problem: string; reasons: string;
   start?: { surveys: Survey[]; copying: string; problem: string };
 }
-interface Place { name: string; url: string; endpoint: string; home: boolean; carrier: boolean; reached: boolean; has_key: boolean; encrypted: boolean }
+interface Place { name: string; url: string; endpoint: string; home: boolean; carrier: boolean; standby: boolean; reached: boolean; has_key: boolean; encrypted: boolean }
 interface LinkedFile { path: string; is_part: boolean; is_edited: boolean; may_have_edits: boolean; troubles: string[] }
 interface HostAddress { remote: string; endpoint: string; keyID: string; secret: string }
 interface RowCounts { added: number; changed: number; deleted: number }
@@ -84,7 +85,8 @@ interface Invited { title: string; name: string; url: string }
 interface Attached { name: string; size: number; sha256: string }
 interface Task { label: string; unit: string; done: number; total: number; left: number }
 interface SyncResult {
-  outcome: "landed" | "nothing-to-save" | "queued" | "in-review" | "rows-saved"; home: boolean; carried: number; rows: RowCounts;
+  outcome: "landed" | "nothing-to-save" | "queued" | "in-review" | "rows-saved" | "on-standby"; home: boolean; carried: number; rows: RowCounts;
+  copies?: number; one_copy?: string; home_down?: string;
   held: number; waits_whole: boolean; rest_landed: boolean; behind: string; files_sent?: number; files_left?: string; links?: string[];
 }
 interface HeldRow extends RowChange {

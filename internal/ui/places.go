@@ -19,6 +19,7 @@ type place struct {
 	Endpoint  string `json:"endpoint"`
 	Home      bool   `json:"home"`
 	Carrier   bool   `json:"carrier"`
+	Standby   bool   `json:"standby"`
 	Reached   bool   `json:"reached"`
 	HasKey    bool   `json:"has_key"`
 	Encrypted bool   `json:"encrypted"`
@@ -28,7 +29,8 @@ func placesOf(state *tabletrail.State) []place {
 	places := []place{}
 	for _, r := range state.Remotes() {
 		places = append(places, place{
-			Name: r.Name, URL: r.URL, Endpoint: r.Endpoint, Home: r.Home, Carrier: r.Carrier, Reached: r.Reached, HasKey: r.HasKey, Encrypted: r.Encrypted,
+			Name: r.Name, URL: r.URL, Endpoint: r.Endpoint, Home: r.Home, Carrier: r.Carrier, Standby: r.Standby,
+			Reached: r.Reached, HasKey: r.HasKey, Encrypted: r.Encrypted,
 		})
 	}
 	return places
@@ -42,6 +44,15 @@ func mainPlace(remotes []tabletrail.Remote) string {
 		}
 	}
 	return tabletrail.Origin
+}
+
+// remoteFor returns the remote to name in a sync with a place. One that names none turns to the standby if the home is silent.
+func remoteFor(db *tabletrail.DB, place string) string {
+	remotes, _ := db.Remotes() // the sync meets that error
+	if place == db.UsualRemote() && slices.ContainsFunc(remotes, func(r tabletrail.Remote) bool { return r.Standby && r.Name != place }) {
+		return ""
+	}
+	return place
 }
 
 // errEmptyFolder wraps ErrUnreachable, since a drive that isn't plugged in may leave an empty folder in its place.

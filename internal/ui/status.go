@@ -156,7 +156,11 @@ func (c *statusCache) get(ctx context.Context, state *tabletrail.State) (pageSta
 	if err != nil {
 		return pageStatus{}, err
 	}
-	of := digest(state.Version(), state.Branches(), tags, state.HostVersion(), author, warnings, state.UnsavedLinks())
+	standby, err := state.Standby()
+	if err != nil {
+		return pageStatus{}, err
+	}
+	of := digest(state.Version(), state.Branches(), tags, state.HostVersion(), author, warnings, state.UnsavedLinks(), standby)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if of == c.of {

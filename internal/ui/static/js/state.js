@@ -27,7 +27,7 @@ export const isCarrier = (name) => name !== now.main_place || Boolean(mainPlace(
  * Returns what to call a carrier. The first remote has a name that nobody chose.
  * @param {string} name
  */
-export const carrierName = (name) => (name === "origin" ? "your crew's carrier" : visible(name));
+export const carrierName = (name) => (name === now.status.standby?.remote ? "the standby" : name === "origin" ? "your crew's carrier" : visible(name));
 
 let asked = 0;
 let answered = 0;

@@ -35,19 +35,34 @@ function atCarrier({ outcome, behind }, work, place) {
 /**
  * @param {SyncResult} result
  * @param {string} work
+ */
+function atStandby({ behind, home_down: homeDown }, work) {
+  return [
+    h("b", {}, `${work} is safe on the standby.`),
+    h("p", {}, "It gets into the survey once any laptop reaches the survey's home. You can go on working."),
+    behind && h("p", {}, `This laptop doesn't have all of your colleagues' work yet: ${behind}`),
+    homeDown && h("small", {}, sentence(`the home has failed: ${homeDown}`)),
+  ];
+}
+
+/**
+ * @param {SyncResult} result
+ * @param {string} work
  * @param {boolean} wasSafe whether the host was known to have it before this sync
  */
-function atHome({ outcome, held, waits_whole: waitsWhole, rest_landed: restLanded, carried, behind, files_sent: filesSent }, work, wasSafe) {
+function atHome({ outcome, held, waits_whole: waitsWhole, rest_landed: restLanded, carried, behind, files_sent: filesSent, copies, one_copy: oneCopy }, work, wasSafe) {
   const said = {
     "rows-saved": "Your rows are saved on the host, but not all of their files.",
     landed: `${work} is saved on the host, and merged.`,
     "nothing-to-save": filesSent || !wasSafe ? `${work} is saved on the host.` : `${work} was on the host already.`,
     queued: `${work} is saved on the host. Anyone's next sync merges it.`,
+    "on-standby": "",
     "in-review": waitsWhole ? `${work} is saved on the host, where all of it waits for review.` : `${work} is saved on the host.`,
   }[outcome];
   const waits = h("a", { href: address("held") }, `See the ${count(held, "row")} that ${held === 1 ? "waits" : "wait"} for review`);
   return [
     h("b", {}, said),
+    copies && outcome !== "rows-saved" && h("p", {}, copies > 1 ? "The standby has it too." : `It has one copy. The standby may lack it: ${oneCopy}`),
     held > 0 && h("p", {}, waits, restLanded ? ". The rest is merged." : "."),
     carried > 0 && h("p", {}, `It took along ${count(carried, "sync")} from your crew's carrier.`),
     behind ? h("p", {}, `This laptop isn't up to date yet: ${behind}`) : !waitsWhole && outcome !== "queued" && h("p", {}, "This laptop is up to date."),
@@ -62,8 +77,9 @@ function atHome({ outcome, held, waits_whole: waitsWhole, rest_landed: restLande
 export function tellOutcome(result, place, wasSafe) {
   const left = hasWorkLeft();
   const work = left || now.status.unsaved_links ? "What you had committed" : "Your work";
-  const isAllWell = result.home && !left && result.held === 0 && !result.behind && !result.links && !now.status.unsaved_links && ["landed", "nothing-to-save"].includes(result.outcome);
-  news(isAllWell ? "good" : "note", result.home ? atHome(result, work, wasSafe) : atCarrier(result, work, place), showSent(result.rows),
+  const isAllWell = result.home && !left && result.held === 0 && result.copies !== 1 && !result.behind && !result.links && !now.status.unsaved_links && ["landed", "nothing-to-save"].includes(result.outcome);
+  const said = result.outcome === "on-standby" ? atStandby(result, work) : result.home ? atHome(result, work, wasSafe) : atCarrier(result, work, place);
+  news(isAllWell ? "good" : "note", said, showSent(result.rows),
     result.files_sent !== undefined && h("p", {}, `Files sent: ${number(result.files_sent)}.`), result.files_left && h("small", {}, sentence(result.files_left)),
     result.links?.map((line) => h("p", {}, visible(line))),
     left && h("p", {}, "What you have typed since is only on this laptop."));

@@ -2,17 +2,26 @@
 import { call, stopWaiting } from "../api.js";
 import { ask, tell } from "../dialog.js";
 import { address, button, h, labelled, select } from "../dom.js";
-import { visible } from "../format.js";
+import { count, visible } from "../format.js";
 import { invitationPicker } from "../start/invitation.js";
 import { changing, now } from "../state.js";
 import { haveName, keyFields, remoteFields } from "./settings.js";
 import { sync } from "./sync.js";
 
 /** @param {Place} place */
-const roleOf = ({ home, carrier }) => (home ? "The survey's home" : carrier ? "A carrier: work there is not yet in the survey" : "Not reached yet");
+function roleOf({ home, carrier, standby }) {
+  if (standby) return `The survey's standby, which Sync uses by itself. ${lagOfStandby()}`;
+  return home ? "The survey's home" : carrier ? "A carrier: work there is not yet in the survey" : "Not reached yet";
+}
 
-/** Returns the places other than the one that Sync goes to. Those that were never reached come last. */
-export const otherPlaces = () => now.places.filter((place) => place.name !== now.main_place).sort((a, b) => Number(b.reached) - Number(a.reached));
+function lagOfStandby() {
+  const { seen_at: seen, behind } = now.status.standby ?? {};
+  if (!seen) return "It hasn't answered this laptop yet";
+  return `It ${behind ? `was ${count(behind, "commit")} behind` : "was up to date"} on ${new Date(seen).toLocaleString()}`;
+}
+
+/** Returns the places other than those that Sync goes to. Those that were never reached come last. */
+export const otherPlaces = () => now.places.filter((place) => place.name !== now.main_place && !place.standby).sort((a, b) => Number(b.reached) - Number(a.reached));
 
 async function askPlace() {
   const taken = now.places.some((place) => place.name === "stick");
@@ -67,7 +76,7 @@ export function showPlaces() {
   };
   const lines = now.places.map((place) => h("li", "row",
     h("span", {}, h("b", {}, visible(place.name)), h("small", "schema-line", visible(place.url)), h("small", "schema-line", roleOf(place), place.encrypted && ". Encrypted")),
-    place.name !== now.main_place && button("Forget…", thenDo(() => askForget(place)), "small quiet"),
+    place.name !== now.main_place && !place.standby && button("Forget…", thenDo(() => askForget(place)), "small quiet"),
     button(`Sync with ${visible(place.name)}`, thenDo(() => sync(place.name)), "small")));
   const close = tell("Sticks and crew", [
     h("p", "muted", "Without a network, a crew can see each other's work through a stick. Whoever next syncs with the survey's home takes all of that work along."),

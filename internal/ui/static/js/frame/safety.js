@@ -52,6 +52,7 @@ function answerSaved() {
   }
   if (now.sync) return ["good", "check", "Saved", steps()];
   if (elsewhere.length > 0) return ["warn", "check", "Saved", [`This branch is on the host, but ${elsewhere.join(", ")} has work that is only on this laptop.`, later]];
+  if (status.standby?.trouble) return ["warn", "check", "Saved", [`All your work is on the host, but the standby may lack some: ${visible(status.standby.trouble)}.`, later]];
   const tags = status.unshared_tags ?? [];
   return ["good", "check", "Saved", ["All your work is on the host.", unmerged ? " It isn't merged yet: anyone's next sync does that." : later,
     tags.length > 0 && ` ${tags.length === 1 ? `The tag ${visible(tags[0])} is` : `${count(tags.length, "tag")} are`} only on this laptop.`]];
@@ -62,6 +63,9 @@ function answerOnCarrier() {
   const { carriers, waits_on: waitsOn, home } = now.status;
   if (now.only_carries && now.status.files_on_carrier > 0) {
     return ["warn", "stick", "Not yet in the survey", `Your rows are, but this laptop hasn't heard that its home has ${count(now.status.files_on_carrier, "file")} from a carrier. Sync when you are online.`];
+  }
+  if (carriers.length > 0 && carriers.every((name) => name === now.status.standby?.remote) && !now.only_carries) {
+    return ["note", "check", "On the standby", "Your work is safe there, and gets into the survey once any laptop reaches the survey's home."];
   }
   const where = (carriers.length > 0 ? carriers : [now.sync_place]).map(carrierName).join(" and ");
   const next = home ? "Sync when you are online, or anyone of your crew can."
