@@ -158,6 +158,7 @@ func (s *State) HomeAddress() (string, error) {
 // Fetch downloads all that was saved on a remote before the call, and changes no table. It returns the hash of each
 // of the remote's branches.
 func (db *DB) Fetch(ctx context.Context, remote string) (map[string]string, error) {
+	defer db.obey(ctx)
 	branches, err := db.laptop.FetchNewest(ctx, cmp.Or(remote, db.UsualRemote()))
 	if err != nil {
 		return nil, err
@@ -182,6 +183,7 @@ func (db *DB) Queued(remote string) (int, error) {
 // brings a clash to this copy.
 func (db *DB) Pull(ctx context.Context, remote, branch string) (MergeResult, error) {
 	defer db.links().Refresh(ctx)
+	defer db.obey(ctx)
 	return mergeResult(committing.Pull(ctx, db.laptop, remote, branch))
 }
 

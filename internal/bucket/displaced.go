@@ -22,3 +22,15 @@ type asideKeeper interface {
 	Bucket
 	LeftAside(ctx context.Context, name string) ([]Displaced, error)
 }
+
+// SweepLitter has a host remove what killed writers have left of unfinished files, if it keeps any, without its usual wait.
+func SweepLitter(b Bucket) {
+	if keeper, ok := As[litterKeeper](b); ok {
+		keeper.SweepLitter()
+	}
+}
+
+type litterKeeper interface {
+	Bucket
+	SweepLitter()
+}

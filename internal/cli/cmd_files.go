@@ -122,6 +122,8 @@ func (a *app) listFiles(ctx context.Context, db *tabletrail.DB, selection tablet
 
 func standingOf(f tabletrail.FileStanding) string {
 	switch {
+	case f.Erased:
+		return "erased"
 	case f.Here && f.OnHost:
 		return "here, on host"
 	case f.Here && f.Lost:

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
-	"tabletrail"
-
 	"github.com/spf13/cobra"
+
+	"tabletrail"
 )
 
 func (a *app) gcCommand() *cobra.Command {
@@ -19,8 +21,8 @@ func (a *app) gcCommand() *cobra.Command {
 		Short: "Remove what nothing refers to, here or on the host",
 		Long: `Remove what nothing refers to. It is safe beside any other command, with any grace, and may be killed at any time.
 
-On a laptop it also runs by itself. With --remote it removes what abandoned pushes left and expired tickets, and
-joins small files. The grace spares slow uploads from being sent again; no commit depends on it.
+On a laptop it also runs by itself. With --remote it removes what abandoned pushes left and expired tickets, joins small
+files, and destroys what has been erased. The grace spares slow uploads from being sent again; no commit depends on it.
 If the survey has a standby, it also makes that a whole copy of the home, with all files, and cleans it too.`,
 		Example: "  tabletrail gc\n  tabletrail gc --remote --dry-run\n  tabletrail gc --remote --grace 10m",
 		Args:    cobra.MaximumNArgs(1),
@@ -76,7 +78,13 @@ func (a *app) cleanHost(ctx context.Context, db *tabletrail.DB, name string, o t
 	if c.Spared.Files > 0 {
 		line += fmt.Sprintf("\n%s must wait until uploads that may still be going on are %v old", megabytes(c.Spared.Bytes), o.Grace.Round(time.Second))
 	}
-	return a.report(out, "%s", line)
+	if err := a.report(out, "%s", strings.Join(append([]string{line}, describeHosts(c.Erased)...), "\n")); err != nil || o.DryRun {
+		return err
+	}
+	if slices.ContainsFunc(c.Erased, func(h tabletrail.ErasureHost) bool { return len(h.Left) > 0 }) {
+		return errors.New("some erased values could not be destroyed")
+	}
+	return nil
 }
 
 func megabytes(n int64) string {

@@ -38,7 +38,7 @@ func (a *app) groups() []group {
 			a.reviewCommand(), a.conflictsCommand(), a.resolveCommand(), a.ruleCommand(),
 		}},
 		{"Branch and undo", list{
-			a.branchCommand(), a.switchCommand(), a.mergeCommand(), a.tagCommand(), a.restoreCommand(), a.undoCommand(), a.revertCommand(),
+			a.branchCommand(), a.switchCommand(), a.mergeCommand(), a.tagCommand(), a.restoreCommand(), a.undoCommand(), a.revertCommand(), a.eraseCommand(),
 		}},
 		{"Hosts and upkeep", list{
 			a.remoteCommand(), a.fetchCommand(), a.pullCommand(), a.pushCommand(), a.verifyCommand(), a.gcCommand(),

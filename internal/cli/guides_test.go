@@ -38,7 +38,9 @@ func TestTheExamplesOfTheReference(t *testing.T) {
 		(&guideReader{T: t, dir: t.TempDir(), env: testEnv()}).read(page)
 	}
 	(&guideReader{T: t, dir: t.TempDir(), env: append(testEnv(), "TABLETRAIL_AUTHOR=Carla")}).read("regions.md")
-	(&guideReader{T: t, dir: t.TempDir(), env: append(testEnv(), "TABLETRAIL_AUTHOR=Carla <carla@example.org>", "HOME="+t.TempDir(), "LocalAppData="+t.TempDir())}).read("private.md")
+	for _, page := range []string{"private.md", "erasing.md"} {
+		(&guideReader{T: t, dir: t.TempDir(), env: append(testEnv(), "TABLETRAIL_AUTHOR=Carla <carla@example.org>", "HOME="+t.TempDir(), "LocalAppData="+t.TempDir())}).read(page)
+	}
 }
 
 // A guideReader types what a guide shows. What cat shows is what the reader has saved in that file.

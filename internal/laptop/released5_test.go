@@ -123,3 +123,16 @@ func askFile(path, query string) string {
 	stmt.Step()
 	return stmt.ColumnText(0)
 }
+
+func TestAPrivateValueOfAnEarlierReleaseIsOnlyHidden(t *testing.T) {
+	ana := openAsOwner(t, apitest.UnpackReleased(t, "6.zip"), "ana")
+	must.Do(ana.DB.SetHome(t.Context(), "origin", tabletrail.HomeOptions{})) // unpacking has made a copy of it
+	ana.Lands("UPDATE trail_conflicts SET take = 'theirs'")
+	ana.Lands("UPDATE sites SET phone = '0999' WHERE name = 'Fen'")
+	plan := must.Get(ana.DB.PlanErasure(t.Context(), tabletrail.EraseOptions{Table: "sites", Where: "name = 'Fen'"}))
+	if plan.Values != 1 || plan.OnlyHidden != 1 || len(plan.Files) != 1 {
+		t.Errorf("%+v", plan)
+	}
+	must.Do(must.Get(ana.DB.Erase(t.Context(), plan, "Asked for")).Unshared)
+	ana.WantAnswer("SELECT group_concat(DISTINCT reveal(phone)) FROM trail_history_sites WHERE name IN ('Fen', 'Weir')", "0111")
+}

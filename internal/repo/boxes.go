@@ -3,6 +3,7 @@ package repo
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
@@ -40,8 +41,10 @@ func (r *Repo) Gaps(ctx context.Context, heads []*history.Commit, tables ...tabl
 		}
 	}
 	for _, data := range tables {
-		if err := eachPrivateRow(ctx, data, func(l *table.Layout, row *table.Row) { check(l, row, "") }); err != nil {
-			return nil, err
+		for _, t := range slices.DeleteFunc(data.Tables(), func(t table.Table) bool { return !hasPrivate(t.Layout) }) {
+			if err := t.Each(ctx, func(row *table.Row) { check(t.Layout, row, "") }); err != nil {
+				return nil, err
+			}
 		}
 	}
 	for c, err := range r.Graph.Log(heads...) {
@@ -56,22 +59,6 @@ func (r *Repo) Gaps(ctx context.Context, heads []*history.Commit, tables ...tabl
 }
 
 func hasPrivate(l *table.Layout) bool { return len(l.ColumnsOf(value.KindPrivate)) > 0 }
-
-func eachPrivateRow(ctx context.Context, data table.Snapshot, visit func(*table.Layout, *table.Row)) error {
-	for _, t := range data.Tables() {
-		row, rows := t.NewRow(), t.Rows.Cursor()
-		for hasPrivate(t.Layout) && rows.Next() && ctx.Err() == nil {
-			if err := row.Reset(rows.Key(), rows.Value()); err != nil {
-				return err
-			}
-			visit(t.Layout, row)
-		}
-		if err := rows.Err(); err != nil {
-			return err
-		}
-	}
-	return ctx.Err()
-}
 
 // verifyBoxes adds to v the private values that are lost, though nobody has erased them.
 func (r *Repo) verifyBoxes(ctx context.Context, v *Verified) error {
@@ -93,6 +80,8 @@ const mostGaps = 20
 
 // Unerased returns as errors those of some gaps that no erasure explains.
 func (r *Repo) Unerased(gaps []Gap) (damage []error) {
+	erased, _ := r.Erased() // all then count
+	gaps = slices.DeleteFunc(slices.Clone(gaps), func(g Gap) bool { return erased.Final[g.Box] })
 	for _, gap := range gaps[:min(len(gaps), mostGaps)] {
 		damage = append(damage, gap)
 	}

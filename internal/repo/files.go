@@ -40,6 +40,7 @@ func (d Debt) key() []byte { return slices.Concat(d.Sum[:], d.Commit[:]) }
 
 func (r *Repo) openFiles() {
 	r.Files = filestore.New(r.FS, r.Path("files"), r.Store.TempDir, r.cacheLimit)
+	r.Files.Ban = r.ban
 	r.Env.KeepBlob = r.Files.AddBlob
 	r.Env.NeedsCell = r.needsCell
 }

@@ -133,9 +133,9 @@ func (b *Bucket) publish(temp, name string) error {
 	return disk.Move(b.fs, temp, file)
 }
 
-// sweep removes what killed writers left over a day ago, by this machine's clock and by the file server's. It may still
+// sweep removes what killed writers left longer ago than some time, by this machine's clock and by the file server's. It may still
 // take a live writer's. So it takes each away whole, by a rename, and that writer's own rename then fails.
-func (b *Bucket) sweep() {
+func (b *Bucket) sweepOlder(age time.Duration) {
 	folder, err := os.Stat(b.path(workDir))
 	if err != nil {
 		return
@@ -144,7 +144,7 @@ func (b *Bucket) sweep() {
 	for _, e := range entries {
 		isTemp := strings.HasPrefix(e.Name(), tempPrefix) || strings.HasPrefix(e.Name(), olderTempPrefix)
 		info, err := e.Info()
-		if err != nil || !isTemp || min(time.Since(info.ModTime()), folder.ModTime().Sub(info.ModTime())) <= 24*time.Hour {
+		if err != nil || !isTemp || min(time.Since(info.ModTime()), folder.ModTime().Sub(info.ModTime())) <= age {
 			continue
 		}
 		litter := b.path(workDir + "/" + e.Name())
@@ -155,3 +155,8 @@ func (b *Bucket) sweep() {
 		}
 	}
 }
+
+func (b *Bucket) sweep() { b.sweepOlder(24 * time.Hour) }
+
+// SweepLitter is for [bucket.SweepLitter]. A write that is still going on has touched its file in the last seconds.
+func (b *Bucket) SweepLitter() { b.sweepOlder(10 * time.Second) }

@@ -164,6 +164,9 @@ type Download func(w io.Writer, from int64) error
 // Receive puts a file in a place, unless the store has it whole by then. It goes on from where an earlier download
 // was cut. The error wraps ErrDamaged if the download gave other bytes.
 func (s *Store) Receive(ctx context.Context, p Place, f value.File, download Download) error {
+	if _, isDestroyed := s.Ban(f); isDestroyed {
+		return fmt.Errorf("%s %w", f, ErrErased)
+	}
 	if err := s.makeFolder(s.folder(Cached)); err != nil {
 		return err
 	}

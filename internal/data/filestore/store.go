@@ -40,6 +40,8 @@ var (
 type Store struct {
 	// MayEvict, if it is set before first use, says whether the cache may drop files now to keep within its limit.
 	MayEvict func() bool
+	// Ban may be replaced before first use.
+	Ban Ban
 
 	fs      disk.FS
 	dir     string
@@ -49,7 +51,8 @@ type Store struct {
 
 // New returns the store in dir. tempDir gives a folder on the same disk, and limit the most bytes of the cache.
 func New(fsys disk.FS, dir string, tempDir func() string, limit func() int64) *Store {
-	return &Store{fs: fsys, dir: dir, tempDir: tempDir, cache: cache{limit: limit}}
+	none := func(value.File) (bool, bool) { return false, false }
+	return &Store{Ban: none, fs: fsys, dir: dir, tempDir: tempDir, cache: cache{limit: limit}}
 }
 
 // A Place is where in the store a file is.
@@ -139,6 +142,9 @@ func (s *Store) Add(ctx context.Context, name string, r io.Reader) (value.File, 
 		return f, err
 	}
 	hash.Sum(f.Sum[:0])
+	if err := s.RequireShown(f); err != nil {
+		return f, errors.Join(fmt.Errorf("%w, and the same bytes can't be attached again", err), s.fs.RemoveAll(temp))
+	}
 	if err := s.move(temp, Held, f); err != nil {
 		return f, errors.Join(err, s.fs.RemoveAll(temp))
 	}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"tabletrail/internal/laptop"
+	"tabletrail/internal/laptop/erasing"
 	"tabletrail/internal/members/audit"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/crypt"
@@ -52,6 +53,7 @@ func Clone(ctx context.Context, stored repo.Remote, dir, seed string, newcomer N
 		}
 		return nil, err
 	}
+	_, _ = erasing.Obey(ctx, r) // the first sync tries again, and tells of a failure
 	r.KeepSpareRoom()
 	return r, nil
 }

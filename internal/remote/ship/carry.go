@@ -42,7 +42,7 @@ func carry(ctx context.Context, client *remote.Client, before *repo.Metadata, le
 		return taken, err
 	}
 	defer unlock()
-	lost, err := stillLost(entriesOf(r, n, n.LatestHome()))
+	lost, err := lostBy(r, n, n.LatestHome())
 	if err != nil {
 		return taken, err
 	}
@@ -199,6 +199,8 @@ func holdAll(ctx context.Context, client *remote.Client, store *filestore.Store,
 			err = receiveIn(ctx, client, store, s, f, filestore.Held)
 		}
 		switch {
+		case errors.Is(err, filestore.ErrErased):
+			continue
 		case chunk.IsDamage(err):
 			damage = cmp.Or(damage, err)
 			continue

@@ -179,7 +179,8 @@ func lostBy(r *repo.Repo, n *repo.Metadata, name string) (map[format.FileKey]boo
 	if n.Remotes[name].Role == repo.Carrier {
 		return nil, nil
 	}
-	return stillLost(entriesOf(r, n, name))
+	lost, err := stillLost(entriesOf(r, n, name))
+	return withoutDestroyed(r, lost), err
 }
 
 // CountLost counts the files that a remote is known to have lost, and not got back.
