@@ -59,6 +59,16 @@ interface News { id: string; kind: "decided" | "accepted" | "rejected" | "reopen
 
 type Safety = "merging" | "uncommitted" | "laptop-only" | "rows-saved" | "on-carrier" | "unknown" | "in-review" | "saved";
 type SyncStage = "" | "saving" | "merging" | "downloading" | "helping" | "sending";
+interface EraseRequest { table: string; key: string; earlier: string; shared: string }
+interface ErasePlan {
+  values: number; files: string[]; only_hidden: number; plain: string[]; was_plain: string[]; earlier_rows: number; shared: number; sharers: string[];
+  confirmers: string[]; digest: string;
+}
+interface ErasureChange { shared: boolean; destroyed: boolean; why?: string }
+interface Erasure { id: string; table: string; row: string; message: string; time?: string; by: string; final: boolean; values: number; files: number; later: number }
+interface Erasures {
+  requests: Erasure[]; hosts: { name: string; region?: string; left: string[] }[]; laptops: { email: string; key: string; revoked: boolean }[]; names_proved: boolean;
+}
 interface Status extends DiffSummary {
   branch: string; head: string; clean: boolean; upstream: string; ahead: number; behind: number; unsaved: number;
   emptied?: boolean; doubted?: boolean; unsaved_links?: string[];
@@ -213,6 +223,10 @@ interface Calls {
   invite: [{ name?: string; email?: string; listName?: string; list?: string; keyID: string; secret: string; noKey: boolean }, MemberChange & { people: number; file_name: string; address: string }];
   revoke: [{ email: string; key: string }, MemberChange];
   "revoke-list": [{ listName: string; list: string }, MemberChange];
+  "plan-erasure": [EraseRequest, ErasePlan];
+  erase: [EraseRequest & { seen: string; message: string }, ErasureChange];
+  erasures: [{}, Erasures];
+  "decide-erasure": [{ id: string; confirm: boolean }, ErasureChange];
   vouch: [{ email: string; key: string }, MemberChange & { code: string }];
   admit: [{ email: string; key: string }, MemberChange];
   "end-warnings": [{ here: boolean }, MemberChange];

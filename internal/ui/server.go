@@ -210,6 +210,11 @@ func (s *Server) calls(lifetime context.Context, quit func()) map[string]http.Ha
 		"end-warnings": inDB(s, signed(stoppable(&s.waits, endWarnings))),
 		"watch":        inDB(s, setWatch),
 
+		"plan-erasure":   inDB(s, signed(stoppable(&s.waits, planErasure))),
+		"erase":          inDB(s, signed(stoppable(&s.waits, erase))),
+		"erasures":       inDB(s, stoppable(&s.waits, listErasures)),
+		"decide-erasure": inDB(s, signed(stoppable(&s.waits, decideErasure))),
+
 		"note-reason": inDB(s, noteReason),
 		"set-rules":   inDB(s, setRules),
 		"reject":      inDB(s, signed(stoppable(&s.waits, reject))),

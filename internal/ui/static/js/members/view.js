@@ -4,6 +4,7 @@ import { ask } from "../dialog.js";
 import { address, button, fill, h, labelled, placeholder, select } from "../dom.js";
 import { count, number, visible, when } from "../format.js";
 import { changing, now } from "../state.js";
+import { showErasures } from "./erase.js";
 import { askInvite, askInviteList, askRevokeList, tellChange } from "./invite.js";
 import { askVouch } from "./vouch.js";
 
@@ -134,7 +135,10 @@ export function membersView(_, signal) {
   async function refresh() {
     const { members, needs_key: needsKey } = await call("members", {}, next());
     all = members;
-    fill(actions, now.rules.may_review && [button("Revoke a list…", askRevokeList), button("Invite a list…", () => askInviteList(needsKey)), button("Invite…", () => askInvite(needsKey), "primary")]);
+    fill(actions, now.rules.may_review && [
+      button("Erasures…", showErasures), button("Revoke a list…", askRevokeList),
+      button("Invite a list…", () => askInviteList(needsKey)), button("Invite…", () => askInvite(needsKey), "primary"),
+    ]);
     fill(about, `${count(all.length, "person", "people")}, as of this laptop's last sync. `,
       now.rules.values.names === "proved" ? "Names are proved." : "Names are not proved, so anybody can sign with any.");
     draw();

@@ -6,6 +6,7 @@ import { address, button, fill, h, rowsAddress } from "../dom.js";
 import { askEffects, losses, rowsTouched } from "../effects.js";
 import { byline, showCell, subject, visible } from "../format.js";
 import { icon, named } from "../icons.js";
+import { askErase, mayErase } from "../members/erase.js";
 import { allSent, finishTyping, refused } from "./edits.js";
 import { discard, remember, save, stopUndoAt } from "./undo.js";
 
@@ -82,7 +83,8 @@ export function details(table, signal, on) {
       h("small", {}, visible(row.name)), value, h("div", "row", button([icon("changes"), "Edit"], on.edit)),
       h("h3", {}, "This cell's past"), past,
       links.length > 0 && [h("h3", {}, "Related rows"), h("div", "row related", links)],
-      h("footer", {}, button("Delete this row", () => askDelete(table, page.columns, row).then(on.deleted), "danger quiet")));
+      h("footer", {}, button("Delete this row", () => askDelete(table, page.columns, row).then(on.deleted), "danger quiet"),
+        mayErase(page.columns) && button("Erase…", () => allSent().then(() => askErase(table, row)).then(on.deleted), "danger quiet")));
     if (focused >= 0) links[focused]?.focus();
     const cell = row.clipped?.[i] ? (await call("row", ref, signal)).cells[i] : row.cells[i];
     fill(value, showOpened(cell && cell.length > 1e5 ? `${cell.slice(0, 1e5)}…` : cell, type));
