@@ -220,6 +220,28 @@ func TestALaptopThatHasNotHeardMayRefillALostHost(t *testing.T) {
 	wantSound(clone, "origin")
 }
 
+func TestARequestDoesNotWaitWithTheLostWorkThatItFollows(t *testing.T) {
+	o := newOffice(t, alone).withPast()
+	backup := filepath.Join(t.TempDir(), "backup")
+	must.Do(os.CopyFS(backup, os.DirFS(o.Host)))
+	o.Carla.Lands("UPDATE owners SET farm = 'Upper' WHERE id = 3")
+	id := o.erase(1)
+	must.Do(errors.Join(os.RemoveAll(o.Host), os.CopyFS(o.Host, os.DirFS(backup))))
+	must.Get(o.ana.DB.RecoverRemote(t.Context(), ""))
+	o.ana.Lands("UPDATE owners SET farm = 'Lower' WHERE id = 3")
+	must.Get(o.Carla.DB.RecoverRemote(t.Context(), ""))
+	if s := o.status(); len(s.Requests) != 1 || s.Requests[0].ID != id || s.IsDone() {
+		t.Errorf("%+v", s)
+	}
+	o.Carla.Send("")
+	o.ana.Send("")
+	o.clean(o.ana, "")
+	o.wantGone("new", o.Host, o.ana.DB.Dir())
+	if s := o.status(); !s.IsDone() || s.Requests[0].Message != "Asked for" {
+		t.Errorf("%+v", s)
+	}
+}
+
 func TestWhatIsSentAgainAfterACleaningIsFoundByTheNext(t *testing.T) {
 	o := newOffice(t, alone).withPast()
 	o.ana.Commit("INSERT INTO owners (id, phone) SELECT 5, phone FROM owners WHERE id = 1")

@@ -41,7 +41,7 @@ func CommitMembers(ctx context.Context, l *laptop.Laptop, w *repo.Work, who repo
 func CommitFirst(ctx context.Context, l *laptop.Laptop, w *repo.Work, who repo.Authorship, message string,
 	put func(table.Snapshot) (table.Snapshot, error), rows ...members.Row) error {
 	field := history.Field{Tag: history.TagMembers}
-	base, err := baseForMembers(ctx, l, w, who.Author)
+	base, err := BaseForMembers(ctx, l, w, who.Author)
 	if err != nil {
 		return err
 	}
@@ -83,9 +83,9 @@ func grantsAfterRevocation(ctx context.Context, w *repo.Work, base *history.Comm
 	return false, nil
 }
 
-// baseForMembers returns the newest commit of the branch that has no work which main lacks, or the head if the author
+// BaseForMembers returns the newest commit of the branch that has no work which main lacks, or the head if the author
 // could not change the members there.
-func baseForMembers(ctx context.Context, l *laptop.Laptop, w *repo.Work, author string) (*history.Commit, error) {
+func BaseForMembers(ctx context.Context, l *laptop.Laptop, w *repo.Work, author string) (*history.Commit, error) {
 	shared, err := w.RemoteHead(repo.Survey, repo.MainBranch)
 	if shared == nil {
 		return w.Head, err
