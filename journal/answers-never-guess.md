@@ -17,7 +17,7 @@ A kept table was merged again with its dropped version, by private code that fol
 | Refuse if any commit of the dropping side wrote there | It counts work that was turned down, and the branches before this one in a review. So `theirs` was refused for the second of two people who had written in one dropped column. It also missed a parent that was renumbered after the drop. |
 | **Refuse if a version that was lost differs from what the keeper has heard of it, or a parent's key has changed** | Chosen. It compares tables, and not commits, so work that was turned down or taken back doesn't count. |
 
-The refusal names `revert COMMIT --table NAME`. The revert and the next review are ordinary merges, which follow keys and add up counts. It costs whatever else that commit did in that table. A drop that only waited is still turned down with `ours`, and what its own author had written there stays in the history. The model knows that last rule now: it had demanded those values.
+The refusal names `revert COMMIT --table NAME`. The revert and the next review are ordinary merges, which follow keys and add up counts. It costs whatever else that commit did in that table. A drop that only waited was at first turned down with `ours`, whatever went with it, and the model was taught to allow that. [That hid a loss](checkers-looked-at-again.md).
 
 One loss was left that no refusal caught. A column was kept for one branch, and then a row for another, which had dropped the column. The row came back empty there. It now has the cell that it last shared with its deletion.
 

@@ -14,7 +14,7 @@ After a refill, nothing says which new rows are copies of ended ones. All are on
 - The revert of an import that waits beside a landed copy is refused ([A230](bugs/A230-waiting-copy-reverted-after-the-landed-one.md)). A pull's answer records which copy stays, and a revert does not.
 - Two branches with a tangle in one table are reviewed one at a time, unless the answer is `ours`. Their order had decided the rows in three of the model's open stories.
 
-In plain sweeps of the model, refused answers of `theirs` rose from 1 in 53 to 47 in 323, with the refusals over drops. Syncs that hold work stayed near 17%. A sweep allows 5% of refusals, and still does: those that name a way on are now measured apart, and may be 20%.
+In plain sweeps of the model, refused answers of `theirs` rose from 1 in 53 to 47 in 323, with the refusals over drops. Syncs that hold work stayed near 17%. A sweep allows 5% of refusals. For a while those that name a way on were measured apart, and could be 20%. The player now [takes those ways](checkers-looked-at-again.md).
 
 ## Naming the reverts
 

@@ -167,11 +167,15 @@ type doubtedChild struct {
 	id    table.RowID
 }
 
-// keptElsewhere returns the keeper's row for a version's child, if that has other parents. It is then the keeper's side.
+// keptElsewhere returns the keeper's row for a version's child, if that has other parents, or a key that the version had not heard of.
+// It is then the keeper's side.
 func (r *rescue) keptElsewhere(ctx context.Context, from *versionReader, l *table.Layout, child rowops.Row) (rowops.Row, error) {
 	keepers, err := r.rowThen(ctx, r.sides[r.keeper], l, child)
 	if keepers.Data == nil || r.keeper == Base || err != nil {
 		return rowops.Row{}, err
+	}
+	if !bytes.Equal(keepers.Key, child.Key) && !child.ID().MovedFrom(child.Key) {
+		return keepers, nil
 	}
 	own, errOwn := r.parentsIn(ctx, r.sides[r.keeper], l, keepers)
 	others, err := r.parentsIn(ctx, from, l, child)

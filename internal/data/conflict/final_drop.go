@@ -90,7 +90,7 @@ func (o *Open) requireWhole(ctx context.Context, c *record.Conflict, dropper Sid
 	for _, d := range needed {
 		alone, errAlone := o.earlierDropper(ctx, c, d)
 		wrote, errWrote := line.lostWorkIn(ctx, d, alone != "")
-		moved, err := d.hasOtherParents(ctx, base, keeper, lacking)
+		moved, err := d.hasOtherParents(ctx, base, keeper, lacking, false)
 		if err := errors.Join(errAlone, errWrote, err); err != nil {
 			return err
 		}
@@ -102,6 +102,7 @@ func (o *Open) requireWhole(ctx context.Context, c *record.Conflict, dropper Sid
 		}
 		if alone == "" {
 			way.Reverts, err = line.revertsOf(ctx, needed)
+			way.Redo = way.Reverts == nil
 		}
 		return cmp.Or(err, error(o.refuseAsFinal(c.String(), dropper, way)))
 	}
@@ -125,10 +126,10 @@ func (o *Open) earlierDropper(ctx context.Context, c *record.Conflict, d dropped
 }
 
 // hasOtherParents reports whether the side that lacks it has given one of its parents another key, or that key to another
-// row. A parent that is only gone gets a conflict row.
-func (d dropped) hasOtherParents(ctx context.Context, base, keeper, lacking *versionReader) (bool, error) {
+// row. A parent that is only gone from a table that stays counts if orGone is set.
+func (d dropped) hasOtherParents(ctx context.Context, base, keeper, lacking *versionReader, orGone bool) (bool, error) {
 	for _, link := range d.linksIn(keeper.data.Catalog) {
-		for values, err := range changedTargets(ctx, link, base, lacking) {
+		for values, err := range changedTargets(ctx, link, base, lacking, orGone && dropped{link.Target, -1}.isIn(lacking.data.Catalog)) {
 			if err != nil {
 				return false, err
 			}
@@ -143,7 +144,7 @@ func (d dropped) hasOtherParents(ctx context.Context, base, keeper, lacking *ver
 }
 
 // changedTargets yields the values by which a link could refer to a parent, and that one has left or taken between two versions.
-func changedTargets(ctx context.Context, link *table.Link, from, to *versionReader) iter.Seq2[[]value.Value, error] {
+func changedTargets(ctx context.Context, link *table.Link, from, to *versionReader, orGone bool) iter.Seq2[[]value.Value, error] {
 	return func(yield func([]value.Value, error) bool) {
 		before, errBefore := from.keyedLike(ctx, link.Target)
 		after, err := to.keyedLike(ctx, link.Target)
@@ -153,7 +154,7 @@ func changedTargets(ctx context.Context, link *table.Link, from, to *versionRead
 		}
 		for change, err := range table.DiffByID(tree.Diff(before, after)) {
 			var was, now []value.Value
-			if err == nil && change.New != nil {
+			if err == nil && (change.New != nil || orGone) {
 				was, now, err = targetsIn(link, from, to, change)
 			}
 			if err != nil {
@@ -169,10 +170,13 @@ func changedTargets(ctx context.Context, link *table.Link, from, to *versionRead
 	}
 }
 
-// targetsIn is rowops.TargetsOf for a row that the second of two versions has.
+// targetsIn is rowops.TargetsOf for a row that differs between two versions.
 func targetsIn(link *table.Link, from, to *versionReader, change table.RowChange) (was, now []value.Value, err error) {
 	var parent rowops.Change
-	if parent.Now, err = to.row(link.Target, change.NewKey); change.Old != nil && err == nil {
+	if change.New != nil {
+		parent.Now, err = to.row(link.Target, change.NewKey)
+	}
+	if change.Old != nil && err == nil {
 		parent.Was, err = from.row(link.Target, change.OldKey)
 	}
 	if err != nil {

@@ -123,7 +123,7 @@ func (l dropLine) lastStepsOf(ctx context.Context, d dropped) (accepting []histo
 
 // revertsOf returns the reverts of those, for something and then the parents that it needs. The parents' come first, and
 // bring back with them all tables that left in the same step. A column comes back by itself, so that the other work of its
-// step stands.
+// step stands. There are none if a step has also ended or moved a parent, since what it dropped can't then go back alone.
 func (l dropLine) revertsOf(ctx context.Context, needed []dropped) (reverts []Revert, _ error) {
 	isBack := make([]bool, len(needed))
 	for n, d := range slices.Backward(needed) {
@@ -135,12 +135,16 @@ func (l dropLine) revertsOf(ctx context.Context, needed []dropped) (reverts []Re
 			return nil, err
 		}
 		for _, step := range steps {
-			before, errBefore := l.graph.Catalog(step.Before)
-			after, err := l.graph.Catalog(step.After)
+			before, errBefore := l.graph.Snapshot(ctx, step.Before)
+			after, err := l.graph.Snapshot(ctx, step.After)
 			if err := errors.Join(errBefore, err); err != nil {
 				return nil, err
 			}
-			reverts = append(reverts, revertOf(step, d.namesToRevert(before, after, needed, isBack)...))
+			was := newReader(before)
+			if moved, err := d.hasOtherParents(ctx, was, was, newReader(after), true); moved || err != nil {
+				return nil, err
+			}
+			reverts = append(reverts, revertOf(step, d.namesToRevert(before.Catalog, after.Catalog, needed, isBack)...))
 		}
 	}
 	return reverts, nil

@@ -196,12 +196,29 @@ func (o *Open) list(ctx context.Context, c *record.Conflict) (Row, error) {
 			row.Values[record.KindColumn+1+side] = value.Text(text)
 		}
 	}
-	if keeper := keeperOfColumn(c); keeper != Base && err == nil {
-		var stake string
-		stake, err = o.asChecked().describeStake(ctx, c)
-		row.Values[record.KindColumn+1+int(keeper)] = value.Text(string(c.Sides[keeper].Data) + stake)
+	if err == nil {
+		err = o.showDrop(ctx, c, row)
 	}
 	return row, err
+}
+
+// showDrop adds to the side that has what the other has dropped: whether it lacks work, and a column's new values.
+func (o *Open) showDrop(ctx context.Context, c *record.Conflict, row Row) error {
+	var notes string
+	line, err := o.dropsHeldWork(ctx, c)
+	if line != nil {
+		notes = withoutHeldWork
+	}
+	if keeperOfColumn(c) != Base && err == nil {
+		var stake string
+		stake, err = o.asChecked().describeStake(ctx, c)
+		notes += stake
+	}
+	if notes != "" {
+		keeper := keeperOf(c.Sides)
+		row.Values[record.KindColumn+1+int(keeper)] = value.Text(string(c.Sides[keeper].Data) + notes)
+	}
+	return err
 }
 
 func (o *Open) isOverRowThatLeft(c *record.Conflict) (bool, error) {

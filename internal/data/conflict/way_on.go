@@ -64,6 +64,8 @@ type finalError struct {
 	WayOn
 	// inPull says that On is the shared branch, which this laptop can't merge before its own work waits.
 	inPull bool
+	// named is the table that an answer must name, if Take is the very side that was refused.
+	named string
 	// landsWith is nil, or the commit from which the reverts can be run.
 	landsWith *history.Commit
 }
@@ -72,6 +74,9 @@ func (e *finalError) Unwrap() error { return ErrFinal }
 
 func (e *finalError) Error() string {
 	refusal := fmt.Sprintf("%s: %s, and %v. Take %s", e.place, e.Why, ErrFinal, e.Take)
+	if e.named != "" {
+		refusal += " with --table " + quoteForShell(e.named) + " to do without that work"
+	}
 	if e.Redo {
 		refusal += " and make the other side's changes again with SQL"
 	}
@@ -80,15 +85,13 @@ func (e *finalError) Error() string {
 	switch {
 	case e.Alone != "":
 		steps = "review " + quoteForShell(e.Alone) + " by itself first"
-	case reverts == "" && e.Redo:
-		return refusal
 	case reverts == "":
-		steps = "restore what was dropped, and try again"
+		return refusal
 	case e.inPull:
 		steps = "sync, so that your work waits. A curator can then run " + reverts + ", and review it. " +
 			"If that sync opens this merge again to seal private values, abort it, and sync once the curator has reverted"
 	case e.On != "":
-		steps = "switch to " + quoteForShell(e.On) + ", run " + reverts + ", switch back, and merge again"
+		steps = "switch to " + quoteForShell(e.On) + ", run " + reverts + ", switch back, and merge " + quoteForShell(e.On)
 	default:
 		steps = "run " + reverts + ", and try again"
 	}

@@ -50,8 +50,8 @@ type Answer struct {
 	Both bool
 	// TurnsDown says that it left some work out, without choosing anything in its place.
 	TurnsDown bool
-	// KeepsOurs says that it turned down a drop that waited for review. The table or the column then stays as ours has it.
-	KeepsOurs bool
+	// DoesWithout says that it turned down a drop, and that its conflict row said that the work which went with that stays gone.
+	DoesWithout bool
 	// Accepts says that it let in work which a rule held. That may overrule a decision, but nobody's edit.
 	Accepts bool
 
@@ -190,7 +190,7 @@ func (m *Model) asks(seen Events, a Answer, f Fault, got Version) bool {
 
 // reaches reports whether a fact is at the place of a conflict row.
 func (m *Model) reaches(a Answer, f Fact, got Version) bool {
-	if m.isOneOf(a.Rows, f.Row) && (a.Only == "" || f.Column == a.Only || f.defined() == a.Only) {
+	if m.isOneOf(a.Rows, f.Row) && (a.Only == "" || f.Column == a.Only || f.Defined() == a.Only) {
 		return true
 	}
 	comesOrGoes := m.wasAbsent(a, f.Row) || !m.hasRow(got, f.Row)

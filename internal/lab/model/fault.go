@@ -69,7 +69,7 @@ func (m *Model) isMoot(seen Events, f Fact, by Events, got Version) bool {
 	gone := !m.hasRow(got, f.Row)
 	_, isNull := f.nullIn()
 	switch {
-	case f.isTrait() && m.wasDropped(seen, f.defined()):
+	case f.isTrait() && m.wasDropped(seen, f.Defined()):
 		return true // a NULL, a type or a constraint goes with its column, and need not come back with it
 	case isNull:
 		return !m.hasPlace(got, f) || m.wasRemoved(seen, f.Row)

@@ -57,7 +57,7 @@ func (m *Model) unreturned(at Viewpoint, got Version, answers []Answer, says map
 
 // endsValue reports whether an answer may leave a value gone.
 func (m *Model) endsValue(a Answer, f Fact) bool {
-	return m.mayDrop(a, f) || m.dropsAsShown(a, f) || m.neverLanded(a, f)
+	return m.mayDrop(a, f) || m.dropsAsShown(a, f) || m.doesWithout(a, f)
 }
 
 // isGoneAnyway reports whether something besides some deletions has ended a value.
@@ -122,10 +122,9 @@ func (m *Model) dropsAsShown(a Answer, f Fact) bool {
 	return showsRow && m.Has(a.Before, f) && !slices.Contains(a.Chosen, f.Value)
 }
 
-// neverLanded reports whether an answer turned down a drop that waited, and ours lacked a value that this had ended. Its own
-// author has then dropped that.
-func (m *Model) neverLanded(a Answer, f Fact) bool {
-	isDropped := a.KeepsOurs && m.isOneOf(a.Rows, f.Row) && (a.Only == "" || a.Only == f.Column)
+// doesWithout reports whether ours lacked a value, and an answer about its table or column has turned down all the work there.
+func (m *Model) doesWithout(a Answer, f Fact) bool {
+	isDropped := (a.DoesWithout || a.TurnsDown) && m.isOneOf(a.Rows, f.Row) && (a.Only == "" || a.Only == f.Column)
 	return isDropped && !slices.ContainsFunc(a.Took, func(side Version) bool { return m.Has(side, f) })
 }
 

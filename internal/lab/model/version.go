@@ -57,11 +57,11 @@ func isDefinition(f Fact) bool { return strings.HasPrefix(f.Column, Definition) 
 // isTrait reports whether a fact is a NULL, or says more of a column than its name.
 func (f Fact) isTrait() bool {
 	_, isNull := f.nullIn()
-	return isNull || isDefinition(f) && f.Column != Definition+f.defined()
+	return isNull || isDefinition(f) && f.Column != Definition+f.Defined()
 }
 
-// defined returns the column that a fact is in, or that it defines.
-func (f Fact) defined() string {
+// Defined returns the column that a fact is in, or that it defines.
+func (f Fact) Defined() string {
 	column, _, _ := strings.Cut(strings.TrimPrefix(f.Column, Definition), " ")
 	return column
 }

@@ -22,6 +22,8 @@ type laptop struct {
 	db  *tabletrail.DB
 	// old is set until the laptop is upgraded.
 	old *proc.Laptop
+	// takesWays is set by settleOrStop.
+	takesWays bool
 }
 
 // verbs are what people can do besides edit. Each reports whether it did anything. A number counts from the newest commit,

@@ -27,7 +27,7 @@ func (d desk) meaning(c tabletrail.Conflict, take string) model.Answer {
 	switch take {
 	case "ours":
 		answer.Took = []model.Version{d.ours.Version, d.now.Version}
-		answer.KeepsOurs = isHeldDrop(c)
+		answer.DoesWithout = losesHeldWork(c)
 		answer.Declines = declined(c, tabletrail.Ours)
 		answer.OnlyInCopies = d.onlyInCopies(c, answer.Rows, d.ours)
 		answer.Removes = removed(c, tabletrail.Ours)
@@ -58,9 +58,9 @@ func (d desk) meaning(c tabletrail.Conflict, take string) model.Answer {
 	return answer
 }
 
-// isHeldDrop reports whether a conflict is over a table or a column that a review branch has dropped.
-func isHeldDrop(c tabletrail.Conflict) bool {
-	return c.Kind == "schema" && c.RowKey == "" && c.Absent[tabletrail.Theirs] && strings.Contains(c.Source, "review/")
+// losesHeldWork reports whether a conflict row says that ours lacks work which went with a drop.
+func losesHeldWork(c tabletrail.Conflict) bool {
+	return c.Kind == "schema" && strings.Contains(c.Sides[tabletrail.Ours].Text(), "without the work that went with their drop")
 }
 
 // copies returns those of a conflict's rows of which each side may have its own.

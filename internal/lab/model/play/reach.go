@@ -27,8 +27,7 @@ const (
 	mergesClash    = "merges that clash"
 	wholeTables    = "clashes that are about a whole table"
 	wholeUnaltered = "such clashes in stories that alter no table"
-	answerFinal    = "answers of theirs that must take another way"
-	answerRefused  = "answers of theirs that are refused otherwise"
+	answerRefused  = "answers of theirs that are refused"
 	factsChosen    = "facts that an answer has settled"
 	factsOpen      = "facts that may be either way"
 	stepsDropped   = "steps for which the model has no room"
@@ -40,7 +39,6 @@ var mostPercent = map[string]float64{
 	mergesClash:           40,
 	wholeTables:           35,
 	wholeUnaltered:        1,
-	answerFinal:           20,
 	answerRefused:         5,
 	factsChosen:           18,
 	factsOpen:             5,

@@ -40,15 +40,24 @@ func (l *laptop) revertOne(all []tabletrail.Hash, number string, mainline int) b
 	if len(commits) == 0 {
 		return false
 	}
-	target := nth(commits, number)
-	parent := l.parents(target)[0]
+	return l.revertIn(nth(commits, number), mainline)
+}
+
+// revertIn reverts one commit, in some tables or in all.
+func (l *laptop) revertIn(target tabletrail.Hash, mainline int, names ...string) bool {
+	was := l.head()
+	parent := l.parents(target)[max(mainline, 1)-1]
 	theirs, undone := l.tablesAt(parent), l.seen(target)&^l.seen(parent)
 	undoing := model.Changes(l.tablesAt(target).Version, theirs.Version)
+	keepWithin(undoing, names)
 	if l.subtractsAgain(undoing) {
 		return false
 	}
 	l.say("undoing %v", undoing)
-	if _, err := l.act().Revert(l.ctx, target.String(), mainline); l.refusedTo("revert", err) {
+	if _, err := l.act().Revert(l.ctx, target.String(), mainline, names...); l.refusedTo("revert", err) {
+		if len(names) > 0 {
+			l.fail(stuck, "the revert that a refusal named is refused: %v", err)
+		}
 		return false
 	}
 	l.model.Revert(undone)

@@ -54,20 +54,43 @@ func (l *laptop) openReview(number string, accept bool) bool {
 	if len(sides) == 1 || !uniform || l.story.hasRules() && !accept {
 		return l.reviewAtOnce(sides, options) || pulled
 	}
+	return l.reviewBothWays(sides, options) || pulled
+}
+
+// reviewBothWays is reviewAtOnce, and demands the tables that one branch at a time gives, unless an answer is refused.
+func (l *laptop) reviewBothWays(sides []side, options tabletrail.ReviewOptions) bool {
 	patient, refusals := l.copy(), l.refusals
 	moved := l.reviewAtOnce(sides, options)
-	got, want := l.working(), patient.reviewSingly(sides, accept)
+	if l.refusals != refusals {
+		return moved
+	}
+	got, want := l.working(), patient.reviewSingly(sides, options.Accept)
 	if l.refusals == refusals && len(model.Changes(got.Version, want.Version)) > 0 {
 		l.fail(unlike, "one at a time gives\n%s\nand all at once\n%s", want, got)
 	}
-	return moved || pulled
+	return moved
 }
 
 func (l *laptop) reviewAtOnce(sides []side, options tabletrail.ReviewOptions) bool {
-	was := l.head()
-	accepted := l.accepted(sides, options)
-	_, err := l.act().Review(l.ctx, options)
-	return !l.forbidden(err) && l.settle(was, accepted, sides...)
+	start := l.head()
+	for waysLeft := mostWays; len(sides) > 0; waysLeft-- {
+		was := l.head()
+		accepted := l.accepted(sides, options)
+		if _, err := l.act().Review(l.ctx, options); l.forbidden(err) {
+			break
+		}
+		refusal := l.settleOrStop(was, accepted, sides, waysLeft > 0)
+		if refusal == nil {
+			break
+		}
+		l.follow(refusal, sides, options)
+		if l.head() == was {
+			waysLeft = 0
+		}
+		sides = slices.DeleteFunc(slices.Clone(sides), func(s side) bool { return l.ancestry(l.head())[s.head] })
+		options.Branches = sources(sides)
+	}
+	return l.head() != start
 }
 
 // accepted returns the answers that --accept is short for. It opens the review without it to learn them.
