@@ -139,6 +139,20 @@ linters:
             - tabletrail/internal/data/rules/fence
             - tabletrail/internal/members$
             - tabletrail/internal/members/signature
+        standing:
+          files: ["**/internal/data/standing/**", "!$test"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - tabletrail/internal/storage/chunk
+            - tabletrail/internal/storage/tree
+            - tabletrail/internal/data/value
+            - tabletrail/internal/data/table
+            - tabletrail/internal/data/history
+            - tabletrail/internal/data/merge/moves
+            - tabletrail/internal/data/merge/record
+            - tabletrail/internal/data/merge/rowops
+            - tabletrail/internal/data/merge/schemaops
         sealed:
           files: ["**/internal/data/sealed/**", "!$test"]
           list-mode: lax

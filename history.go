@@ -10,6 +10,7 @@ import (
 
 	"tabletrail/internal/base/seq"
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/standing"
 	"tabletrail/internal/members/audit"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/repo/inspect"
@@ -169,9 +170,9 @@ type Standing string
 
 // The standings.
 const (
-	StandingWaits      = Standing(inspect.Waits)      // it waits for review
-	StandingTurnedDown = Standing(inspect.TurnedDown) // a curator rejected it, or settled its clash another way
-	StandingWithdrawn  = Standing(inspect.Withdrawn)  // a revert took it out of review; only a CellEvent says so
+	StandingWaits      = Standing(standing.Waits)      // it waits for review
+	StandingTurnedDown = Standing(standing.TurnedDown) // a curator rejected it, or settled its clash another way
+	StandingWithdrawn  = Standing(standing.Withdrawn)  // a revert took it out of review; only a CellEvent says so
 )
 
 // A HistoryEntry is a commit and, with the option Stat, what it changed.
@@ -238,19 +239,19 @@ func (s *State) Standings(ctx context.Context, revision string, commits []Hash) 
 		if err != nil {
 			return nil, err
 		}
-		standing, err := c.OfShown(ctx, c.Item)
+		stands, err := c.OfShown(ctx, c.Item)
 		if err != nil {
 			return nil, err
 		}
-		standings = append(standings, Standing(standing))
+		standings = append(standings, Standing(stands))
 	}
 	return standings, nil
 }
 
 // entry returns what the options ask to be told of a commit.
-func (o HistoryOptions) entry(ctx context.Context, picker *inspect.Picker, c *history.Commit, standings *inspect.Standings) (HistoryEntry, error) {
-	standing, err := standings.OfShown(ctx, c)
-	entry := HistoryEntry{Standing: Standing(standing)}
+func (o HistoryOptions) entry(ctx context.Context, picker *inspect.Picker, c *history.Commit, standings *standing.Standings) (HistoryEntry, error) {
+	stands, err := standings.OfShown(ctx, c)
+	entry := HistoryEntry{Standing: Standing(stands)}
 	if !o.Stat || err != nil {
 		return entry, err
 	}

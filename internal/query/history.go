@@ -9,9 +9,9 @@ import (
 	"strings"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/standing"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
-	"tabletrail/internal/repo/inspect"
 )
 
 // historyTables provides trail_log, trail_branches, trail_tags, trail_diff and trail_history_TABLE.
@@ -82,7 +82,7 @@ func commitValues(row []value.Value, c *history.Commit) []value.Value {
 }
 
 // standingValue is NULL for work that landed as it was.
-func standingValue(s inspect.Standing) value.Value {
+func standingValue(s standing.Standing) value.Value {
 	if s == "" {
 		return value.Value{}
 	}

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/standing"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/repo/inspect"
@@ -21,7 +22,7 @@ type commitLog struct {
 	notes   *repo.Metadata
 	lookups int
 	// standings has those that are not empty, once a join has looked many commits up.
-	standings map[chunk.Hash]inspect.Standing
+	standings map[chunk.Hash]standing.Standing
 }
 
 func logTable() *Virtual {
@@ -36,7 +37,7 @@ func (l *commitLog) rows(ctx context.Context, s *State, given []value.Value, emi
 		return err
 	}
 	g := s.Work.Repo.Graph
-	visit := func(c *history.Commit, standing inspect.Standing) error { return emit(logValues(c, standing)...) }
+	visit := func(c *history.Commit, stands standing.Standing) error { return emit(logValues(c, stands)...) }
 	if given[0].IsNull() {
 		return eachStanding(ctx, s.Work, head, g.Log(head), visit)
 	}
@@ -73,10 +74,10 @@ func (l *commitLog) noteLookup(ctx context.Context, w *repo.Work, head *history.
 	if l.lookups < lookupsBeforeJudging || l.standings != nil {
 		return nil
 	}
-	standings := map[chunk.Hash]inspect.Standing{}
-	err := eachStanding(ctx, w, head, w.Repo.Graph.Log(head), func(c *history.Commit, standing inspect.Standing) error {
-		if standing != "" {
-			standings[c.Hash] = standing
+	standings := map[chunk.Hash]standing.Standing{}
+	err := eachStanding(ctx, w, head, w.Repo.Graph.Log(head), func(c *history.Commit, stands standing.Standing) error {
+		if stands != "" {
+			standings[c.Hash] = stands
 		}
 		return ctx.Err()
 	})
@@ -86,14 +87,14 @@ func (l *commitLog) noteLookup(ctx context.Context, w *repo.Work, head *history.
 	return err
 }
 
-func eachStanding(ctx context.Context, w *repo.Work, head *history.Commit, commits iter.Seq2[*history.Commit, error], visit func(*history.Commit, inspect.Standing) error) error {
+func eachStanding(ctx context.Context, w *repo.Work, head *history.Commit, commits iter.Seq2[*history.Commit, error], visit func(*history.Commit, standing.Standing) error) error {
 	for judged, err := range inspect.WithStandings(w, head, commits) {
-		var standing inspect.Standing
+		var stands standing.Standing
 		if err == nil {
-			standing, err = judged.Of(ctx, judged.Item)
+			stands, err = judged.Of(ctx, judged.Item)
 		}
 		if err == nil {
-			err = visit(judged.Item, standing)
+			err = visit(judged.Item, stands)
 		}
 		if err != nil {
 			return err
@@ -102,10 +103,10 @@ func eachStanding(ctx context.Context, w *repo.Work, head *history.Commit, commi
 	return nil
 }
 
-func logValues(c *history.Commit, standing inspect.Standing) []value.Value {
+func logValues(c *history.Commit, stands standing.Standing) []value.Value {
 	var parents []value.Value
 	for _, h := range c.Parents {
 		parents = append(parents, value.Text(h.String()))
 	}
-	return append(commitValues(nil, c), value.TextBytes(value.AppendJSONArray(nil, parents)), standingValue(standing))
+	return append(commitValues(nil, c), value.TextBytes(value.AppendJSONArray(nil, parents)), standingValue(stands))
 }

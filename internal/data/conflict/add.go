@@ -13,7 +13,7 @@ import (
 )
 
 // TakeAdd is the answer that adds up both sides' changes to a count.
-const TakeAdd = "add"
+const TakeAdd = record.ByAdding
 
 // NotAdded counts the conflict rows that TakeAdd left open for one reason.
 type NotAdded struct {

@@ -1,8 +1,8 @@
 package conflict
 
 import (
+	"cmp"
 	"context"
-	"strings"
 
 	"tabletrail/internal/data/merge/record"
 )
@@ -39,9 +39,7 @@ func (o *Open) requireNamedIfWorkGoes(ctx context.Context, c *record.Conflict, a
 		return err
 	}
 	way := WayOn{Why: "its drop also removed work that has not landed", Take: Ours.String(), On: o.Sources[c.Source].Name}
-	if remote, branch, _ := strings.Cut(way.On, "/review/"); remote != way.On {
-		way.On = "review/" + branch
-	}
+	way.On = cmp.Or(record.ReviewBranchIn(way.On), way.On)
 	if way.Reverts, err = line.revertsOf(ctx, []dropped{{c.Table, c.Column}}); err != nil {
 		return err
 	}

@@ -15,7 +15,7 @@ import (
 
 // TakeBoth is the answer that keeps both sides' rows, where two rows were only taken for one, or what each side did
 // to the rows of a tangle.
-const TakeBoth = "both"
+const TakeBoth = record.ByBoth
 
 // ErrOneRow refuses to keep both sides of a conflict that is not between two rows. It leaves the merge as it was.
 var ErrOneRow = errors.New("both can be kept only where the sides have a row under different keys, or changed different rows of a tangle")

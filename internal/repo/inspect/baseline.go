@@ -1,17 +1,15 @@
 package inspect
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/lineage"
-	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/standing"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/repo"
-	"tabletrail/internal/storage/chunk"
 )
 
 // A Baseline is one table of the working set as the head has it.
@@ -93,7 +91,7 @@ type CellEvent struct {
 	Commit   *history.Commit
 	Kind     Kind
 	Value    value.Value
-	Standing Standing
+	Standing standing.Standing
 }
 
 // CellLog returns the committed values of one cell of the working row with an encoded key. The one that stands comes
@@ -118,23 +116,23 @@ func (b *Baseline) CellLog(ctx context.Context, key []byte, column int) ([]CellE
 			return nil, err
 		}
 		v := judged.Item
-		standing, err := judged.OfRow(ctx, v.Commit, followed.Layout, v.Key, []int{source})
+		stands, err := judged.OfRow(ctx, v.Commit, followed.Layout, v.Key, []int{source})
 		if err != nil {
 			return nil, err
 		}
-		withdrawn, err := withdrawnBy(b.work.Repo.Graph, v.Commit, followed.Layout, v.Key)
+		withdrawn, err := standing.WithdrawnBy(b.work.Repo.Graph, v.Commit, followed.Layout, v.Key)
 		if err != nil {
 			return nil, err
 		}
 		for i, e := range events {
 			if slices.Contains(withdrawn, e.Commit.Hash) {
-				events[i].Standing = Withdrawn
+				events[i].Standing = standing.Withdrawn
 			}
 		}
 		if withdrawn != nil {
 			continue // what it put back never stood
 		}
-		events = appendCellEvent(events, CellEvent{Commit: v.Commit, Standing: standing}, cellAt(v.Old, source), cellAt(v.New, source))
+		events = appendCellEvent(events, CellEvent{Commit: v.Commit, Standing: stands}, cellAt(v.Old, source), cellAt(v.New, source))
 	}
 	slices.Reverse(events)
 	return b.standingFirst(events, encoded, source)
@@ -151,35 +149,6 @@ func (b *Baseline) keyOfPast(ctx context.Context, key []byte) ([]byte, error) {
 		return nil, err
 	}
 	return key, nil
-}
-
-// withdrawnBy returns the commits whose work in a row a commit took out of review, as a revert on a review branch does.
-func withdrawnBy(g *history.Graph, c *history.Commit, l *table.Layout, key []byte) ([]chunk.Hash, error) {
-	if c.Reverted().IsZero() {
-		return nil, nil
-	}
-	review, err := g.Load(c.Parents[0])
-	if err != nil || !review.WaitsForReview() {
-		return nil, err
-	}
-	catalog, err := g.Catalog(review)
-	if err != nil {
-		return nil, err
-	}
-	name := cmp.Or(history.RefTo(l).In(catalog), l).Name
-	if held, err := record.IsHeld(g.Env.Trees.Open(review.Holding().Reasons), name, key); !held {
-		return nil, err
-	}
-	undone, err := g.Load(c.Reverted())
-	if err != nil {
-		return nil, err
-	}
-	work, err := g.BroughtBy(undone)
-	withdrawn := []chunk.Hash{undone.Hash}
-	for _, brought := range work {
-		withdrawn = append(withdrawn, brought.Hash)
-	}
-	return withdrawn, err
 }
 
 // standingFirst moves to the front the event that gave a cell the value which the head has.
@@ -221,7 +190,7 @@ func appendCellEvent(events []CellEvent, event CellEvent, before, after *value.V
 	}
 	isMerge := len(event.Commit.Parents) > 1
 	last := len(events) - 1
-	for last >= 0 && events[last].Standing == Withdrawn {
+	for last >= 0 && events[last].Standing == standing.Withdrawn {
 		last--
 	}
 	if isMerge && last >= 0 && events[last].Value.Equal(event.Value) {

@@ -3,7 +3,6 @@
 package inspect
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -11,7 +10,6 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/repo"
-	"tabletrail/internal/storage/tree"
 )
 
 // Working is the revision that stands for the working set, as does the empty one.
@@ -153,68 +151,22 @@ func builder(ctx context.Context, g *history.Graph, c *history.Commit) func() (t
 
 func newDiff(ctx context.Context, delta table.Delta, from, to func() (table.Snapshot, error)) (*Diff, error) {
 	d := &Diff{Views: diffViews(delta.From.Views, delta.To.Views), delta: delta}
-	for _, changes := range delta.Tables {
+	seen, err := delta.AsSeen(ctx, from, to)
+	if err != nil {
+		return nil, err
+	}
+	for _, changes := range seen {
 		t := TableDiff{TableDelta: changes}
-		if err := t.leaveOutLaterDefaults(ctx, from, to); err != nil {
-			return nil, err
-		}
-		t.Rows = table.Visible(t.Rows)
 		switch t.Kind() {
 		case Added:
 			t.whole = to
 			t.gained = true
 		case Deleted:
 			t.whole = from
-		case Changed:
-			if empty, err := t.empty(); err != nil {
-				return nil, err
-			} else if empty {
-				continue
-			}
 		}
 		d.Tables = append(d.Tables, t)
 	}
 	return d, nil
-}
-
-// leaveOutLaterDefaults compares the rows again if a new column's default is no longer the one that it was added with. A delta
-// gives older rows the present default, which they never had. Here they have NULL.
-func (t *TableDiff) leaveOutLaterDefaults(ctx context.Context, from, to func() (table.Snapshot, error)) error {
-	if t.Kind() != Changed || t.From == t.To || from == nil {
-		return nil
-	}
-	schema, anyLater := t.To.Clone(), false
-	for i, source := range table.MatchColumns(t.From, t.To) {
-		if c := &schema.Columns[i]; source < 0 && len(c.Fill) > 0 && len(c.Backfill) > 0 && !t.To.InKey(i) {
-			c.Fill = nil
-			anyLater = true
-		}
-	}
-	if !anyLater {
-		return nil
-	}
-	bare, compileErr := table.Compile(schema)
-	was, fromErr := from()
-	now, toErr := to()
-	if err := cmp.Or(compileErr, fromErr, toErr); err != nil {
-		return err
-	}
-	old, err := now.Env.Carry(ctx, was.At(was.Catalog.Position(t.From.Name)), bare)
-	if err == nil {
-		t.Rows = tree.Diff(old, now.At(now.Catalog.Position(t.To.Name)).Rows)
-	}
-	return err
-}
-
-// empty reports whether nothing differs after all, as when one commit undoes another.
-func (t TableDiff) empty() (bool, error) {
-	if !table.SameSchema(t.From, t.To) {
-		return false, nil
-	}
-	for _, err := range t.Rows {
-		return false, err
-	}
-	return true, nil
 }
 
 func diffViews(from, to []table.View) []ViewDiff {

@@ -10,6 +10,7 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/lineage"
+	"tabletrail/internal/data/standing"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/repo"
@@ -142,7 +143,7 @@ func find(t table.Table, key []value.Value) ([]value.Value, error) {
 type Event struct {
 	Commit *history.Commit
 	RowDiff
-	Standing Standing
+	Standing standing.Standing
 }
 
 // Past returns, newest first, what head and its ancestors did to the rows of a table whose keys start with these

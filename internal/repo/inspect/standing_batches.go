@@ -4,6 +4,7 @@ import (
 	"iter"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/standing"
 	"tabletrail/internal/repo"
 )
 
@@ -16,7 +17,7 @@ const (
 // A Judged is an item, with standings that know its commit.
 type Judged[T any] struct {
 	Item T
-	*Standings
+	*standing.Standings
 }
 
 // WithStandings yields some of a head's ancestors, each with its standings.
@@ -31,7 +32,7 @@ func judge[T any](w *repo.Work, head *history.Commit, items iter.Seq2[T, error],
 			for i, item := range batch {
 				commits[i] = commitOf(item)
 			}
-			var standings *Standings
+			var standings *standing.Standings
 			if err == nil {
 				standings, err = standingsOf(w, head, commits)
 			}
@@ -46,6 +47,22 @@ func judge[T any](w *repo.Work, head *history.Commit, items iter.Seq2[T, error],
 			}
 		}
 	}
+}
+
+// standingsOf is for some of the ancestors of a head. What waits on the host counts as of the last fetch.
+func standingsOf(w *repo.Work, head *history.Commit, commits []*history.Commit) (*standing.Standings, error) {
+	var waiting standing.Waiting
+	if len(commits) > 0 {
+		reviews, err := Reviews(w, repo.Survey)
+		if err != nil {
+			return nil, err
+		}
+		for _, review := range reviews {
+			waiting.Heads = append(waiting.Heads, review.Head)
+			waiting.Shared = reviews[0].Shared
+		}
+	}
+	return standing.Of(w.Repo.Graph, head, waiting, commits)
 }
 
 func batchesOf[T any](items iter.Seq2[T, error]) iter.Seq2[[]T, error] {

@@ -39,8 +39,10 @@ const (
 
 // How a conflict was settled, besides by taking a side.
 const (
-	ByValue = "value"
-	ByEdit  = "edit" // the tables were changed so that the conflict went
+	ByValue  = "value"
+	ByBoth   = "both"
+	ByAdding = "add"
+	ByEdit   = "edit" // the tables were changed so that the conflict went
 )
 
 // AuthorSeparator stands between their authors in a conflict of kind Rule, which may have several.
@@ -324,4 +326,12 @@ func Brief(v value.Value) value.Value {
 	default:
 		return v.Clone()
 	}
+}
+
+// ReviewBranchIn returns the review branch that a source's name stands for, without its remote. For any other it returns nothing.
+func ReviewBranchIn(source string) string {
+	if at := strings.Index("/"+source, "/review/"); at >= 0 {
+		return source[at:]
+	}
+	return ""
 }

@@ -1,4 +1,11 @@
-package inspect
+// Package standing says whether what a commit wrote is in the shared tables, or else waits or was turned down.
+//
+// Holds, rejections and answers are stored as ordinary commits that take rows back. [Of] reads those once, and each then has a
+// claim on some rows of the work behind it (claims.go): a hold on those that it put back, and a review on those that the work
+// lost there (losses.go), with all that went along (along.go), but without what the review brought in all the same (brought.go).
+//
+// It lies below the answers and the repository, and knows only the history that it is given.
+package standing
 
 import (
 	"context"
@@ -7,8 +14,6 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
-	"tabletrail/internal/remote"
-	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -40,9 +45,14 @@ type Standings struct {
 	head    *history.Commit
 }
 
-// standingsOf is for some of the ancestors of a head. What waits on the host counts as of the last fetch.
-func standingsOf(w *repo.Work, head *history.Commit, commits []*history.Commit) (*Standings, error) {
-	g := w.Repo.Graph
+// Waiting has the heads of some review branches, and that of the shared branch that they wait for.
+type Waiting struct {
+	Heads  []*history.Commit
+	Shared *history.Commit
+}
+
+// Of returns the standings of some of the ancestors of a head.
+func Of(g *history.Graph, head *history.Commit, waiting Waiting, commits []*history.Commit) (*Standings, error) {
 	s := &Standings{graph: g, head: head, whole: map[chunk.Hash]Standing{}, claims: map[chunk.Hash][]*claim{}, closed: map[chunk.Hash]bool{}, takers: map[chunk.Hash]int{}}
 	s.reviews = map[chunk.Hash]*history.Commit{}
 	s.rejectedHolds = map[chunk.Hash]bool{}
@@ -51,7 +61,7 @@ func standingsOf(w *repo.Work, head *history.Commit, commits []*history.Commit) 
 	}
 	// Whatever holds work back or turns it down comes after that work.
 	lowest := slices.MinFunc(commits, history.OldestFirst).Height
-	if err := s.readReviews(w, head, lowest); err != nil {
+	if err := s.readReviews(waiting, lowest); err != nil {
 		return nil, err
 	}
 	held, err := g.WorkIn(commits) // a review names the work behind a split's second commit, and not that commit
@@ -70,20 +80,19 @@ func standingsOf(w *repo.Work, head *history.Commit, commits []*history.Commit) 
 }
 
 // readReviews enters the branches that wait, but for those that are too low to matter, or that head's history tells of.
-func (s *Standings) readReviews(w *repo.Work, head *history.Commit, lowest uint64) error {
-	reviews, err := Reviews(w, repo.Survey)
-	if len(reviews) == 0 || err != nil {
-		return err
+func (s *Standings) readReviews(waiting Waiting, lowest uint64) (err error) {
+	if len(waiting.Heads) == 0 {
+		return nil
 	}
-	landed := s.graph.Ancestry(reviews[0].Shared)
-	own := s.graph.Ancestry(head)
-	for _, review := range reviews {
-		if review.Head.Height < lowest || hasOpenSplit(own, review.Head) {
+	landed := s.graph.Ancestry(waiting.Shared)
+	own := s.graph.Ancestry(s.head)
+	for _, review := range waiting.Heads {
+		if review.Height < lowest || hasOpenSplit(own, review) {
 			continue
 		}
-		commits := []*history.Commit{review.Head}
-		if !review.Head.WaitsForReview() {
-			commits, err = landed.Missing(review.Head)
+		commits := []*history.Commit{review}
+		if !review.WaitsForReview() {
+			commits, err = landed.Missing(review)
 		}
 		if err == nil {
 			err = s.markAll(commits, Waits)
@@ -176,7 +185,7 @@ func (s *Standings) claimLost(merge *history.Commit) error {
 		return err
 	}
 	known := s.graph.Ancestry(first)
-	lost := &losses{graph: s.graph, merge: merge, reviewPrefix: remote.ReviewPrefix, head: s.head, takers: s.takers}
+	lost := &losses{graph: s.graph, merge: merge, head: s.head, takers: s.takers}
 	for _, parent := range merge.Parents[1:] {
 		theirs, err := s.graph.Load(parent)
 		if err != nil {

@@ -1,4 +1,4 @@
-package inspect
+package standing
 
 import (
 	"bytes"
@@ -64,13 +64,13 @@ func (in *intake) read(ctx context.Context, of history.TableRef) (map[write][]in
 
 // changesTo returns what a commit did to one table. To is nil if it did nothing, or dropped it.
 func changesTo(ctx context.Context, g *history.Graph, c *history.Commit, of history.TableRef) (table.TableDelta, error) {
-	diff, err := Commit(ctx, g, c)
+	diff, err := changesOf(ctx, g, c)
 	if err != nil {
 		return table.TableDelta{}, err
 	}
 	for _, t := range diff.Tables {
 		if t.To != nil && of.Is(history.RefTo(t.To)) {
-			return t.TableDelta, nil
+			return t, nil
 		}
 	}
 	return table.TableDelta{}, nil

@@ -1,19 +1,16 @@
-package inspect
+package standing
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"slices"
 	"strings"
 
-	"tabletrail/internal/data/conflict"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
-	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
 )
 
@@ -142,6 +139,24 @@ func (t claimed) hasChange(l *table.Layout, change tree.Change) (bool, error) {
 	return t.has(change.Key, written)
 }
 
+// changesOf returns what people see a commit change from its first parent.
+func changesOf(ctx context.Context, g *history.Graph, c *history.Commit) (delta table.Delta, err error) {
+	var parent *history.Commit
+	if len(c.Parents) > 0 {
+		if parent, err = g.Load(c.Parents[0]); err != nil {
+			return delta, err
+		}
+	}
+	if delta, err = g.Delta(ctx, parent, c); err != nil {
+		return delta, err
+	}
+	tablesOf := func(c *history.Commit) func() (table.Snapshot, error) {
+		return func() (table.Snapshot, error) { return g.Snapshot(ctx, c) }
+	}
+	delta.Tables, err = delta.AsSeen(ctx, tablesOf(parent), tablesOf(c))
+	return delta, err
+}
+
 // bearsOn reports whether a commit changed any of the claim's rows, in a cell that is meant.
 func (c *claim) bearsOn(ctx context.Context, g *history.Graph, made *history.Commit) (bool, error) {
 	if c.isSole || len(made.Parents) != 1 {
@@ -150,7 +165,7 @@ func (c *claim) bearsOn(ctx context.Context, g *history.Graph, made *history.Com
 	if err := c.read(ctx, g); len(c.loaded) == 0 || err != nil {
 		return false, err
 	}
-	diff, err := Commit(ctx, g, made)
+	diff, err := changesOf(ctx, g, made)
 	if err != nil {
 		return false, err
 	}
@@ -159,13 +174,14 @@ func (c *claim) bearsOn(ctx context.Context, g *history.Graph, made *history.Com
 			return has, err
 		}
 	}
-	isMeant := func(v ViewDiff) bool { return c.loaded.has(v.Name, nil, nil) || c.loaded.definitions(v.Name) != nil }
-	return slices.ContainsFunc(diff.Views, isMeant), nil
+	isMeant := func(view string) bool { return c.loaded.has(view, nil, nil) || c.loaded.definitions(view) != nil }
+	return slices.ContainsFunc(diff.ChangedViews(), isMeant), nil
 }
 
-func (c *claim) hasAnyOf(ctx context.Context, made *history.Commit, t TableDiff) (bool, error) {
+func (c *claim) hasAnyOf(ctx context.Context, made *history.Commit, t table.TableDelta) (bool, error) {
 	rows := c.in(ctx, made, t.Layout())
-	if c.loaded.has(rows.name, nil, nil) || slices.ContainsFunc(c.loaded.definitions(rows.name), t.redefines) {
+	isRedefined := func(column string) bool { return redefines(t, column) }
+	if c.loaded.has(rows.name, nil, nil) || slices.ContainsFunc(c.loaded.definitions(rows.name), isRedefined) {
 		return true, nil
 	}
 	for change, err := range t.Rows {
@@ -182,12 +198,12 @@ func (c *claim) hasAnyOf(ctx context.Context, made *history.Commit, t TableDiff)
 
 // redefines reports whether a change adds, drops or alters a column or, for the empty name, makes or drops the table.
 // For a trait, it reports whether the change makes that.
-func (t TableDiff) redefines(column string) bool {
+func redefines(t table.TableDelta, column string) bool {
 	if strings.HasPrefix(column, traitMark) {
 		return slices.Contains(newTraits(t.From, t.To), column)
 	}
-	if t.Kind() != Changed || column == "" {
-		return t.Kind() != Changed && column == ""
+	if comesOrGoes := t.From == nil || t.To == nil; comesOrGoes || column == "" {
+		return comesOrGoes && column == ""
 	}
 	was, now := t.From.Position(column), t.To.Position(column)
 	if was < 0 || now < 0 {
@@ -202,13 +218,13 @@ const mostPlaces = 100_000
 
 // heldBy returns what the first commit of a split puts back.
 func heldBy(ctx context.Context, g *history.Graph, first *history.Commit) (places, error) {
-	diff, err := Commit(ctx, g, first)
+	diff, err := changesOf(ctx, g, first)
 	if err != nil {
 		return nil, err
 	}
 	held := places{}
-	for _, v := range diff.Views {
-		held.add(record.RowPlace(v.Name, nil), "")
+	for _, view := range diff.ChangedViews() {
+		held.add(record.RowPlace(view, nil), "")
 	}
 	for _, t := range diff.Tables {
 		if err := held.addTable(t); err != nil {
@@ -218,7 +234,7 @@ func heldBy(ctx context.Context, g *history.Graph, first *history.Commit) (place
 	return held, nil
 }
 
-func (p places) addTable(t TableDiff) error {
+func (p places) addTable(t table.TableDelta) error {
 	name := t.Layout().Name
 	if !table.SameSchema(t.From, t.To) {
 		p.add(record.RowPlace(name, nil), "")
@@ -233,119 +249,4 @@ func (p places) addTable(t TableDiff) error {
 		p.add(record.RowPlace(name, change.Key), "")
 	}
 	return nil
-}
-
-// losses are the places at which one merge decided against review branches.
-type losses struct {
-	graph        *history.Graph
-	merge        *history.Commit
-	reviewPrefix string
-	// head and takers are as in Standings.
-	head   *history.Commit
-	takers map[chunk.Hash]int
-	// byHead has the places that conflict rows name.
-	byHead map[chunk.Hash]places
-}
-
-// of returns all that one branch lost.
-func (l *losses) of(ctx context.Context, head chunk.Hash) (places, error) {
-	lost, err := l.named(head)
-	if lost == nil || err != nil {
-		return nil, err
-	}
-	return lost, l.addAlong(ctx, head, lost)
-}
-
-func (l *losses) named(head chunk.Hash) (places, error) {
-	if l.byHead != nil {
-		return l.byHead[head], nil
-	}
-	byHead := map[chunk.Hash]places{}
-	for r, err := range record.Resolutions(l.graph, l.merge) {
-		if err != nil {
-			return nil, err
-		}
-		if byHead[r.TheirCommit] == nil && l.isAgainst(r) {
-			byHead[r.TheirCommit] = places{} // it may have lost a constraint, though its row stays
-		}
-		if !l.isLoss(r) {
-			continue
-		}
-		if overruled, err := l.isOverruled(r); err != nil {
-			return nil, err
-		} else if overruled {
-			continue
-		}
-		byHead[r.TheirCommit].add(placeOf(r), rowops.TextOf(r.Get("column_name")))
-	}
-	if err := l.addTangles(byHead); err != nil {
-		return nil, err
-	}
-	l.byHead = byHead
-	return byHead[head], nil
-}
-
-// placeOf tells a clash of definitions from one over a value that doesn't fit its column, which has a row.
-func placeOf(r record.Resolution) []byte {
-	if rowops.TextOf(r.Get("kind")) == record.Schema.String() && r.Get("row_key").IsNull() {
-		return record.TablePlace(rowops.TextOf(r.Get("table_name")))
-	}
-	return r.RowPlace()
-}
-
-// isOverruled reports whether another review took what a branch lost in this one, and won when the two met.
-func (l *losses) isOverruled(loss record.Resolution) (bool, error) {
-	if l.takers[loss.TheirCommit] < 2 {
-		return false, nil
-	}
-	for later, err := range l.graph.LogAbove(l.merge.Height, history.Deciding(), l.head) {
-		if err != nil {
-			return false, err
-		}
-		if won, asked, err := l.askedAgain(later, loss); asked || err != nil {
-			return won, err
-		}
-	}
-	return false, nil
-}
-
-// askedAgain reports whether a commit chose between the value that was lost and another decision, and whether that value won.
-func (l *losses) askedAgain(later *history.Commit, loss record.Resolution) (won, asked bool, err error) {
-	own := loss.Get("theirs")
-	for r, err := range record.ReadNotes(l.graph, later, loss.Place, nil) {
-		if err != nil || !bytes.Equal(r.Place, loss.Place) {
-			return false, false, err
-		}
-		if r.TheirCommit != loss.TheirCommit && (own.Equal(r.Get("ours")) || own.Equal(r.Get("theirs"))) {
-			return own.Equal(r.Get("result")), true, nil
-		}
-	}
-	return false, false, nil
-}
-
-// addTangles adds all the rows of each tangle that a review branch lost, since its resolution names only one.
-func (l *losses) addTangles(byHead map[chunk.Hash]places) error {
-	for knot, err := range record.Knots(l.graph.Env.Trees.Open(l.merge.Resolutions).Cursor()) {
-		if err != nil {
-			return err
-		}
-		lost := byHead[knot.TheirCommit]
-		for i := 0; i < len(knot.Keys) && lost != nil && !keepsTheirs(knot); i++ {
-			lost.add(record.RowPlace(rowops.TextOf(knot.Get("table_name")), knot.Keys[i]), "")
-		}
-	}
-	return nil
-}
-
-func keepsTheirs(r record.Resolution) bool {
-	return slices.Contains([]string{conflict.Theirs.String(), conflict.TakeBoth, conflict.TakeAdd}, rowops.TextOf(r.Get("take")))
-}
-
-// isAgainst reports whether an answer went against a review branch, even if the branch has the same in that place.
-func (l *losses) isAgainst(r record.Resolution) bool {
-	return strings.Contains("/"+rowops.TextOf(r.Get("source")), "/"+l.reviewPrefix) && !r.IsOverRule() && !keepsTheirs(r)
-}
-
-func (l *losses) isLoss(r record.Resolution) bool {
-	return l.isAgainst(r) && !r.Get("result").Equal(r.Get("theirs"))
 }
