@@ -201,6 +201,9 @@ func (e Swapped) note(s *State) {
 	}
 }
 
-func (Updated) note(s *State) { s.updated = true }
+func (Updated) note(s *State) {
+	s.updated = true
+	s.updatedAt = s.now
+}
 
 func (Tick) note(*State) {}

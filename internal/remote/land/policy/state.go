@@ -56,6 +56,7 @@ type State struct {
 
 	// How far the laptop's own job has come, in order.
 	saved, decided, enough, updated bool
+	updatedAt                       time.Time
 	// decidedBy is the generation of the manifest that brought its verdict.
 	decidedBy uint64
 
