@@ -6,7 +6,7 @@ A backup can have the very manifest that a sleeping command last read, and lack 
 
 **The host's word for an upload goes stale,** until a record follows it. No backup has that record without the file, so from then on a restore shows in the log. This covers a restore that nobody announces.
 A client lists such uploads before a swap that it repeats, or that comes 30 s late. It lists them after the swap, or before it says `saved`, if half a second and four round trips have passed since the upload began.
-A missing file is sent again from memory, up to 4 MB in all. Beyond that the command fails, and asks for a recovery.
+Those listings have since become [reads of one byte](slow-hosts.md#three-more-listings), which a waiter makes beside its polls. A missing file is sent again from memory, up to 4 MB in all. Beyond that the command fails, and asks for a recovery.
 
 | option | why not |
 | --- | --- |

@@ -115,9 +115,52 @@ What remains, without a rehearsal:
 
 Two trials lost:
 
-- **Reading the next backlog's leaves on the second core** ([patch](lander-read-ahead.patch)). Merging took 4.6, 4.9 and 5.0 s in place of 5.6, 5.0 and 5.1, for 13% more CPU. An idle machine or a cold disk might favour it.
-  So backlogs are still merged one after another. Only a backlog's tables, the build, and the sync beside its rehearsal use both cores.
+- **Reading the next backlog's leaves on the second core.** Merging took 4.6, 4.9 and 5.0 s in place of 5.6, 5.0 and 5.1, for 13% more CPU. It was later [taken for more cores](#four-cores).
 - **A hint for the B-tree of pending edits.** Its share went from 6.2% to 5.4%, which is noise.
+
+## Four cores
+
+A lander merged 92 backlogs a second on four cores, and the aim is 170. That is **not met**. One core binds, since backlogs are merged one after another: two cores gave 71, and six 106.
+
+Two trials were timed at 10e8e05e, in twelve replays of one rehearsal of 306 backlogs at `--scale 1 --behind 100`. Both need a switch from a package that is not kept.
+
+| | CPU for a backlog | a second: median; range |
+| --- | --- | --- |
+| as it was | 20.3 ms | 92; 52 to 124 |
+| [a long new key is taken for free](lander-guess.patch), and the build checks that | 16.6 ms | 108; 68 to 139 |
+| [other cores merge the next backlogs](lander-crew.patch) against the batch's start, and their writes are adopted | 20.4 ms | 146; 112 to 200 |
+| both | 17.2 ms | 170; 106 to 223 |
+
+Neither was taken. The second skips every rule that relates two keys of two backlogs, such as duplicate deletes, twins, moves that meet and unique values. Only 11 of 302 backlogs shared no row with the earlier ones of their batch, so a test for disjoint backlogs would spare nothing. It would need those rules stated a second time, by the cell.
+The first lets a trial merge, and so a split, rest on a guess that only a later build checks. Checking each guess on a spare core would be safe, but that is only reading ahead.
+
+So spare cores now read the leaves of the next backlogs, which decides nothing. On two cores they don't. These are five replays in turn of the sync of `lab fleet queue --scale 0.1 --behind 100 --laptops 300 --cores 4`, at a load of 60 to 70. All gave the same tables.
+
+| | seconds | CPU seconds, median |
+| --- | --- | --- |
+| before | 3.38, 4.16, 3.52, 3.28, 3.17 | 5.9 |
+| reading ahead | 3.26, 3.39, 3.01, 2.83, 3.20 | 6.1 |
+
+Adding a backlog then takes about 6 ms on the clock, and its share of the seal 2.3. The next step would be to seal one batch beside the next, which needs a merger that starts from edits that have no commit yet.
+
+## A lander that is killed
+
+Its successor is a laptop that waits to be saved, and so has all of its catching up before it. Meanwhile those that had nearly caught up found their own work merged, and left.
+
+| option | verdict |
+| --- | --- |
+| A deputy, which stays caught up while the storm lasts | It needs an election, and makes five polls a second and reads every pack, in each region. Not built. |
+| **A laptop whose sync took over 5 s reads the manifest once more, and offers to lead if the lander doesn't merge** | Taken. It costs such a sync one read, and nothing where catching up is quick. |
+
+These are p99s of the wait until the host had merged the work, among laptops that began from 10 s before the kill. They pool seeds 1 to 3 of `lab simulate storm -- -laptops 120 -window 70s -behind 400 -link 3g -lids 0.5 -kill-lander 45s`. On that link a catch-up takes 18 s.
+
+| before | after |
+| --- | --- |
+| 23.0 s | 16.3 s |
+
+In one trace nothing was merged for 13 s: 5.6 until a waiter had taken over, 4.5 until a laptop had caught up, built and offered, and 2.8 for the handover. Most of that is round trips, which take about half as long on a field link. The great storm has not been run again.
+
+We first tried this with `-office`, and saw no change at all. The simulation's office machine starts again when it is killed.
 
 ## The lander's own downloads
 

@@ -24,6 +24,16 @@ The laptop notes the missing name. Without that, the next `fetch` found the log 
 
 One file can't speak for a loss in the middle of the log. `verify --remote` finds that. Tests that hid a host's only pack, to keep a laptop from catching up, now hide a later one.
 
+### What a later reading of the code found
+
+| fault | what it did | cure |
+| --- | --- | --- |
+| The oldest file may be in slices, as a first push on a slow link is. | Its read then failed, and a listing followed, before every upload of every laptop. | The laptop remembers the name of a slice. |
+| A client kept its first answer for good. | Its second push did not notice that the file had gone meanwhile. | Each sync or push asks anew. |
+| A stalled read was replaced by ending every look that was under way. | A look that had already gone on to list started again. | A look is one task, and only its read is ended. |
+
+The look is still the one early request that is not made twice, so its failure costs one sync in fifty a round trip.
+
 ## The same word by stick
 
 Ben's work went by stick to Ana, and to the home. The home was emptied, and Ana's sync found that. She still told the stick of the `main` that she had last seen, and Ben read "Saved".

@@ -23,6 +23,29 @@ All figures below are from `lab simulate storm`, unless they say otherwise.
 - **The inbox turns to a new folder every 256 records,** so a bucket with versions walks only the markers of one folder. A folder for each hour would need a clock that all agree on, and the log is one already.
 - A waiter that is passed over swaps for itself after 15 s, where it was a minute, and backs off. Without the backing off it is the same race again.
 
+## Three more listings
+
+With listings of 1.5 s, 0.5.0 was saved in about 4 s at the p99, and 0.6.0 in over 10. We suspected the second look for an upload, and that was half of it.
+
+| listing | who waited for it | now |
+| --- | --- | --- |
+| The home's marker, to see whether the host's files are copies | every laptop that swapped, so the first swap came at 2.2 s, and a loser listed again | a read, which gives the time to the second |
+| An upload that had not been seen for 1.2 s | nearly every waiter, and a new lander between its first two swaps, so others took it for stalled | a read of one byte, beside a poll |
+| The oldest file, [if it is in slices](oldest-file.md#what-a-later-reading-of-the-code-found) | every laptop of such a survey, but not of this one | a read of a slice |
+
+These are p99s of `saved` from `lab fleet fresh-storm --laptops 100 --window 20s --list-delay 1500ms`, at a load of 30 to 110 on 32 cores.
+
+| | seed 1 | seeds 2 and 3 | the simulation, six seeds |
+| --- | --- | --- | --- |
+| before | 11.5 | | 5.16 |
+| the upload is read | 6.4 | | 3.16 |
+| the marker is read too | 3.5 | 3.5, 3.0 | |
+
+The simulation has no marker, which is why it had shown so little. Two tests now count those listings.
+
+A listing gave the marker's time to the millisecond on some hosts. A copy that was made in the marker's own second would so have escaped the read. We first listed after all while the manifest was as old as the marker, but every new home is like that, and the p99 was 5.1 s.
+Now the swap that first records a stamp waits until that second is over. Any copy of a manifest with the stamp then has a later marker. That also closes the gap on S3, whose listings tell only seconds. It costs up to a second when a home is named or restored.
+
 ## Throttling
 
 Downloads are spaced once any request is refused, and tickets, polls and swaps never are. That, with [joining in the storm](storm-jobs.md), took 15 to 23 s down to 2.0 to 2.6.
