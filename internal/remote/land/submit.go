@@ -10,12 +10,15 @@ import (
 	"tabletrail/internal/repo"
 )
 
+// submittersStay is long enough to land a crowd that came at once, and keeps nobody waiting long for others' sake.
+const submittersStay = 3 * time.Second
+
 // Submit has the home merge a commit into main through its queue, and reports whether all of it has landed. Unlike a push,
 // it needs no turn of its own among others who write. It moves no branch of the laptop's.
 func Submit(ctx context.Context, client *remote.Client, who repo.Authorship, tip *history.Commit) (landed bool, err error) {
 	ctx, endRequests := context.WithCancel(ctx)
 	defer endRequests()
-	s := &syncer{client: client, options: Options{Who: who, Second: noSecond{}}, began: time.Now(), onlySubmits: true}
+	s := &syncer{client: client, options: Options{Who: who, Second: noSecond{}}, began: time.Now(), stay: submittersStay}
 	client.LookAhead(ctx)
 	host, err := s.catchUpToSubmit(ctx)
 	if err == nil && client.AtHome() {

@@ -156,7 +156,9 @@ func (s *State) wantsToLeave() bool {
 }
 
 // hasRunErrand reports whether the lander must leave to save its next work, with or without a successor.
-func (s *State) hasRunErrand() bool { return s.config.Errand && s.decided }
+func (s *State) hasRunErrand() bool {
+	return s.config.Errand && s.decided && s.now.Sub(s.roleAt) >= s.config.Stay
+}
 
 func (s *State) won(e Swapped) {
 	if e.SentAt.Sub(s.shift.wonAt) > 2*s.host.RoundTrip+format.LeastPoll {

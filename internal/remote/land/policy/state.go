@@ -34,6 +34,8 @@ type Config struct {
 	Hurried bool
 	// Errand is set if the laptop has more to save afterwards. It then lands for others only until this work has its verdict.
 	Errand bool
+	// Stay is how long it may be the lander all the same.
+	Stay time.Duration
 	// Large is set if the laptop's own work is a large entry.
 	Large bool
 	// Lands is set on an office machine, which stands by for as long as others are at work.
