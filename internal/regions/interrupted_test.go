@@ -30,7 +30,7 @@ func (w *tripwire) ServeHTTP(out http.ResponseWriter, r *http.Request) {
 	w.bucket.ServeHTTP(out, r)
 }
 
-// atEachRequest gives an exchange work in both directions, and has something happen at its first request. It does so again
+// atEachRequest gives an exchange work in both directions and a move, and has something happen at its first request. It does so again
 // for its second, and so on. Every addition must count once.
 func atEachRequest(t *testing.T, happen func(w *world, stop func()) (added int)) {
 	_, bucket := apitest.NewBucket(t)
@@ -41,7 +41,7 @@ func atEachRequest(t *testing.T, happen func(w *world, stop func()) (added int))
 	for request, tripped := 1, true; tripped; request += long.Costly(4, 1) {
 		w.do("ana", fmt.Sprintf(addToCount, 1))
 		w.do("cy", "UPDATE species SET seen = seen + 1 WHERE id = 1")
-		w.do("office", fmt.Sprintf(addToCount, 1000))
+		w.do("office", fmt.Sprintf(addToCount, 1000)+"; UPDATE sites SET region = iif(region = 'north', 'south', 'north') WHERE id = 2")
 		ctx, stop := context.WithCancel(t.Context())
 		added := make(chan int, 1)
 		wire.trip.Store(new(func() { added <- happen(w, stop) }))
@@ -61,6 +61,7 @@ func atEachRequest(t *testing.T, happen func(w *world, stop func()) (added int))
 	w.want("ben", mayflies, fmt.Sprint(total))
 	w.want("ben", "SELECT seen FROM species WHERE id = 1", fmt.Sprint(turns))
 	w.want("tom", heldRows, "")
+	w.want("tom", "SELECT sum(n) FROM counts WHERE visit LIKE 'v2_'", "40")
 }
 
 func TestAnExchangeMayBeCutShortAnywhere(t *testing.T) {
