@@ -16,7 +16,7 @@ Files are copied one shipment at a time, after a round's rows. The next round wa
 
 Sealed cells and the groups' rows needed no change. But a region takes a reader whom it doesn't list for one who has left, and then seals nothing. So only national members can be made readers.
 
-A group's key also ends when the number of revoked keys passes the number that its maker knew. A region counts only those that it lists, so it misses that until the next key arrives. That matters only for a laptop that read by a spare, since a revoked reader is seen directly. Listing all revoked keys everywhere would tell each region of the others' staff.
+A group's key also ends when the number of revoked keys passes the number that its maker knew. A region counts only those that it lists, so it missed that until the next key arrived. That matters only for a laptop that read by a spare, since a revoked reader is seen directly. Listing all revoked keys everywhere would tell each region of the others' staff, so [a row records the key's end](regions-judged-twice.md#leaks).
 
 ## Host keys
 

@@ -47,7 +47,28 @@ The property marks cells, keys, messages, authors, files, sources and reviews' r
 
 Hiding every commit that brings rows in would fail where main simply moves on to that commit. Hiding those whose rows the newest head lacks would let two exchanges write different images. The price of the chosen rule is that a merged move has no author in its new region.
 
-A move that a later commit of the same sync takes back still shows those rows, if main goes through both commits.
+A move that a later commit of the same sync took back still showed those rows, since main went through both commits. The home's log records which commits have been main's head, and only those now bring rows in.
+
+That cure had a fault of its own, which no random day showed, since they compared the regions only at the end. A pull in the middle of such a sync was hidden behind its first parent. The next image then lacked the region's own head, and an addition of 10 was there twice until the next exchange. A commit is now hidden only behind an image that has all that the region's main may have, and long runs compare a region after every exchange. A review of the region's own work is never hidden, so a move that is made before it and taken back after it, in one sync, still shows.
+
+| later leak | cure |
+| --- | --- |
+| The message of a first invitation named its person in every region. | No change of the members takes its message down. |
+| A decision named somebody of another region, who had used that key for a while. | It has only names that the region's log has already. |
+| A region saved plain values after their column had been made private. | The sync that lands that change exchanges with all regions, and fails if it can't. Sealing them on the way up was dropped: the region's own history would still have them. |
+| A region counts only the revoked keys that it lists, and so went on sealing to a key that had ended. | A row of the group now says that it has. A count would be wrong after two revocations that cross. |
+
+## A key that is in use outside the region
+
+A twin lies over the whole's rows at its basis. So a new row under such a key looks like a plain edit of the other row, and `--accept` replaced that, with all its children. A region's curator who kept a row that had left did the same with old values: a count of 110 in the south would have become 11.
+
+| option | result |
+| --- | --- |
+| Take the other row out of the merge's base, so that it is an ordinary clash. | Dropped by argument. Its children would have to leave both base and twin, and any reader that missed this would delete them. |
+| Give the new row a free key in the twin. | Dropped by argument. Every later twin would need the same map of keys. |
+| **Record the keys, and refuse any merge that overwrites them.** | Chosen. A curator accepts the rows in their region and changes the keys in the same sync, which already landed. |
+
+That was not enough. A colleague's late edit of the new row, after its rejection, was an ordinary conflict row, and `theirs` put that row in the other's place. So no answer in a review may now replace a row by one of another region. And where a region's merge brings back a row that has left, its twin gets the retrial's result instead, which made that count 111.
 
 ## Refusals
 
