@@ -69,8 +69,8 @@ func (t *turn) applyRules(ctx context.Context) (*history.Commit, error) {
 			out = append(out, h)
 		}
 	}
-	if len(out) == 0 {
-		return t.head, nil
+	if err := t.refuseTiedToOverwrites(ctx, branch, holds); len(out) == 0 || err != nil {
+		return t.head, err
 	}
 	rest, whole, err := branch.Without(ctx, t.series.ours, out)
 	if !allAnswered || err != nil {
@@ -83,15 +83,6 @@ func (t *turn) applyRules(ctx context.Context) (*history.Commit, error) {
 		t.turnedDown = out
 	}
 	return rest, t.findEmptied(ctx, branch, holds, out, rest)
-}
-
-// refuseUnseenOverwrites is for a turn that has been merged, whether or not in a review.
-func (t *turn) refuseUnseenOverwrites(ctx context.Context) error {
-	row, err := split.UnseenOverwrite(ctx, t.series.graph, t.Input)
-	if row == "" {
-		return err
-	}
-	return refuse("that would overwrite %s, which is outside its author's region: turn the work down, or accept it on a copy of that region and give its rows free keys before you sync", row)
 }
 
 // findEmptied notes the accepted holds of which nothing is left in rest, since it all goes with those that are out.
