@@ -32,7 +32,7 @@ func (a *app) groups() []group {
 			a.linkCommand(), a.filesCommand(),
 		}},
 		{"Look", list{
-			a.tablesCommand(), a.schemaCommand(), a.diffCommand(), a.logCommand(), a.showCommand(), a.blameCommand(), a.hashCommand(),
+			a.tablesCommand(), a.schemaCommand(), a.describeCommand(), a.diffCommand(), a.logCommand(), a.showCommand(), a.blameCommand(), a.hashCommand(),
 		}},
 		{"Settle clashes", list{
 			a.reviewCommand(), a.conflictsCommand(), a.resolveCommand(), a.ruleCommand(),

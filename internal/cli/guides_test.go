@@ -30,7 +30,7 @@ func TestGuides(t *testing.T) {
 }
 
 func TestTheExamplesOfTheReference(t *testing.T) {
-	for _, page := range []string{"counts.md", "file-formats.md", "files.md", "guides/analysis.md", "guides/corrections.md", "guides/form-server.md", "guides/qgis.md",
+	for _, page := range []string{"counts.md", "descriptions.md", "file-formats.md", "files.md", "guides/analysis.md", "guides/corrections.md", "guides/form-server.md", "guides/qgis.md",
 		"history.md", "keys.md", "merging.md", "sql.md"} {
 		(&guideReader{T: t, dir: t.TempDir(), env: append(testEnv(), "TABLETRAIL_AUTHOR=Carla")}).read(page)
 	}

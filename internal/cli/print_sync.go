@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -184,7 +185,7 @@ func (a *app) tellHeld(report tabletrail.SyncReport) {
 	for _, row := range report.Held {
 		told[row.Table+row.Reason]++
 		if told[row.Table+row.Reason] <= mostAlike {
-			a.tell("held: %s: %s", strings.TrimSpace(row.Table+" "+row.RowKey), oneLine(row.Reason))
+			a.tell("held: %s: %s", strings.TrimSpace(row.Table+" "+cmp.Or(oneLine(row.Label), row.RowKey)), oneLine(row.Reason))
 		}
 	}
 	if report.OwnHeld > 0 {

@@ -273,7 +273,7 @@ func (e *exporter) isLogged() bool { return e.All && !e.Reveal && linked.Fits(e.
 func (e *exporter) addAllTables(ctx context.Context) (err error) {
 	if e.isLogged() {
 		e.tables, err = linked.Grids(ctx, e.data)
-		return err
+		return cmp.Or(err, describe(e.data, e.tables))
 	}
 	for _, t := range linked.Tables(e.data) {
 		err = cmp.Or(err, e.addTable(ctx, t))
@@ -292,7 +292,11 @@ func (e *exporter) addTable(ctx context.Context, t table.Table) error {
 		rows.Origin = record.Label()
 	}
 	e.tables = append(e.tables, rows)
-	return err
+	added := e.tables[len(e.tables)-1:]
+	if err := cmp.Or(err, describe(e.data, added)); err != nil || e.format != XLSX || e.Plain {
+		return err
+	}
+	return offerChoices(e.data, t.Layout, added[0].Guides)
 }
 
 // takesLabels reports whether some rows get the column of labels. isTaken says that one of their own has its name.

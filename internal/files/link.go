@@ -52,7 +52,10 @@ func DescribeLinks(r *repo.Repo, runAt func(revision string, tables *table.Snaps
 			o.Run = runAt(h.Commit.String(), &data)
 		}
 		e := &exporter{ExportOptions: o, repo: r, format: layout.Format, version: history.VersionOf(data), data: data}
-		if e.tables, err = linked.Grids(ctx, data); err != nil {
+		if e.tables, err = linked.Grids(ctx, data); err == nil {
+			err = describe(data, e.tables)
+		}
+		if err != nil {
 			return whole, err
 		}
 		if h.Generation != "" && len(e.Points) > 0 && r.Store.Has(h.First) { // or else the points must still have their names

@@ -5,7 +5,8 @@ type Cell = string | null;
 type Side = "base" | "ours" | "theirs";
 type ChangeKind = "added" | "changed" | "deleted";
 
-interface Column { id?: string; name: string; type: string; key: boolean; required: boolean; default: string; indexed: boolean; choices?: string[] }
+interface Column { id?: string; name: string; type: string; key: boolean; required: boolean; default: string; indexed: boolean; choices?: string[];
+  description?: string; unit?: string; hidden?: boolean }
 interface Link { columns: string[]; table: string; others: string[] }
 type ByPosition = Record<number, string | undefined>;
 /** The row that a cell was seen to refer to, and what that had in the column referred to. */
@@ -29,6 +30,7 @@ interface Filter { column: string; op: string; value: string; any_case?: boolean
 interface Search { text: string; filters: Filter[]; sort: string; descending: boolean }
 interface Spot { from?: string; back?: boolean; skip?: number }
 interface RowsPage {
+  description?: string; label?: string[];
   columns: Column[]; parents: Link[]; children: Link[]; rows: Row[];
   resume: string | null; searched: number; total: number; position: number; jump: boolean;
   shortcuts: { column: string; value: string; title: string; rows: number }[] | null; more_shortcuts: boolean; filled: ByPosition; references: References;
@@ -231,6 +233,7 @@ interface Calls {
   admit: [{ email: string; key: string }, MemberChange];
   "end-warnings": [{ here: boolean }, MemberChange];
   watch: [{ on: boolean }, {}];
+  describe: [{ table: string; changes: Record<string, { text?: string; unit?: string; label?: string[]; hide?: string[] }> }, object];
   "set-rules": [{ values: Record<string, string>; seen: Record<string, string> }, object];
   clashes: [{ filter: ClashFilter; skip: number }, ClashesPage];
   "added-twice": [{ filter: ClashFilter }, number];

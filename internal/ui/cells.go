@@ -84,7 +84,10 @@ type column struct {
 	Default  string `json:"default"`
 	Indexed  bool   `json:"indexed"`
 	// Choices are the only values that it may have, if a CHECK lists them.
-	Choices []string `json:"choices,omitempty"`
+	Choices     []string `json:"choices,omitempty"`
+	Description string   `json:"description,omitempty"`
+	Unit        string   `json:"unit,omitempty"`
+	Hidden      bool     `json:"hidden,omitempty"`
 }
 
 func columnsOf(declared []tabletrail.Column) (columns []column) {
@@ -92,7 +95,8 @@ func columnsOf(declared []tabletrail.Column) (columns []column) {
 		if c.AutoKey && c.Default == "" {
 			c.Default = "a new number"
 		}
-		columns = append(columns, column{Name: c.Name, Type: c.Type, Key: c.Key, Required: c.NotNull, Default: c.Default, Indexed: c.Indexed})
+		columns = append(columns, column{Name: c.Name, Type: c.Type, Key: c.Key, Required: c.NotNull, Default: c.Default, Indexed: c.Indexed,
+			Description: c.Description, Unit: c.Unit, Hidden: c.Hidden})
 	}
 	return columns
 }

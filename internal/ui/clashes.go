@@ -314,7 +314,7 @@ func (c *clash) nameRow(data *tabletrail.Snapshot, t *tabletrail.Table, row *tab
 	if own := titleOf(t.Schema, &tabletrail.Row{Values: values}); own != "" && len(t.Key) > 0 && !slices.ContainsFunc(t.Key, func(i int) bool { return titles[i] != "" }) {
 		words = append(words, own)
 	}
-	c.Title = strings.Join(words, " · ")
+	c.Title = cmp.Or(t.LabelOf(values), strings.Join(words, " · "))
 }
 
 // valuesOf returns the row that a conflict row is about: as the working set has it, or else as one of the sides does.

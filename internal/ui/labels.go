@@ -1,6 +1,7 @@
 package ui
 
 import (
+	"context"
 	"slices"
 	"strings"
 
@@ -55,6 +56,9 @@ func marksOf(schema *tabletrail.Schema) (marks []int) {
 }
 
 func (l *labeler) label(row *tabletrail.Row) (string, error) {
+	if label := l.LabelOf(row.Values); label != "" {
+		return label, nil
+	}
 	parts := []string{""}
 	if l.owner != nil {
 		key := row.Values[l.ownerAt]
@@ -97,4 +101,20 @@ func (l *labeler) search(text string) tabletrail.Search {
 		search.Beside = map[int]caption{l.ownerAt: l.owner.byKey}
 	}
 	return search
+}
+
+func labelColumns(schema *tabletrail.Schema) (names []string) {
+	for _, i := range schema.Label {
+		names = append(names, schema.Columns[i].Name)
+	}
+	return names
+}
+
+type descriptions struct {
+	Table   string
+	Changes map[string]tabletrail.Description
+}
+
+func describe(ctx context.Context, db *tabletrail.DB, in descriptions) (nothing, error) {
+	return nothing{}, db.Describe(ctx, in.Table, in.Changes)
 }

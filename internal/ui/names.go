@@ -13,6 +13,13 @@ const madeUpLength = 15
 // nameOf returns words by which a person knows a row: its key, with titles in place of what refers to other rows, and its
 // own title. Where the key says nothing, the rows that it refers to stand in. titles is as in a shownRow.
 func nameOf(schema *tabletrail.Schema, values []tabletrail.Value, titles map[int]string) string {
+	if label := schema.LabelOf(values); label != "" {
+		return label
+	}
+	return guessName(schema, values, titles)
+}
+
+func guessName(schema *tabletrail.Schema, values []tabletrail.Value, titles map[int]string) string {
 	var parts []string
 	telling := len(schema.Key) > 0
 	for _, i := range schema.Key {

@@ -15,6 +15,9 @@ const searchTime = 150 * time.Millisecond
 
 type rowsPage struct {
 	Columns []column `json:"columns"`
+	// Description is the table's, and Label names the columns by which people know a row.
+	Description string   `json:"description,omitempty"`
+	Label       []string `json:"label,omitempty"`
 	// Parents are the table's foreign keys, and Children those that refer to it.
 	Parents  []link     `json:"parents"`
 	Children []link     `json:"children"`
@@ -122,6 +125,7 @@ func (s *Server) rows(ctx context.Context, state *tabletrail.State, in struct {
 // emptyPage returns what a grid knows of a table before it has any rows.
 func emptyPage(data *tabletrail.Snapshot, t *tabletrail.Table) *rowsPage {
 	page := &rowsPage{Columns: columnsOf(t.Columns), Rows: []shownRow{}, Filled: map[int]string{}, References: map[int]reference{}}
+	page.Description, page.Label = t.Description, labelColumns(t.Schema)
 	for i, c := range t.Columns {
 		page.Columns[i].ID = t.ColumnID(i)
 		if c.Type != "BOOLEAN" {

@@ -216,6 +216,7 @@ func (s *Server) calls(lifetime context.Context, quit func()) map[string]http.Ha
 		"decide-erasure": inDB(s, signed(stoppable(&s.waits, decideErasure))),
 
 		"note-reason": inDB(s, noteReason),
+		"describe":    inDB(s, describe),
 		"set-rules":   inDB(s, setRules),
 		"reject":      inDB(s, signed(stoppable(&s.waits, reject))),
 		"mark-read":   inDB(s, markRead),

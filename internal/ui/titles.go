@@ -6,9 +6,12 @@ import (
 	"tabletrail"
 )
 
-// titleOf returns words by which a person may know a row: a column called name, or else its first two texts that
+// titleOf returns words by which a person may know a row: its label, or a column called name, or else its first two texts that
 // are no keys.
 func titleOf(schema *tabletrail.Schema, row *tabletrail.Row) string {
+	if label := schema.LabelOf(row.Values); label != "" {
+		return label
+	}
 	if i, err := schema.Position("name"); err == nil && !schema.Columns[i].Key && !row.Values[i].IsNull() {
 		return *clip(row.Values[i], 60)
 	}

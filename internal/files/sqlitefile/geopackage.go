@@ -111,7 +111,7 @@ func (l *layer) geometryColumn() string {
 func (f *features) register(conn *sqlite3.Conn) error {
 	column, all := f.geometryColumn(), cmp.Or(f.shapes, &shapes{kind: pointKind, system: f.system()})
 	if column == "" {
-		return registerAttributes(conn, f.Name)
+		return cmp.Or(registerAttributes(conn, f.Name), f.describe(conn))
 	}
 	name, system := value.Text(f.Name), value.Int(int64(all.system))
 	contents := make([]value.Value, 4, 6)
@@ -123,7 +123,8 @@ func (f *features) register(conn *sqlite3.Conn) error {
 		run(conn, "INSERT INTO gpkg_contents (min_x, min_y, max_x, max_y, table_name, identifier, srs_id, data_type) VALUES (?1, ?2, ?3, ?4, ?5, ?5, ?6, 'features')",
 			append(contents, name, system)...),
 		run(conn, "INSERT INTO gpkg_geometry_columns VALUES (?, ?, ?, ?, ?, ?)",
-			name, value.Text(column), value.Text(shapeNames[all.kind]), system, all.flag(all.heights), all.flag(all.measures)))
+			name, value.Text(column), value.Text(shapeNames[all.kind]), system, all.flag(all.heights), all.flag(all.measures)),
+		f.describe(conn))
 }
 
 func registerAttributes(conn *sqlite3.Conn, name string) error {

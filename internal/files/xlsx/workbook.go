@@ -97,7 +97,7 @@ func (w *workbook) describe(outline io.Reader, book links) error {
 		return fmt.Errorf("it has more than the limit of %d sheets", maxSheets)
 	}
 	for _, s := range file.WorkBook.Sheets.Sheet {
-		if part := book.worksheet(s.ID); part != "" && !w.hasSheetAt(part) {
+		if part := book.worksheet(s.ID); part != "" && !w.hasSheetAt(part) && s.Name != listsSheet {
 			w.sheets = append(w.sheets, sheetEntry{name: s.Name, part: part, visible: s.State == "" || s.State == "visible"})
 		}
 	}

@@ -85,7 +85,8 @@ func layOut(file *excelize.File, t grid.Table) (*rowWriter, error) {
 		file.SetDocProps(&excelize.DocProperties{Creator: grid.LabelName, Created: now, Modified: now}),
 		file.SetSheetName(file.GetSheetName(0), sheet),
 		file.SetSheetDimension(sheet, fmt.Sprintf("A1:%s%d", columnName(len(t.Names)-1), t.Count+1)),
-		file.SetPanes(sheet, &excelize.Panes{Freeze: true, YSplit: 1, TopLeftCell: "A2", ActivePane: "bottomLeft"}))
+		file.SetPanes(sheet, &excelize.Panes{Freeze: true, YSplit: 1, TopLeftCell: "A2", ActivePane: "bottomLeft"}),
+		addGuides(file, sheet, t.Guides))
 	if err != nil {
 		return nil, err
 	}
@@ -107,6 +108,14 @@ func layOut(file *excelize.File, t grid.Table) (*rowWriter, error) {
 		rows.columns = append(rows.columns, column{letters: columnName(i), style: styles[format], width: min(max(width, len(name)+3), widest)})
 	}
 	return rows, nil
+}
+
+// visibility returns the attribute, if any, that hides a column.
+func (r *rowWriter) visibility(column int) string {
+	if column < len(r.Guides) && r.Guides[column].Hidden {
+		return ` hidden="true"`
+	}
+	return ""
 }
 
 func sheetName(table string) string {
@@ -168,7 +177,7 @@ func (f *filler) Close() error {
 	// Excelize takes time by the square of the number of columns to describe them.
 	_, _ = out.WriteString("<cols>")
 	for i, c := range f.rows.columns {
-		_, _ = fmt.Fprintf(out, `<col min="%d" max="%[1]d" width="%d" style="%d" customWidth="true"/>`, i+1, c.width, c.style)
+		_, _ = fmt.Fprintf(out, `<col min="%d" max="%[1]d" width="%d" style="%d" customWidth="true"%s/>`, i+1, c.width, c.style, f.rows.visibility(i))
 	}
 	_, _ = out.WriteString("</cols><sheetData>")
 	if err := f.rows.write(out); err != nil {

@@ -1,4 +1,4 @@
-// A check warns while a row is typed, a viewer is told that she can't commit, and an import leaves bad rows out.
+// A check warns while a row is typed, a viewer is told that she can't commit, an import leaves bad rows out, and a table is described.
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
@@ -68,4 +68,25 @@ test("an import looks references up, and leaves its bad rows in a file", async (
   await see("The file that you named has the 1 bad row.");
   assert.match(readFileSync(join(dir, "bad.csv"), "utf8"), /^id,kind,trail_reason\n2,XX,.*no row of species/);
   assert.match(run(dir, "sql", "--format", "csv", "SELECT * FROM captures"), /^id,kind\s+1,7\s*$/);
+});
+
+test("a table is described, and its rows are then known by their label", async (t) => {
+  const { database, open } = await rig(t);
+  const dir = database("Ines", `CREATE TABLE visits (id UUID PRIMARY KEY, owner TEXT, plot INTEGER); CREATE TABLE mice (id INTEGER PRIMARY KEY, visit UUID REFERENCES visits);
+    INSERT INTO visits VALUES ('0190c5a2-0000-7000-8000-000000000001', 'Kay', 14); INSERT INTO mice SELECT 1, id FROM visits`);
+  const { page, press, confirm, see, go, shot } = await open(dir, "#/table?name=visits");
+  await see("Kay");
+  await press("Describe…");
+  await page.getByLabel("What the table has").fill("One <b>night</b> of trapping");
+  await page.getByLabel("Columns that name a row").fill("plot");
+  await page.getByLabel("Unit of plot").fill("no.");
+  await page.getByLabel("Hide id").check();
+  await shot("describe");
+  await confirm("Save");
+  await see("One <b>night</b> of trapping");
+  await see("plot (no.)");
+  await page.locator(".grid th.tucked").waitFor();
+  await shot("described");
+  await go("mice");
+  await see("plot 14");
 });

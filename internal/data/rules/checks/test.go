@@ -2,12 +2,10 @@ package checks
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
-	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/sqltext"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
@@ -198,14 +196,7 @@ func (r *reader) find(ctx context.Context, h *hop) ([]value.Value, error) {
 	if err != nil {
 		return nil, err
 	}
-	for key, err := range rows.Find(ctx, h.key, r.from) {
-		cells, errGet := rows.Get(key)
-		if err := errors.Join(err, errGet); err != nil {
-			return nil, err
-		}
-		return rowops.Decode(rows.Layout, slices.Clone(key), cells)
-	}
-	return nil, nil
+	return rows.FindOne(ctx, h.key, r.from)
 }
 
 // meets reports whether a row makes a test's condition true, or makes it fail.

@@ -195,7 +195,7 @@ export function tablePane(table, search, spot, signal, { tie, turned, ready, dra
 
   /** @param {RowsPage} [found] */
   function drawChips(found) {
-    fill(chips, lockChip(table),
+    fill(chips, lockChip(table), !tie && found?.description && h("span", "muted", visible(found.description)),
       !tie && search.filters.map((filter) => filterChip(filter, found?.filled[found.columns.findIndex((c) => c.name === filter.column)],
         () => change({ filters: search.filters.filter((f) => f !== filter) }))),
       held?.total > 0 && h("a", { className: "chip held", href: address("held", { table }) }, icon("clock"),

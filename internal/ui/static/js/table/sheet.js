@@ -74,10 +74,10 @@ export function sheet(table, listing, on) {
    * @param {number} c
    * @param {Search} search
    */
-  function heading({ name, type, key }, c, { sort, descending }) {
+  function heading({ name, type, key, description, unit }, c, { sort, descending }) {
     const locked = lockedColumns(table).includes(name);
-    const sorter = button([key && icon("key"), locked && icon("lock"), visible(name)], () => on.sort(name));
-    sorter.title = `${type}${key ? ", part of the key" : ""}. ${locked ? `Locked: ${whoWaits()}. ` : ""}Click to sort.`;
+    const sorter = button([key && icon("key"), locked && icon("lock"), visible(name), unit && ` (${visible(unit)})`], () => on.sort(name));
+    sorter.title = `${description ? `${visible(description)}\n` : ""}${type}${key ? ", part of the key" : ""}. ${locked ? `Locked: ${whoWaits()}. ` : ""}Click to sort.`;
     return h("th", { className: classes[c], ariaSort: sort !== name ? undefined : descending ? "descending" : "ascending" }, sorter);
   }
 
@@ -228,7 +228,7 @@ export function sheet(table, listing, on) {
       held = waiting.byKey;
       ({ columns } = page);
       const isLink = (/** @type {Column} */ { name }) => page.parents.some((link) => link.columns.length === 1 && link.columns[0] === name);
-      classes = pinClasses(columns).map((pin, c) => `${pin} ${isLink(columns[c]) ? "link" : isNumber(columns[c].type) ? "number" : ""}${tied.includes(c) ? " tied" : ""}`);
+      classes = pinClasses(columns).map((pin, c) => `${pin} ${isLink(columns[c]) ? "link" : isNumber(columns[c].type) ? "number" : ""}${tied.includes(c) ? " tied" : ""}${columns[c].hidden ? " tucked" : ""}`);
       if (differs(element, columns, classes)) {
         fill(body);
         fill(foot, emptyLine(icon("plus")));

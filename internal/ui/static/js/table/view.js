@@ -5,6 +5,7 @@ import { askExport } from "../files/export.js";
 import { visible } from "../format.js";
 import { icon } from "../icons.js";
 import { rowsBeneath } from "./beneath.js";
+import { askDescriptions } from "./describe.js";
 import { onDealtWith } from "./edits.js";
 import { askFilter } from "./filters.js";
 import { commandKey, showKeys, undoWay } from "./keys.js";
@@ -84,6 +85,7 @@ export function tableView(params, signal) {
     h("div", "toolbar", h("h1", {}, visible(table)), box,
       button([icon("filter"), "Filter"], filter),
       h("span", "spacer"), fetchFiles,
+      button("Describe…", () => rows.page() && askDescriptions(table, rows.page()), "quiet"),
       h("a", { className: "button", href: address("import", { table }) }, icon("import"), "Import"),
       button([icon("export"), "Export"], () => askExport(table, search)),
       button([icon("plus"), "Add row"], () => rows.goToBlank())),
