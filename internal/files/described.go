@@ -1,6 +1,8 @@
 package files
 
 import (
+	"context"
+	"errors"
 	"slices"
 
 	"tabletrail/internal/data/about"
@@ -12,14 +14,20 @@ import (
 // mostChoices is the most rows of a parent whose keys a workbook offers.
 const mostChoices = 2000
 
-// describe gives the grids of some tables what a snapshot says of those, for the formats that can carry it.
-func describe(data table.Snapshot, grids []grid.Table) error {
+// describe gives the grids of some tables what the exported version says of those, for the formats that can carry it.
+func (e *exporter) describe(ctx context.Context, grids []grid.Table) error {
+	var stored []table.Table
+	if t, err := e.version.Named(ctx, table.RulesTable); err == nil {
+		stored = append(stored, t)
+	} else if !errors.Is(err, table.ErrNoTable) {
+		return err
+	}
+	data, err := e.repo.Env.Assemble(stored, nil) // an old version's other tables may not be built
+	if err != nil {
+		return err
+	}
 	for n, g := range grids {
-		l := data.Catalog.Table(g.Name)
-		if l == nil {
-			continue
-		}
-		said, err := about.Of(data, l)
+		said, err := about.Of(data, e.version.Catalog.Table(g.Name))
 		if err != nil {
 			return err
 		}

@@ -273,7 +273,7 @@ func (e *exporter) isLogged() bool { return e.All && !e.Reveal && linked.Fits(e.
 func (e *exporter) addAllTables(ctx context.Context) (err error) {
 	if e.isLogged() {
 		e.tables, err = linked.Grids(ctx, e.data)
-		return cmp.Or(err, describe(e.data, e.tables))
+		return cmp.Or(err, e.describe(ctx, e.tables))
 	}
 	for _, t := range linked.Tables(e.data) {
 		err = cmp.Or(err, e.addTable(ctx, t))
@@ -293,7 +293,7 @@ func (e *exporter) addTable(ctx context.Context, t table.Table) error {
 	}
 	e.tables = append(e.tables, rows)
 	added := e.tables[len(e.tables)-1:]
-	if err := cmp.Or(err, describe(e.data, added)); err != nil || e.format != XLSX || e.Plain {
+	if err := cmp.Or(err, e.describe(ctx, added)); err != nil || e.format != XLSX || e.Plain || e.data.Catalog == nil {
 		return err
 	}
 	return offerChoices(e.data, t.Layout, added[0].Guides)

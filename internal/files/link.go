@@ -53,7 +53,7 @@ func DescribeLinks(r *repo.Repo, runAt func(revision string, tables *table.Snaps
 		}
 		e := &exporter{ExportOptions: o, repo: r, format: layout.Format, version: history.VersionOf(data), data: data}
 		if e.tables, err = linked.Grids(ctx, data); err == nil {
-			err = describe(data, e.tables)
+			err = e.describe(ctx, e.tables)
 		}
 		if err != nil {
 			return whole, err
