@@ -115,7 +115,7 @@ interface Review extends Losing {
 interface Rejection { branch: string; head: string; why: string; what?: string[]; commit: Entry }
 interface Member {
   name: string; email: string; role: "curator" | "member"; state: "invited" | "active" | "revoked" | "unlisted";
-  last_sync: string | null; version: string; held_rows: number; invitations?: number;
+  last_sync: string | null; version: string; held_rows: number; invitations?: number; regions?: string[] | null;
   laptops: { key: string; state: "admitted" | "revoked" | "asks"; since?: string }[];
 }
 interface MemberChange { shared: boolean }
@@ -221,8 +221,8 @@ interface Calls {
   reject: [{ branch: string; head: string; why: string }, Rejection[]];
   "mark-read": [{ ids: string[] }, {}];
   rejections: [object, Rejection[] | null];
-  members: [{}, { members: Member[]; needs_key: boolean }];
-  invite: [{ name?: string; email?: string; listName?: string; list?: string; keyID: string; secret: string; noKey: boolean }, MemberChange & { people: number; file_name: string; address: string }];
+  members: [{}, { members: Member[]; needs_key: boolean; regions: string[] }];
+  invite: [{ name?: string; email?: string; listName?: string; list?: string; keyID: string; secret: string; noKey: boolean; region: string }, MemberChange & { people: number; file_name: string; address: string }];
   revoke: [{ email: string; key: string }, MemberChange];
   "revoke-list": [{ listName: string; list: string }, MemberChange];
   "plan-erasure": [EraseRequest, ErasePlan];

@@ -14,15 +14,18 @@ type roll struct {
 	Members []tabletrail.Member `json:"members"`
 	// NeedsKey says that the host is a bucket, so that an invitation takes a key to it.
 	NeedsKey bool `json:"needs_key"`
+	// Regions are those that somebody can be invited to.
+	Regions []string `json:"regions"`
 }
 
 func listMembers(ctx context.Context, state *tabletrail.State, _ nothing) (roll, error) {
-	all, err := state.Members(ctx)
-	shown := roll{Members: all}
+	all, errMembers := state.Members(ctx)
+	regions, err := state.RegionNames()
+	shown := roll{Members: all, Regions: append([]string{}, regions...)}
 	for _, r := range state.Remotes() {
 		shown.NeedsKey = shown.NeedsKey || r.Name == mainPlace(state.Remotes()) && strings.Contains(r.URL, "://")
 	}
-	return shown, err
+	return shown, errors.Join(errMembers, err)
 }
 
 // A memberChange is what became of a change to the members, which is committed in any case.
@@ -43,6 +46,8 @@ type inviteRequest struct {
 	List          []byte
 	KeyID, Secret string
 	NoKey         bool
+	// Region is empty for the whole survey. A list's own column wins over it.
+	Region string
 }
 
 // invitations are a file to save: one invitation, or an archive of several.
@@ -83,7 +88,7 @@ func (in inviteRequest) people(ctx context.Context, db *tabletrail.DB) ([]tablet
 	if err != nil {
 		return nil, err
 	}
-	o := tabletrail.InviteOptions{Remote: mainPlace(remotes), Key: address{KeyID: in.KeyID, Secret: in.Secret}.key(), NoKey: in.NoKey}
+	o := tabletrail.InviteOptions{Remote: mainPlace(remotes), Key: address{KeyID: in.KeyID, Secret: in.Secret}.key(), NoKey: in.NoKey, Region: in.Region}
 	if in.ListName != "" {
 		return db.ReadStaff(ctx, in.ListName, bytes.NewReader(in.List), o)
 	}

@@ -1,7 +1,7 @@
 // Inviting one person or a staff list, and revoking a list.
 import { call, stopWaiting } from "../api.js";
 import { ask, toast } from "../dialog.js";
-import { h, labelled } from "../dom.js";
+import { h, labelled, select } from "../dom.js";
 import { count, visible } from "../format.js";
 import { haveName } from "../frame/settings.js";
 import { changing, now } from "../state.js";
@@ -44,6 +44,20 @@ function bucketKeyFields(needsKey, hint) {
 }
 
 /**
+ * Nothing is chosen at first, so that nobody gets the whole survey by a slip.
+ * @param {string[]} regions
+ * @param {string} whole
+ */
+function regionField(regions, whole) {
+  const choice = select([["", "Choose…"], ...regions.map((name) => /** @type {[string, string]} */ ([`in ${name}`, visible(name)])), ["whole", whole]]);
+  choice.required = true;
+  return {
+    element: regions.length > 0 && labelled("Their region", choice),
+    value: () => ({ region: choice.value.startsWith("in ") ? choice.value.slice("in ".length) : "" }),
+  };
+}
+
+/**
  * @param {string} title
  * @param {Child} fields
  * @param {() => Promise<Calls["invite"][0]>} request
@@ -61,23 +75,31 @@ async function askAndSave(title, fields, request) {
   return (await haveName()) && ask({ title, body: fields, confirm: "Invite", action, stop: stopWaiting });
 }
 
-/** @param {boolean} needsKey */
-export function askInvite(needsKey) {
+/**
+ * @param {boolean} needsKey
+ * @param {string[]} regions
+ */
+export function askInvite(needsKey, regions) {
+  const region = regionField(regions, "The whole survey");
   const name = h("input", { required: true, autocomplete: "off" });
   const email = h("input", { required: true, type: "email", autocomplete: "off" });
   const key = bucketKeyFields(needsKey, "Don't hand on your own, which may be able to delete the survey.");
-  const fields = [labelled("Their name", name), labelled("Their email", email, "An invitation admits one laptop."), key.element];
-  return askAndSave("Invite someone", fields, async () => ({ name: name.value, email: email.value, ...key.value() }));
+  const fields = [labelled("Their name", name), labelled("Their email", email, "An invitation admits one laptop."), region.element, key.element];
+  return askAndSave("Invite someone", fields, async () => ({ name: name.value, email: email.value, ...region.value(), ...key.value() }));
 }
 
-/** @param {boolean} needsKey */
-export function askInviteList(needsKey) {
+/**
+ * @param {boolean} needsKey
+ * @param {string[]} regions
+ */
+export function askInviteList(needsKey, regions) {
+  const region = regionField(regions, "As the list's column region says, or else the whole survey");
   const chooser = h("input", { required: true, type: "file" });
   const key = bucketKeyFields(needsKey, "For those who have none in the columns key_id and secret.");
-  const fields = [labelled("Staff list", chooser, "A spreadsheet with the columns name and email."), key.element];
+  const fields = [labelled("Staff list", chooser, "A spreadsheet with the columns name and email."), region.element, key.element];
   return askAndSave("Invite a staff list", fields, async () => {
     const [file] = chooser.files ?? [];
-    return { listName: file.name, list: await encoded(file), ...key.value() };
+    return { listName: file.name, list: await encoded(file), ...region.value(), ...key.value() };
   });
 }
 

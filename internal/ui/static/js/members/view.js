@@ -98,7 +98,8 @@ function line(member, all) {
   const mayVouch = member.role === "curator" && !now.rules.may_review && now.rules.values.names === "proved";
   return h("tr", {},
     h("th", { scope: "row" }, h("a", { href: address("history", { author: member.email }) }, nameOf(member)), h("small", {}, visible(member.email))),
-    h("td", {}, h("span", `chip ${look}`, state), member.role === "curator" && h("span", "chip", "Curator")),
+    h("td", {}, h("span", `chip ${look}`, state), member.role === "curator" && h("span", "chip", "Curator"),
+      member.regions?.map((region) => h("span", "chip", visible(region)))),
     h("td", {}, lastSync(member)),
     h("td", {}, visible(member.version)),
     h("td", {}, member.held_rows > 0 && h("a", { href: address("held") }, count(member.held_rows, "row"))),
@@ -133,11 +134,11 @@ export function membersView(_, signal) {
   }
 
   async function refresh() {
-    const { members, needs_key: needsKey } = await call("members", {}, next());
+    const { members, needs_key: needsKey, regions } = await call("members", {}, next());
     all = members;
     fill(actions, now.rules.may_review && [
       button("Erasures…", showErasures), button("Revoke a list…", askRevokeList),
-      button("Invite a list…", () => askInviteList(needsKey)), button("Invite…", () => askInvite(needsKey), "primary"),
+      button("Invite a list…", () => askInviteList(needsKey, regions)), button("Invite…", () => askInvite(needsKey, regions), "primary"),
     ]);
     fill(about, `${count(all.length, "person", "people")}, as of this laptop's last sync. `,
       now.rules.values.names === "proved" ? "Names are proved." : "Names are not proved, so anybody can sign with any.");
