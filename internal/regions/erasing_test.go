@@ -75,3 +75,46 @@ func TestAnErasureReachesEveryRegionThatHadTheRow(t *testing.T) {
 	}
 	w.end()
 }
+
+func TestAnErasureFindsWhatNoExchangeBringsUp(t *testing.T) {
+	w := newProvedWorld(t)
+	w.sync("hub")
+	must.Get(w.db("hub").AddReader(t.Context(), "staff", "hub@example.org", filepath.Join(w.dir, "spare.invitation")))
+	w.addColumn("phone PRIVATE(staff)")
+	var phones [][]byte
+	write := func(name string) {
+		w.edit(name, fmt.Sprintf("UPDATE visits SET phone = '%d' WHERE id = 'v11'", len(phones)))
+		phones = append(phones, apitest.CiphertextOf(w.db(name), "SELECT phone FROM visits WHERE id = 'v11'"))
+	}
+	onBranch := func(name, branch string) {
+		w.check(w.db(name).Switch(t.Context(), branch, true))
+		write(name)
+		must.Get(w.db(name).Push(t.Context(), "", branch))
+		w.check(w.db(name).Switch(t.Context(), "main", false))
+	}
+	w.sync("ana", "ben")
+	onBranch("ana", "trial")
+	write("ana")
+	write("ana")
+	write("ben")
+	w.sync("ana", "ben")
+
+	row := tabletrail.EraseOptions{Table: "visits", Key: []string{"v11"}}
+	plan := must.Get(w.db("hub").PlanErasure(t.Context(), row))
+	if plan.Values != len(phones) || plan.OnlyHidden > 0 || plan.Open || len(plan.Unsearched) > 0 {
+		t.Errorf("%+v", plan)
+	}
+	asked := must.Get(w.db("hub").Erase(t.Context(), plan, "Asked for"))
+	w.sync("office")
+	w.check(must.Get(w.db("office").ConfirmErasure(t.Context(), asked.ID)).Unshared)
+	w.sync("hub", "ana", "ben", "early")
+	apitest.LapseTickets(w.home)
+	must.Get(w.db("hub").CleanRemote(t.Context(), "", tabletrail.CleanOptions{}))
+	if found := append(apitest.FilesOrPacksWith(w.home, phones...), apitest.FilesOrPacksWith(w.dir, phones...)...); len(found) > 0 {
+		t.Errorf("a phone is still in %s", found)
+	}
+	onBranch("ana", "later")
+	if q := must.Get(w.db("hub").Erasures(t.Context())).Requests[0]; q.Later != 1 {
+		t.Errorf("%+v", q)
+	}
+}

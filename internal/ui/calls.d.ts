@@ -63,7 +63,7 @@ type Safety = "merging" | "uncommitted" | "laptop-only" | "rows-saved" | "on-car
 type SyncStage = "" | "saving" | "merging" | "downloading" | "helping" | "sending";
 interface EraseRequest { table: string; key: string; earlier: string; shared: string }
 interface ErasePlan {
-  values: number; files: string[]; only_hidden: number; plain: string[]; was_plain: string[]; earlier_rows: number; shared: number; sharers: string[];
+  values: number; files: string[]; only_hidden: number; plain: string[]; was_plain: string[]; earlier_rows: number; shared: number; sharers: string[]; unsearched: string[];
   confirmers: string[]; digest: string;
 }
 interface ErasureChange { shared: boolean; destroyed: boolean; why?: string }

@@ -2,6 +2,7 @@ package erasing
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -9,32 +10,53 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
+	"tabletrail/internal/laptop"
+	"tabletrail/internal/remote"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
 )
 
-// A past is every version of the tables that a laptop has: its working set, and the history of all its own and its hosts' refs.
+// A past is every version of the tables that a laptop knows of: its working set, the history of all its own and its hosts' refs,
+// and its regions' asides.
 type past struct {
 	work *repo.Work
 	// commits are the newest first.
 	commits []*history.Commit
+	asides  *Asides
 }
 
-// pastOf returns that of a laptop, with some further heads.
-func pastOf(w *repo.Work, others []chunk.Hash) (p past, err error) {
-	p.work = w
-	heads, err := w.Heads()
-	if err != nil {
-		return p, err
+// fetchHeads fetches from the home, if there is one, and returns the commits of all the laptop's refs and its hosts'.
+func fetchHeads(ctx context.Context, l *laptop.Laptop) (w *repo.Work, heads []*history.Commit, err error) {
+	notes, err := l.Repo.Metadata()
+	if err == nil && len(notes.Remotes) > 0 {
+		_, err = l.Fetch(ctx, notes.HomeRemote())
 	}
-	more, err := w.Repo.Graph.LoadAll(others)
-	if err != nil {
-		return p, err
+	if err == nil {
+		w, err = l.Repo.View()
 	}
-	p.commits, err = w.Repo.Graph.Ancestry().Missing(append(heads, more...)...)
-	slices.Reverse(p.commits)
-	return p, err
+	if err != nil {
+		return nil, nil, err
+	}
+	heads, err = w.Heads()
+	for _, stored := range w.Metadata.Remotes {
+		known, errKnown := remote.KnownHeads(l.Repo, stored)
+		more, errMore := l.Repo.Graph.LoadAll(known)
+		heads, err = append(heads, more...), errors.Join(err, errKnown, errMore)
+	}
+	return w, heads, err
 }
+
+func fetchPast(ctx context.Context, l *laptop.Laptop, asides *Asides) (past, error) {
+	w, heads, err := fetchHeads(ctx, l)
+	if err != nil {
+		return past{}, err
+	}
+	commits, err := w.Repo.Graph.Ancestry().Missing(heads...)
+	slices.Reverse(commits)
+	return past{work: w, commits: commits, asides: asides}, err
+}
+
+func isUsers(l *table.Layout) bool { return !l.IsReserved() }
 
 // eachRow visits every version of every row in the wanted tables, some many times. A row is valid until the next.
 func (p past) eachRow(ctx context.Context, wanted func(*table.Layout) bool, visit func(*table.Layout, *table.Row)) error {
@@ -49,7 +71,7 @@ func (p past) eachRow(ctx context.Context, wanted func(*table.Layout) bool, visi
 		}
 		task.Add(1)
 	}
-	return nil
+	return p.asides.eachRow(wanted, visit)
 }
 
 func (p past) eachUncommitted(ctx context.Context, wanted func(*table.Layout) bool, visit func(*table.Layout, *table.Row)) error {

@@ -20,6 +20,7 @@ function showPlan(plan) {
     plan.values + plan.files.length + plan.only_hidden === 0 && "There is nothing to erase.",
     plan.plain.length > 0 && `These stay, with their past: ${list(plan.plain)}.`,
     plan.was_plain.length > 0 && `These keep what they held before they were private or files: ${list(plan.was_plain)}.`,
+    plan.unsearched.length > 0 && `These could not be searched: ${list(plan.unsearched)}.`,
     "Out of reach are backups, revealed exports, saved photos, and any laptop or stick that is never synced or cleaned.",
   ];
   const finality = plan.confirmers.length > 0 ? `They are only hidden until ${visible(plan.confirmers.join(" or "))} confirms.` : "Nothing can bring them back.";
