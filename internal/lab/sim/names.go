@@ -64,7 +64,7 @@ func (l *Laptop) signer() members.Signer {
 	if !l.world.Proved && !l.world.Signs {
 		return members.Signer{}
 	}
-	return members.Signer{Key: func() (ed25519.PrivateKey, error) { return laptopKeys[l.number], nil }}
+	return members.Signer{Key: func() (ed25519.PrivateKey, error) { return laptopKeys[int(l.number)%len(laptopKeys)], nil }}
 }
 
 // keepInvitation is what join does. It is done anew before each edit, since the laptop may have become a curator's.

@@ -343,7 +343,7 @@ func (p *pair) promote() {
 		if err != nil || n.StandbyRemote() == "" { // an earlier try has got that far
 			return err
 		}
-		if err = standby.Promote(ctx, l, n.StandbyRemote(), true); errors.Is(err, hosts.ErrUnfinished) {
+		if err = standby.Promote(ctx, l, n.StandbyRemote(), standby.Move{Force: true}); errors.Is(err, hosts.ErrUnfinished) {
 			return nil
 		}
 		return err

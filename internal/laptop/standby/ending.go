@@ -41,6 +41,9 @@ func (s *Sync) bringHome(ctx context.Context, o land.Options, report land.Report
 	return report
 }
 
+// Tends reports whether it has fallen to this sync to look after a standby that answers.
+func (s *Sync) Tends() bool { return s.tender != nil && s.tender.standby != nil }
+
 func (s *Sync) carry(ctx context.Context, o land.Options, report land.Report) (land.Report, error) {
 	carried, err := land.Carry(ctx, s.Home, o)
 	report.Carried = append(report.Carried, carried...)

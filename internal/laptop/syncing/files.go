@@ -166,6 +166,9 @@ func fetchFilesLeft(ctx context.Context, l *laptop.Laptop, f *fileSync, report *
 		return
 	}
 	for _, name := range notes.RemotesThatAre(repo.Carrier) {
+		if notes.Remotes[name].Standby && !f.watch.second.Tends() { // or all who return from an outage would copy the same
+			continue
+		}
 		copied, err := copyFilesLeft(ctx, l, notes, name, f.host)
 		f.watch.filesSent.Files += copied.Files
 		f.watch.filesSent.Bytes += copied.Bytes
