@@ -2,6 +2,7 @@ package regions_test
 
 import (
 	"errors"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -48,6 +49,15 @@ func TestTheExchangeTakesUpWhatLiesOnARegionsStandby(t *testing.T) {
 			apitest.CloneAs(w.T, "Zoe", url, "").WantAnswer("SELECT count(*) FROM sites", want)
 		}
 	})
+}
+
+// The exchange's own sync at the end would hide the order, so this leaves that out.
+func TestARegionIsSentOnlyWhatTheWholesStandbyHas(t *testing.T) {
+	w := newWorld(t, true)
+	spare := w.withStandby()
+	w.do("ana", addAtWeir("5"))
+	w.exchangeFailing(math.MaxInt, nil)
+	apitest.CloneAs(t, "Zoe", spare, "").WantAnswer(weirCount, "15")
 }
 
 func TestOneCommandMovesEveryRegionToTheStandby(t *testing.T) {

@@ -62,7 +62,7 @@ function atHome({ outcome, held, waits_whole: waitsWhole, rest_landed: restLande
   const waits = h("a", { href: address("held") }, `See the ${count(held, "row")} that ${held === 1 ? "waits" : "wait"} for review`);
   return [
     h("b", {}, said),
-    copies && outcome !== "rows-saved" && h("p", {}, copies > 1 ? "The standby has it too." : `It has one copy. The standby may lack it: ${oneCopy}`),
+    copies !== undefined && outcome !== "rows-saved" && h("p", {}, copies > 1 ? "The standby has it too." : `It has one copy. The standby may lack it: ${oneCopy}`),
     held > 0 && h("p", {}, waits, restLanded ? ". The rest is merged." : "."),
     carried > 0 && h("p", {}, `It took along ${count(carried, "sync")} from your crew's carrier.`),
     behind ? h("p", {}, `This laptop isn't up to date yet: ${behind}`) : !waitsWhole && outcome !== "queued" && h("p", {}, "This laptop is up to date."),

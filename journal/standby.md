@@ -1,0 +1,63 @@
+# A standby
+
+[The protocol](../docs/inside/standby.md) says what was built. Times are from the simulation, on field links with 2% of requests failing, unless they say otherwise.
+
+## The problem
+
+The survey had one host, and the laptops were its only other copy.
+
+| failure | cost before |
+| --- | --- |
+| The bucket is emptied. | Photos that had left every cache were lost, 3 of 5 in a trial. So was saved work that only a lost laptop had. |
+| The provider is gone. | The same, and each person typed two commands, with nothing to tell them the address. |
+| The home is down for a day. | Each person added a spare bucket by hand. After 100 syncs there, twenty who returned waited 107 s each, and made 1,800 requests. |
+
+## Options
+
+Only the last was built. The others were turned down on paper.
+
+| design | why not |
+| --- | --- |
+| The provider's replication, or a byte-for-byte mirror | It lags, so a sync can't know that it has two copies. Two manifests that both take swaps lose a saved sync: see `two-replicated-sites-lose-a-saved-sync.bench`. |
+| An office machine copies packs and photos | The same lag, and a laptop is closed the moment that it says `saved`. It is kept as the upkeep. |
+| An ordinary carrier | Each sync would need a second lander and a second swap before `saved`. Its `main` would have work that no home has judged, which a forced move must then refuse or let pass. |
+| A carrier that is used only in an outage | It saves nothing of a home that is destroyed. |
+| **A judged copy, and deposits beside it** | |
+
+A deposit takes one request, with no swap and no lander, so it ends before the home's ticket does. Its name tells which commit it has, so one listing says whether the standby has all that some work builds on.
+
+In an outage each laptop could merge the deposits by itself. Their later work would then build on merges that cross, which are slow to merge again. So they agree on one line of merges by a swap, which nobody waits for before closing the laptop.
+
+## Figures
+
+300 laptops sync within a minute:
+
+| | saved, p50 | p99 | requests to the home | to the standby |
+| --- | --- | --- | --- | --- |
+| no standby | 1.41 s | 1.80 s | 34 | 0 |
+| a standby | 1.42 s | 1.88 s | 36 | 4.7 |
+| a silent standby | 2.41 s | 2.98 s | 33 | |
+
+With the home destroyed at the peak, and three quarters of the laptops thrown away, the new home had all 595 visits and 70 photos that were owed, once each. Four syncs lost the home between their rows and their photos, and didn't say `saved`.
+
+While the home is silent, work is on the standby after 9.6 s, of which 7 are patience. Real processes with regions took 11.3 to 11.8 s. After 100 such syncs, twenty who return are saved in 2.0 s, with a p99 of 2.4 to 3.1 s over three seeds, and make 42 to 59 requests each. A laptop with photos from the outage must also send those, which made the p99 about 6 s.
+
+250 seeds of `TestTheSurveyOutlivesEitherHost` owed 6,443 visits and 1,486 photos, and found them all.
+
+## What went wrong
+
+| found by | fault | cure |
+| --- | --- | --- |
+| the simulation | A sync that was under way left a pack on an emptied standby, which then couldn't be filled, as it wasn't empty. | Filling it again allows strays. |
+| the simulation | The standby became the home between a laptop's look at it and its fetch, and the sync failed. | Either step may follow. |
+| the simulation's log | All who returned from an outage copied the same colleagues' photos home. | Only the laptop that tends the standby does. |
+| a forged move in a test | Checking for a curator whom the laptop had not heard of read a log without its manifest, and panicked. | It reads that first. |
+| the national storm | A laptop that reached the old home by a variable was refused at the new one. The simulation has no environment. | Following takes the standby's note of that too. |
+| the national storm | Each region waited 10 s for the dead home, four at a time, which is over ten minutes for 200. | The move tries the home once, and moves 32 regions at a time. |
+
+## What it costs, and what is left
+
+- Rows go up twice, and a lander's copy sends them a third time. That is nothing for a day's visits, and triples the upload of a large import. A deposit that is cut starts again.
+- A laptop that tends the standby for the first time reads its whole log.
+- The home's refusal of a key counts as an outage, since a closed account looks the same. So withdrawing a member's key for the home doesn't stop her work, and revoking her does.
+- No cloud was tried.
