@@ -76,7 +76,7 @@ func TestAnErasureReachesEveryRegionThatHadTheRow(t *testing.T) {
 	w.end()
 }
 
-func TestAnErasureFindsWhatNoExchangeBringsUp(t *testing.T) {
+func TestAnErasureReachesARegionsSideBranchesAndStandby(t *testing.T) {
 	w := newProvedWorld(t)
 	w.sync("hub")
 	must.Get(w.db("hub").AddReader(t.Context(), "staff", "hub@example.org", filepath.Join(w.dir, "spare.invitation")))
@@ -92,7 +92,7 @@ func TestAnErasureFindsWhatNoExchangeBringsUp(t *testing.T) {
 		must.Get(w.db(name).Push(t.Context(), "", branch))
 		w.check(w.db(name).Switch(t.Context(), "main", false))
 	}
-	w.sync("ana", "ben")
+	spare := w.withStandby()
 	onBranch("ana", "trial")
 	write("ana")
 	write("ana")
@@ -108,13 +108,21 @@ func TestAnErasureFindsWhatNoExchangeBringsUp(t *testing.T) {
 	w.sync("office")
 	w.check(must.Get(w.db("office").ConfirmErasure(t.Context(), asked.ID)).Unshared)
 	w.sync("hub", "ana", "ben", "early")
+	if len(apitest.FilesOrPacksWith(filepath.Join(spare, "regions", "north"), phones...)) == 0 {
+		t.Fatal("the region's standby has no phone")
+	}
 	apitest.LapseTickets(w.home)
-	must.Get(w.db("hub").CleanRemote(t.Context(), "", tabletrail.CleanOptions{}))
-	if found := append(apitest.FilesOrPacksWith(w.home, phones...), apitest.FilesOrPacksWith(w.dir, phones...)...); len(found) > 0 {
-		t.Errorf("a phone is still in %s", found)
+	apitest.LapseTickets(spare)
+	must.Get(w.db("office").CleanRemote(t.Context(), "", tabletrail.CleanOptions{}))
+	for _, dir := range []string{w.home, spare, w.dir} {
+		if found := apitest.FilesOrPacksWith(dir, phones...); len(found) > 0 {
+			t.Errorf("a phone is still in %s", found)
+		}
 	}
 	onBranch("ana", "later")
-	if q := must.Get(w.db("hub").Erasures(t.Context())).Requests[0]; q.Later != 1 {
-		t.Errorf("%+v", q)
+	status := must.Get(w.db("hub").Erasures(t.Context()))
+	const hosts = "[{origin  []} {standby  []} {origin north []} {standby north []} {origin south []} {standby south []}]"
+	if status.Requests[0].Later != 1 || fmt.Sprint(status.Hosts) != hosts {
+		t.Errorf("%+v", status)
 	}
 }

@@ -112,7 +112,7 @@ export async function showErasures() {
     !request.final && h("div", "row", h("span", "chip held", "Only hidden"),
       button("Confirm…", () => decide(request, true), "small"), button("Withdraw…", () => decide(request, false), "small")));
   const left = [
-    ...hosts.filter((host) => host.left.length > 0).map((host) => `${host.region ? `The region ${host.region}` : host.name}: ${host.left.join("; ")}`),
+    ...hosts.filter((host) => host.left.length > 0).map((host) => `${host.name}${host.region ? ` of the region ${host.region}` : ""}: ${host.left.join("; ")}`),
     ...laptops.map((laptop) => `The laptop ${laptop.key} of ${laptop.email} ${laptop.revoked ? "is revoked, and never heard" : "has not synced since"}`),
   ];
   const close = tell("Erasures", [
