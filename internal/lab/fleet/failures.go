@@ -24,15 +24,22 @@ const (
 	Reshaped Failure = "reshaped"
 	// CrowdJoins has a tenth as many people join as laptops sync, all through the window.
 	CrowdJoins Failure = "crowd-joins"
+	// HomeSilent has the home stop answering until after the window. The survey has a standby.
+	HomeSilent Failure = "home-silent"
+	// HomeDestroyed destroys the home, and a curator then makes the standby the home.
+	HomeDestroyed Failure = "home-destroyed"
 )
 
 // Failures returns them all.
 func Failures() []Failure {
-	return []Failure{ExchangeKilled, TwoExchanges, LandersKilled, Reshaped, CrowdJoins}
+	return []Failure{ExchangeKilled, TwoExchanges, LandersKilled, Reshaped, CrowdJoins, HomeSilent, HomeDestroyed}
 }
 
 // prepareFailure makes part 1's laptops that a failure needs. seed is a copy of the whole that is caught up.
 func (c crew) prepareFailure(ctx context.Context, seed string) error {
+	if c.Failure == HomeDestroyed {
+		return c.clone(ctx, survey.MovingCurator, seed)
+	}
 	if c.Failure != Reshaped {
 		return nil
 	}
@@ -52,26 +59,29 @@ func (c crew) prepareFailure(ctx context.Context, seed string) error {
 
 // strike brings about the run's failure, in the middle of the window that has just opened. It returns once ctx has
 // ended, if it has started anything.
-func (r *race) strike(ctx context.Context, opened time.Time) {
+func (r *race) strike(ctx context.Context, opened time.Time) error {
 	if !r.isNational() {
-		return
+		return nil
 	}
 	if len(r.offices) > 0 {
 		r.offices[0].note(&r.offices[0].atOpening)
 	}
 	if !async.Pause(ctx, time.Until(opened.Add(r.Window/2))) {
-		return
+		return nil
 	}
-	if r.Failure == LandersKilled {
+	switch {
+	case r.hasStandby():
+		return r.loseHome(ctx)
+	case r.Failure == LandersKilled:
 		r.landers.doom()
-	}
-	if len(r.offices) > 1 {
+	case len(r.offices) > 1:
 		if r.Failure == ExchangeKilled {
 			r.offices[0].kill()
 		}
 		r.offices[1].note(&r.offices[1].atOpening)
 		r.keepOffice(ctx, r.offices[1])
 	}
+	return nil
 }
 
 // doomedLanders kills the next laptop that makes a swap in each region, once doom is called.

@@ -127,12 +127,20 @@ func (r *run) storm(ctx context.Context) (Result, error) {
 	}
 	c := newCrew(r, s, whole, filepath.Join(r.scratch, "laptops"))
 	defer c.wires.close()
+	if c.standby, err = r.newStandby(ctx, s); err != nil {
+		return Result{}, err
+	} else if c.standby != nil {
+		defer c.standby.close(ctx)
+	}
 	if err := c.getReady(ctx, seed.clone(), alone{}); err != nil {
 		return Result{}, err
 	}
 	report, err := c.race(ctx, time.Time{}, alone{})
 	if err != nil {
 		return Result{}, err
+	}
+	if r.Failure == HomeDestroyed {
+		return r.judge(ctx, c.standby.site, []Report{report}, 0)
 	}
 	return r.judge(ctx, s, []Report{report}, 0)
 }

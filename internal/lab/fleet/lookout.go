@@ -26,6 +26,7 @@ const (
 // shows, so a time is late by at most lookEvery, and never early. A nil lookout does nothing.
 type lookout struct {
 	files  bucket.Bucket
+	remote string // the laptop's name for those
 	laptop *proc.Laptop
 	works  map[string]string // by the message of its last commit, each backlog of the run
 
@@ -40,8 +41,12 @@ type sighting struct {
 }
 
 func (r *race) newLookout() *lookout {
-	l := &lookout{files: r.site.files, laptop: r.laptop(lookoutName), works: r.worksOf("laptop")}
+	l := &lookout{files: r.site.files, remote: "origin", laptop: r.laptop(lookoutName), works: r.worksOf("laptop")}
 	l.laptop.Cores = r.Cores
+	if r.Failure == HomeDestroyed { // the standby's main has only what a home has judged
+		l.remote = "standby"
+		l.files = r.standby.files
+	}
 	return l
 }
 
@@ -124,10 +129,10 @@ func (l *lookout) await(ctx context.Context, deadline time.Time) (arrivals map[s
 }
 
 func (l *lookout) arrivals(ctx context.Context, heads []sighting) (map[string]Seconds, error) {
-	if err := l.laptop.Do(ctx, "fetch"); err != nil {
+	if err := l.laptop.Do(ctx, "fetch", l.remote); err != nil {
 		return nil, err
 	}
-	commits, err := l.laptop.Log(ctx, "origin/"+judge.Main, math.MaxInt32)
+	commits, err := l.laptop.Log(ctx, l.remote+"/"+judge.Main, math.MaxInt32)
 	return firstSightings(commits, heads, l.works), err
 }
 

@@ -60,11 +60,14 @@ func (r *run) makeRegions(ctx context.Context, office, clone *proc.Laptop) error
 // prepareNation makes the crew's laptops, adds the earlier syncs once all parts have made theirs, and then makes the
 // machines that are caught up. seed is a copy of the whole, or empty.
 func (c crew) prepareNation(ctx context.Context, seed string, others peers) error {
+	if err := c.nameStandby(ctx, seed); err != nil {
+		return err
+	}
 	c.logf("making the laptops")
 	if err := c.inEachArea(ctx, seed, crew.makeLaptops); err != nil {
 		return err
 	}
-	dir := fmt.Sprint(c.cache().earlier(c.Shape.Earlier), "-", c.Shape.Days)
+	dir := c.earlierInNation()
 	isCached := exists(dir) // which only part 1's word decides
 	err := meet(ctx, others, "cloned", &isCached)
 	if err == nil && !isCached {
@@ -83,6 +86,14 @@ func (c crew) prepareNation(ctx context.Context, seed string, others peers) erro
 		seed = cache(dir).clone()
 	}
 	return c.clone(ctx, lookoutName, c.seedOf(area{Survey: c.survey}, seed))
+}
+
+// earlierInNation returns the folder of the cache for the earlier syncs. With a standby they serve only this run.
+func (c crew) earlierInNation() string {
+	if c.hasStandby() {
+		return filepath.Join(c.scratch, "earlier")
+	}
+	return fmt.Sprint(c.cache().earlier(c.Shape.Earlier), "-", c.Shape.Days)
 }
 
 // inEachArea calls do for each of the crew's areas but a curator's, with the crew at that area's remote, and a copy of
@@ -213,14 +224,18 @@ func (c crew) cacheEarlierInNation(ctx context.Context, earlier cache) error {
 	})
 }
 
-// enrolNation makes the office machines' links addresses of every region's host, and posts the lookout.
+// enrolNation makes the office machines' links addresses of every region's host, which early builds don't take from the
+// whole's. It also posts the lookout.
 func (r *race) enrolNation(ctx context.Context) error {
 	if r.part.Number == r.part.Of {
 		r.lookout = r.newLookout()
 	}
+	if r.hasStandby() {
+		r.shapeStandby()
+	}
 	var endpoints []string
 	for _, o := range r.offices {
-		endpoints = append(endpoints, o.wire.URL())
+		endpoints = append(endpoints, o.laptop.Endpoint)
 		o.wire.OnSwap(func() { o.note(&o.atLastSwap) })
 	}
 	if len(endpoints) == 0 {
@@ -249,6 +264,10 @@ func (r *race) endNation(ctx context.Context) {
 		}
 		return nil
 	})
+	if r.hasStandby() {
+		r.settleLostHome()
+		r.standby.wire.Reset(link.Settings{}, nil)
+	}
 	if len(r.offices) == 0 {
 		return
 	}

@@ -55,7 +55,6 @@ func (r *run) checkNation(ctx context.Context, s *site, clone *proc.Laptop, repo
 	if err := forEach(ctx, regions, t.holdRegion); err != nil {
 		return err
 	}
-	slices.Sort(t.Wrong)
 	if r.Verify {
 		if err := clone.Do(ctx, "verify", "--regions"); err != nil {
 			return err
@@ -154,7 +153,7 @@ func (t *nationalTrial) checkWholeLog(commits map[string]judge.Commit, head stri
 	for _, report := range t.reports {
 		for _, s := range report.Samples {
 			reported[s.Laptop] = true
-			if s.Saved != never {
+			if s.Saved != never && !s.MayBeLost {
 				due = append(due, s.Laptop)
 			}
 			if s.Region == "" && s.Laptop != survey.MovingCurator && len(firstSightings(commits, []sighting{{head: s.Had}}, earlier)) > 0 {

@@ -156,6 +156,9 @@ func Prepare(ctx context.Context, setup Setup, sc Scenario, part Part) error {
 	if sc.Stale {
 		return errors.New("a run in parts can't have --stale: all its laptops are equally far behind")
 	}
+	if sc.hasStandby() {
+		return errors.New("a run in parts can't lose its home, which it has not started")
+	}
 	return withBoard(ctx, setup, func(b board) error {
 		return within(ctx, setup, sc, func(ctx context.Context, r *run) error {
 			begin := b.join

@@ -21,11 +21,12 @@ type crew struct {
 	part Part
 	dir  string
 	// wires are the laptops' links. A laptop is cloned through its own, so the race finds it at an address that it knows.
-	wires *wires
+	wires   *wires
+	standby *standby // nil unless the run has one
 }
 
 func newCrew(r *run, s *site, part Part, dir string) crew {
-	return crew{r, s, part, dir, &wires{upstream: s.addrs, open: map[string]*link.Link{}}}
+	return crew{run: r, site: s, part: part, dir: dir, wires: &wires{upstream: s.addrs, open: map[string]*link.Link{}}}
 }
 
 const janitor = "janitor" // the laptop that cleans the host

@@ -66,6 +66,9 @@ type Sample struct {
 	Attempts  int        `json:"attempts,omitempty"`
 	Kills     int        `json:"kills,omitempty"`
 	Link      link.Stats `json:"link"`
+	// OnStandby says that it was told that the standby has its work. MayBeLost says that only a destroyed home had that.
+	OnStandby bool `json:"on_standby,omitempty"`
+	MayBeLost bool `json:"may_be_lost,omitempty"`
 }
 
 func (s *Sample) addCosts(laptop *proc.Laptop, wire *link.Link) {
