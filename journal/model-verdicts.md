@@ -61,9 +61,22 @@ Each batch had 2,000 seeds, from 1100000001 on, and none was played twice.
 | 1100010001 | plain | 6cf11303 | none |
 | 1100012001 | plain | 6cf11303 | 1100012918, the model's |
 | 1100016001 | plain | 8e53c74f, which has the cures | 1100017561, the model's, and open |
+| 1100018001 | plain | before the cures of Cav7 and M240 | none |
+| 1100020001 | plain | the same | 1100021412, the product's, and 1100021685, [the model's](checkers-looked-at-again.md) |
+| 1100022001 | plain | with those cures | none |
+| 1100024001 | plain | just before 5de8d32a, whose player takes the ways on | none |
+| 1100026001 | plain | the same | 1100026660 and 1100026715, the model's, and open |
 
-The batch from 1100014001 was stopped early, with no failure, and is not counted. That makes 16,000 of the 20,000 that were planned.
+The batch from 1100014001 was stopped early, with no failure, and is not counted. That makes 26,000, where 20,000 were planned.
 
 In seed 1100017561 an answer accepts a row's new key. Its author, who has not heard of that, reverts the move and deletes the row. The row is kept, under its first key and with all its counts, as its conflict row shows. The model lets an unheard edit overtake an answer, but not once a deletion has hidden that edit. It fails on 0.6.0 too. The rule is not corrected, so the story is in `open.txt`.
 
-In the five plain batches at 6cf11303, 17.1% of syncs held work (6,358 of 37,201), as on 0.6.0. Refused answers of `theirs` rose from 1 in 53 to 1 in 7 (328 of 2,241), and all but five of those named a way on. No story ended with a review that could not be finished. The player finishes a refused one by taking the other side, so the sweeps don't test the reverts that a refusal names.
+The later batches found these:
+
+- **1100021412.** A review could not be committed, with "damaged data", once its answers had given a tangled table another primary key. The notes for the authors read a key of the new form in the old table. They now convert it.
+- **1100026715.** Ann and Cy each delete a sample, and Cy had given it a jar. Once Ann's deletion is turned down, the model wants the jar back, though Cy's deletion still waits. The jar comes back when that is turned down too, as a script showed. 0.6.0 fails a like story.
+- **1100026660.** The office adds a column, reverts that, and reverts its revert after Bob has added the same. A revert of Bob's commit then leaves the column, which the office wants too. The model sees no change in the second revert, and so wants it gone. That is by reading the story, which fails on 0.6.0 too.
+
+The model was not changed for the last two, which are in `open.txt`.
+
+In the five plain batches at 6cf11303, 17.1% of syncs held work (6,358 of 37,201), as on 0.6.0. Refused answers of `theirs` rose from 1 in 53 to 1 in 7 (328 of 2,241), and all but five of those named a way on. No story ended with a review that could not be finished. The player then finished a refused one by taking the other side. It now [takes the way on](checkers-looked-at-again.md).

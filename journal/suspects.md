@@ -26,6 +26,8 @@ None shows a lost count or a wrong value. Three are the product's, and all three
 
 The records of dense-2 and 9306 pass now. The second had its users added from its `join` calls.
 
+**12093 was tried once more,** at 10e8e05e in twelve settings, among them those that let a story go on after the ledger's first fault. It passed in all. Of the 400 long stories from 12000 on, only 12130 had a wrong value there, and that one is traced below. At 5de8d32a, 300 of them passed. So 12093 stays unexplained, and so does 9307, whose record is gone.
+
 ## What the ledger now says
 
 Each line has a true tale, and a seed or a record that the former ledger failed. All but the second have a planted wrong beside them, and there the value is checked.
