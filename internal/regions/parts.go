@@ -63,6 +63,8 @@ type parts struct {
 	envs map[string]*table.Env
 	// used are the shares that it has asked for.
 	used []*border.Shares
+	// last are those of the last part, or nil.
+	last *border.Shares
 }
 
 // drop frees those, once the region's host has what was made of them.
@@ -143,6 +145,7 @@ func (p *parts) at(ctx context.Context, ancestor, image, like, c *history.Commit
 	if err != nil {
 		return part, false, err
 	}
+	p.last = s.shares
 	if s.shares == nil {
 		part, declared = s.cut[p.region]
 		return part, declared, nil

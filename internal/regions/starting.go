@@ -58,6 +58,9 @@ func (s startingRows) hasHadSinceBasis(ctx context.Context, l *table.Layout, key
 	if !table.SameID(now, own) || !s.since.Tells(l.Name) || err != nil {
 		return false, err
 	}
+	if s.basis.inRegion.Hash == s.receipt.commit.Hash {
+		return true, nil
+	}
 	edit, edited, err := s.since.Edit(l.Name, key)
 	return (!edited || edit.Old != nil) && err == nil, err
 }

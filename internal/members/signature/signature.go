@@ -12,7 +12,11 @@ package signature
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
+	"slices"
+	"sync/atomic"
 	"fmt"
 
 	"tabletrail/internal/storage/chunk"
@@ -46,7 +50,27 @@ func (k Key) IsWhole() bool { return len(k.bytes()) == ed25519.PublicKeySize }
 // Signed reports whether the key made this signature of a message. Text that is no key made none.
 func (k Key) Signed(message, signature []byte) bool {
 	public := k.bytes()
-	return len(public) == ed25519.PublicKeySize && ed25519.Verify(public, message, signature)
+	if len(public) != ed25519.PublicKeySize || len(signature) != ed25519.SignatureSize {
+		return false
+	}
+	slot, sum := slotOf(public, message, signature)
+	if known := slot.Load(); known != nil && *known == *sum {
+		return true
+	}
+	isGood := ed25519.Verify(public, message, signature)
+	if isGood {
+		slot.Store(sum)
+	}
+	return isGood
+}
+
+// good has the hashes of some signatures that this process has made or checked, each with its key and message. A lander is asked
+// about each three times: by the rules, for its own warnings, and when it reads its log again.
+var good [1 << 16]atomic.Pointer[[sha256.Size]byte]
+
+func slotOf(public, message, signature []byte) (*atomic.Pointer[[sha256.Size]byte], *[sha256.Size]byte) {
+	sum := sha256.Sum256(slices.Concat(public, signature, message))
+	return &good[binary.LittleEndian.Uint16(sum[:])], &sum
 }
 
 func (k Key) bytes() []byte {
@@ -93,7 +117,10 @@ func (r Relay) appendTo(w *wire.Writer) {
 
 // Signed returns the signature as a key makes it.
 func (s Signature) Signed(private ed25519.PrivateKey) Signature {
-	s.bytes = string(ed25519.Sign(private, s.message()))
+	message := s.message()
+	s.bytes = string(ed25519.Sign(private, message))
+	slot, sum := slotOf(private.Public().(ed25519.PublicKey), message, []byte(s.bytes))
+	slot.Store(sum)
 	return s
 }
 

@@ -52,6 +52,13 @@ func (s *Shares) Touch(region string) bool {
 	return len(own)+len(common) > 0
 }
 
+// Give reports whether the change surely writes a row of a region's own.
+func (s *Shares) Give(region string, l *table.Layout, key []byte) bool {
+	own, _, _ := s.of(region)
+	at, found := slices.BinarySearchFunc(own[l], key, func(e tree.Edit, key []byte) int { return bytes.Compare(e.Key, key) }) // those that move come last
+	return found && !own[l][at].Delete
+}
+
 // Drop frees a region's share. The other methods may then no longer be called for it.
 func (s *Shares) Drop(region string) {
 	s.mu.Lock()
