@@ -31,7 +31,7 @@ It exits 3 if the whole survey has held any rows for review.`,
 		Example: "  tabletrail exchange\n  tabletrail exchange --watch",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			useMoreMemory()
+			suitAnExchange()
 			if watch {
 				return a.watchExchange(cmd.Context())
 			}

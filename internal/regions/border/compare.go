@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"maps"
 
 	"tabletrail/internal/data/rules"
 	"tabletrail/internal/data/table"
@@ -40,6 +41,13 @@ func Compare(ctx context.Context, m *Map, data table.Snapshot, parts map[string]
 }
 
 func (r *Router) compareTable(ctx context.Context, t table.Table, position int, readers map[string]*partReader) error {
+	if r.IsShared(t.Layout) {
+		readers = maps.Clone(readers)
+		maps.DeleteFunc(readers, func(_ string, p *partReader) bool { return p.part.At(position).Rows.Root() == t.Rows.Root() })
+	}
+	if len(readers) == 0 {
+		return nil
+	}
 	for _, reader := range readers {
 		reader.layout = t.Layout
 		reader.rows = reader.part.At(position).Rows.Sweeper()

@@ -3,6 +3,7 @@ package border
 import (
 	"bytes"
 	"context"
+	"maps"
 	"slices"
 
 	"tabletrail/internal/data/rules"
@@ -61,15 +62,20 @@ func (r *Router) cutTable(ctx context.Context, t table.Table, envs map[string]*t
 	}
 	pending := map[string][]tree.Edit{}
 	size := 0
-	flush := func() (err error) {
-		for region, part := range parts {
-			if parts[region], err = Apply(ctx, part, slices.Concat(pending[region], pending[Everywhere])); err != nil {
-				return err
-			}
+	regions := slices.Collect(maps.Keys(envs))
+	flush := func() error {
+		next := make([]tree.Tree, len(regions))
+		err := table.Each(ctx, len(regions), func(ctx context.Context, i int) (err error) {
+			next[i], err = Apply(ctx, parts[regions[i]], append(pending[regions[i]], pending[Everywhere]...))
+			return err
+		})
+		for i, region := range regions {
+			parts[region] = next[i]
+			pending[region] = pending[region][:0]
 		}
-		clear(pending)
+		delete(pending, Everywhere)
 		size = 0
-		return nil
+		return err
 	}
 	err := r.Each(ctx, t, func(region string, key, cells []byte) error {
 		if envs[region] != nil || region == Everywhere {
@@ -92,7 +98,12 @@ const editSize = 64
 
 // editOf returns the edit that writes a copy of a row, or deletes it if its cells are nil.
 func editOf(key, cells []byte) tree.Edit {
-	return tree.Edit{Key: bytes.Clone(key), Value: bytes.Clone(cells), Delete: cells == nil}
+	both := slices.Concat(key, cells, []byte{0}) // so that empty cells are not nil
+	e := tree.Edit{Key: both[:len(key):len(key)], Delete: cells == nil}
+	if cells != nil {
+		e.Value = both[len(key) : len(both)-1]
+	}
+	return e
 }
 
 // Apply makes some edits to a tree, and sorts them to do so. Of those under one key, the last counts.
