@@ -9,12 +9,14 @@ import (
 )
 
 // pairs say which commits of a region and of the whole stand for each other. They are read from the two logs, and have
-// only what the hosts have.
+// only what the hosts have. Those from before an earlier exchange's receipt are read when they are asked for: see settled.go.
 type pairs struct {
 	// lifted has, by the hash of a region's commit, that of the whole's.
 	lifted map[chunk.Hash]chunk.Hash
 	// lowered is the other way round. It has lifted commits' originals too.
 	lowered map[chunk.Hash]chunk.Hash
+	// settled is nil if both logs have been read from their starts.
+	settled *settled
 }
 
 func newPairs() pairs {

@@ -35,7 +35,7 @@ type notary struct {
 func (x *Exchange) notaryAt(w *whole) (n notary, err error) {
 	who, errWho := x.who()
 	key, _ := x.Whole.Repo.SigningKey() // where names are proved, a laptop without one is no curator's
-	n = notary{Relayer: members.Relayer{Address: members.Address(who.Author), Key: key}, whole: x.Whole.Repo.Graph, refs: branchesIn(w.refs)}
+	n = notary{Relayer: members.Relayer{Address: members.Address(who.Author), Key: key}, whole: x.Whole.Repo.Graph, refs: w.branches}
 	n.inForce, err = w.rules()
 	return n, errors.Join(errWho, err)
 }

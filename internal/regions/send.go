@@ -57,11 +57,15 @@ func (r *region) push(ctx context.Context, client *remote.Client, image *history
 			return err
 		}
 		d.metNewWork = true
-		seen := len(r.claims.lowered)
 		if err = client.Fetch(ctx); err == nil {
 			err = r.read(client.Mirror.Refs)
 		}
-		if err != nil || len(r.claims.lowered) > seen { // another exchange's images may have the same additions in other commits
+		var images []*history.Commit
+		ahead := r.images
+		if err == nil {
+			images, err = ahead.next(r.graph(), history.Refs{repo.MainBranch: r.head.Hash})
+		}
+		if err != nil || len(images) > 0 { // another exchange's may have the same additions in other commits
 			return err
 		}
 	}

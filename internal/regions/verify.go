@@ -17,6 +17,7 @@ import (
 // checks that the keys which lifted commits name have signed their originals. It returns
 // the names of the regions, and what is wrong with any. It changes no host.
 func (x *Exchange) Verify(ctx context.Context) (names []string, faults map[string]error, err error) {
+	x.fromStart = true
 	w, regions, faults, err := x.look(ctx)
 	if err != nil {
 		return nil, nil, err
@@ -94,7 +95,6 @@ func (x *Exchange) look(ctx context.Context) (w *whole, regions []*region, failu
 		if err == nil {
 			later.made = w.made
 			w = later
-			err = x.noteLifted(w, regions)
 			maps.Copy(failures, each(ctx, regions, func(ctx context.Context, r *region) error { return r.place(ctx, x.Whole.Repo.Graph, w) }))
 			regions = slices.DeleteFunc(regions, hasFailed)
 		}
