@@ -1,15 +1,20 @@
 package regions_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tabletrail"
+	"tabletrail/internal/base/async"
 	"tabletrail/internal/base/must"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
@@ -18,6 +23,7 @@ import (
 	"tabletrail/internal/members"
 	"tabletrail/internal/query/check"
 	"tabletrail/internal/regions"
+	"tabletrail/internal/remote/land/merging"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
 )
@@ -179,24 +185,117 @@ func TestWorkThatCannotBeLiftedWaits(t *testing.T) {
 	}
 }
 
-// exchangeFailing runs an exchange whose merges fail at the nth evaluation of a CHECK, and at all later ones.
-func (w *world) exchangeFailing(nth int, fail func() error) (failed bool) {
+// runExchange runs one on somebody's copy, with a compiler of CHECKs and a patience of its own.
+func (w *world) runExchange(ctx context.Context, name string, checks table.CheckCompiler, patience time.Duration) (regions.Report, error) {
 	signer := members.Signer{Key: sync.OnceValues(members.UsersKey), Version: tabletrail.Version}
-	r := must.Get(repo.Open(filepath.Join(w.dir, "hub"), repo.Options{Signer: signer, Checks: func(l *table.Layout) (table.CheckFunc, error) {
+	r := must.Get(repo.Open(filepath.Join(w.dir, name), repo.Options{Signer: signer, Checks: checks}))
+	x := regions.New(&laptop.Laptop{Repo: r, Sign: func(*repo.Work) (repo.Authorship, error) {
+		return repo.Authorship{Author: w.db(name).Author, Time: time.Now()}, nil
+	}}, repo.Options{Signer: signer, Checks: check.Compile})
+	x.Patience = patience
+	report, err := x.Run(ctx)
+	return report, errors.Join(err, report.Err(), x.Close(w.Context()), r.Close())
+}
+
+// checksAfter returns a compiler whose CHECKs first call a function, and fail if that does.
+func checksAfter(first func() error) table.CheckCompiler {
+	return func(l *table.Layout) (table.CheckFunc, error) {
 		evaluate, err := check.Compile(l)
 		return func(row []value.Value) ([]int, error) {
-			if nth--; nth <= 0 {
-				return nil, fail()
+			if err := first(); err != nil {
+				return nil, err
 			}
 			return evaluate(row)
 		}, err
-	}}))
-	x := regions.New(&laptop.Laptop{Repo: r, Sign: func(*repo.Work) (repo.Authorship, error) {
-		return repo.Authorship{Author: w.db("hub").Author, Time: time.Now()}, nil
-	}}, repo.Options{Signer: signer, Checks: check.Compile})
-	report, err := x.Run(w.Context())
-	w.check(errors.Join(err, report.Err(), x.Close(w.Context()), r.Close()))
+	}
+}
+
+// exchangeFailing runs an exchange whose merges fail at the nth evaluation of a CHECK, and at all later ones.
+func (w *world) exchangeFailing(nth int, fail func() error) (failed bool) {
+	_, err := w.runExchange(w.Context(), "hub", checksAfter(func() error {
+		if nth--; nth <= 0 {
+			return fail()
+		}
+		return nil
+	}), 0)
+	w.check(err)
 	return nth <= 0
+}
+
+// breakSpan gives Ana a sync whose merge evaluates a CHECK, and Cy another.
+func breakSpan(w *world, high int) {
+	w.do("office", "CREATE TABLE spans (site INTEGER PRIMARY KEY REFERENCES sites, low INTEGER, high INTEGER, CHECK (low < high)); INSERT INTO spans VALUES (1, 1, 9)")
+	w.exchange()
+	w.sync("ana")
+	w.do("ana", "UPDATE spans SET low = 6; "+fmt.Sprintf(addToCount, 5))
+	w.do("office", fmt.Sprint("UPDATE spans SET high = ", high))
+	w.do("cy", "UPDATE visits SET depth = 1 WHERE id = 'v31'")
+}
+
+// dieInMerge leaves the hub's notes as an exchange does that dies in the merge of Ana's sync.
+func (w *world) dieInMerge() {
+	ctx, stop := context.WithCancel(w.Context())
+	defer stop()
+	notes := filepath.Join(w.dir, "hub", repo.Folder, "attempts")
+	var left []byte
+	_, err := w.runExchange(ctx, "hub", checksAfter(func() error {
+		left = must.Get(os.ReadFile(notes))
+		stop()
+		return ctx.Err()
+	}), 0)
+	if err == nil {
+		w.Fatal("the exchange has not met that merge")
+	}
+	must.Do(os.WriteFile(notes, left, 0o600))
+}
+
+func TestAMergeThatKillsTheExchangeThreeTimesWaits(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, true)
+	breakSpan(w, 8)
+	for range 3 {
+		w.dieInMerge()
+	}
+	w.exchange()
+	w.want("tom", "SELECT depth FROM visits WHERE id = 'v31'", "1")
+	wantAnaAside(w, "could not be merged")
+}
+
+func TestAMergeThatWasKilledTwiceStillLands(t *testing.T) {
+	withRegions(t, func(w *world) {
+		breakSpan(w, 8)
+		w.dieInMerge()
+		w.dieInMerge()
+		w.exchange()
+		w.want("tom", mayflies, "15")
+	})
+}
+
+func TestAMergeThatNeverEndsIsGivenUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		never := make(chan error)
+		defer close(never)
+		if err := regions.Within(t.Context(), 300, 1<<40, func(context.Context) error { return <-never }); !errors.Is(err, merging.ErrTooCostly) {
+			t.Errorf("it ends with %v", err)
+		}
+	})
+}
+
+func TestAMergeThatTakesAllMemoryIsGivenUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var hoard [][]byte
+		runtime.GC()
+		err := regions.Within(t.Context(), 1<<40, 16<<20, func(ctx context.Context) error {
+			for len(hoard) < 100 && async.Pause(ctx, time.Second) {
+				hoard = append(hoard, make([]byte, 4<<20))
+				runtime.GC()
+			}
+			return nil
+		})
+		if !errors.Is(err, merging.ErrTooCostly) {
+			t.Errorf("it ends with %v, after %d MB", err, 4*len(hoard))
+		}
+	})
 }
 
 // The first evaluation is in the merge of Ana's sync, and the later ones are in its split.
@@ -206,12 +305,7 @@ func TestWorkThatCannotBeMergedOrSplitWaits(t *testing.T) {
 			t.Run(fmt.Sprint(name, " at ", nth), func(t *testing.T) {
 				t.Parallel()
 				w := newWorld(t, true)
-				w.do("office", "CREATE TABLE spans (site INTEGER PRIMARY KEY REFERENCES sites, low INTEGER, high INTEGER, CHECK (low < high)); INSERT INTO spans VALUES (1, 1, 9)")
-				w.exchange()
-				w.sync("ana")
-				w.do("ana", "UPDATE spans SET low = 6; "+fmt.Sprintf(addToCount, 5))
-				w.do("office", "UPDATE spans SET high = 5")
-				w.do("cy", "UPDATE visits SET depth = 1 WHERE id = 'v31'")
+				breakSpan(w, 5)
 				if !w.exchangeFailing(nth, fail) {
 					t.Fatal("nothing has failed")
 				}

@@ -19,3 +19,10 @@ func Meddle(t *testing.T, author string, fields func() (history.Fields, error)) 
 		return was.up(ctx, p, f)
 	}}
 }
+
+// These are for tests of the limits, and of the pace.
+var (
+	Within    = within
+	Looks     = looks
+	FairShare = fairShare
+)

@@ -2,13 +2,16 @@ package regions
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"tabletrail/internal/base/async"
 	"tabletrail/internal/laptop"
+	"tabletrail/internal/laptop/syncing"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
+	"tabletrail/internal/remote/land/merging"
 	"tabletrail/internal/repo"
 )
 
@@ -139,8 +142,17 @@ func (f *follower) readHost(ctx context.Context) (err error) {
 		return nil
 	}
 	f.queue = nil
-	return f.pace.inTurn(ctx, func() error {
-		_, err := syncCopy(ctx, f.copied)
+	return f.pace.inTurn(ctx, func() error { return landQueue(ctx, f.copied) })
+}
+
+// landQueue merges a region's queue in this process, which is quicker, and in another if that takes too much.
+func landQueue(ctx context.Context, copied *laptop.Laptop) error {
+	err := within(ctx, firstTicks, firstBytes, func(ctx context.Context) error {
+		_, err := syncCopy(ctx, copied, nil)
 		return err
 	})
+	if errors.Is(err, merging.ErrTooCostly) {
+		_, err = syncCopy(ctx, copied, syncing.Understudy(copied))
+	}
+	return err
 }

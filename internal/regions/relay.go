@@ -86,13 +86,14 @@ func (n notary) signLifted(ctx context.Context, r *region, work []remote.Work) e
 	s := signersOf(r.graph())
 	for i := 0; i < len(fresh) && err == nil; i++ {
 		if fresh[i].IsLifted() {
-			err = n.signTwin(ctx, r.graph(), s, fresh[i])
+			err = n.signTwin(ctx, r, s, fresh[i])
 		}
 	}
 	return err
 }
 
-func (n notary) signTwin(ctx context.Context, local *history.Graph, s signers, twin *history.Commit) error {
+func (n notary) signTwin(ctx context.Context, r *region, s signers, twin *history.Commit) error {
+	local := r.graph()
 	c, err := local.Load(twin.Lifting().Original)
 	if err != nil {
 		return err
@@ -106,7 +107,7 @@ func (n notary) signTwin(ctx context.Context, local *history.Graph, s signers, t
 	isMembers := slices.ContainsFunc(proofs, func(p members.Proof) bool { return person.MaySign(p.Key) })
 	sound := false
 	if n.inForce.NamesProved && isProgramsWork(c) && (!isMembers || !twin.OnlyJoins() || !c.LandedAtHome()) {
-		if sound, err = rules.SaysNothing(ctx, local, c); !sound {
+		if sound, err = r.saysNothing(ctx, c); !sound {
 			proofs = nil
 		}
 	}
@@ -115,11 +116,21 @@ func (n notary) signTwin(ctx context.Context, local *history.Graph, s signers, t
 		sound, err = isSignedImage(local, n.inForce, c)
 		proofs, err = []members.Proof{proof}, errors.Join(errProof, err)
 	}
-	if ctx.Err() != nil || repo.IsOwnFault(err) { // any other failure leaves it in doubt
+	if ctx.Err() != nil || repo.IsOwnFault(err) || isSetback(err) { // any other failure leaves it in doubt
 		return errors.Join(err, ctx.Err())
 	}
 	n.Relay(n.whole, twin, sound, proofs...)
 	return nil
+}
+
+// saysNothing is rules.SaysNothing, which may make a merge.
+func (r *region) saysNothing(ctx context.Context, c *history.Commit) (bool, error) {
+	local, sound := r.graph(), false
+	err := r.attempts.tryUnlessStruck(ctx, c, func(ctx context.Context) (err error) {
+		sound, err = rules.SaysNothing(ctx, local, c)
+		return err
+	})
+	return err == nil && sound, err
 }
 
 // isProgramsWork reports whether a commit claims to be a lander's.

@@ -34,7 +34,8 @@ func Rehearse(ctx context.Context, l *laptop.Laptop, input io.Reader, output io.
 	return nil
 }
 
-func understudy(l *laptop.Laptop) merging.Understudy {
+// Understudy returns what runs that command, or nil if none has been named.
+func Understudy(l *laptop.Laptop) merging.Understudy {
 	command := rehearsalCommand.Load()
 	if command == nil || len(*command) == 0 {
 		return nil
