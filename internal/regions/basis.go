@@ -15,6 +15,9 @@ import (
 type basis struct {
 	inRegion, inWhole *history.Commit
 	part, all         *commitRows
+	// added has the digest of each key that the noted commits have gained since the basis, and perhaps others.
+	added map[uint32]bool
+	noted map[chunk.Hash]bool
 }
 
 func loadBasis(local, whole *history.Graph, inRegion, inWhole chunk.Hash) (*basis, error) {
@@ -26,7 +29,9 @@ func loadBasis(local, whole *history.Graph, inRegion, inWhole chunk.Hash) (*basi
 	if err := errors.Join(errPart, err); err != nil {
 		return nil, err
 	}
-	return &basis{inRegion: part, inWhole: all, part: rowsOf(local, part), all: rowsOf(whole, all)}, nil
+	b := &basis{inRegion: part, inWhole: all, part: rowsOf(local, part), all: rowsOf(whole, all)}
+	b.added, b.noted = map[uint32]bool{}, map[chunk.Hash]bool{inRegion: true}
+	return b, nil
 }
 
 // outside returns the cells of the row that the whole had under a key, if the region did not have that row.

@@ -6,6 +6,7 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/tree"
 )
 
 // startingRows are those of a lifted commit's parent.
@@ -13,17 +14,32 @@ type startingRows struct {
 	sides
 	basis             *basis
 	inRegion, inWhole *commitRows
-	// since leads from the basis to that parent, in the region.
-	since *history.Interval
-	free  map[*table.Layout]keyTest
+	free              map[*table.Layout]keyTest
 }
 
-func (o overlay) startingRows() (s startingRows, err error) {
+func (o overlay) startingRows(ctx context.Context) (s startingRows, err error) {
 	start := o.parents[o.start]
 	s = startingRows{sides: o.sides, basis: start.basis, inRegion: rowsOf(o.local, start.inRegion), inWhole: rowsOf(o.whole, start.inWhole)}
 	s.free = map[*table.Layout]keyTest{}
-	s.since, err = o.local.Interval(start.basis.inRegion, start.inRegion)
+	if start.basis.noted[start.inRegion.Hash] {
+		return s, nil
+	}
+	since, err := o.local.Delta(ctx, start.basis.inRegion, start.inRegion)
+	if err == nil {
+		err = eachChange(since, func(_ *table.Layout, c tree.Change) error {
+			start.basis.note(c)
+			return nil
+		})
+	}
+	start.basis.noted[start.inRegion.Hash] = err == nil
 	return s, err
+}
+
+// note takes in a change of some work on the basis.
+func (b *basis) note(c tree.Change) {
+	if c.Old == nil {
+		b.added[history.KeyDigest(c.Key)] = true
+	}
 }
 
 // get asks the whole's log only about a key that a row outside the region has had.
@@ -54,15 +70,11 @@ func (s startingRows) outside(ctx context.Context, l *table.Layout, key, own []b
 
 // hasHadSinceBasis is true only of a row that the receipt has too, since an edit may lie about what it has found.
 func (s startingRows) hasHadSinceBasis(ctx context.Context, l *table.Layout, key, own []byte) (bool, error) {
+	if s.basis.added[history.KeyDigest(key)] && s.basis.inRegion.Hash != s.receipt.commit.Hash {
+		return false, nil
+	}
 	now, err := s.receipt.get(ctx, l.Name, key)
-	if !table.SameID(now, own) || !s.since.Tells(l.Name) || err != nil {
-		return false, err
-	}
-	if s.basis.inRegion.Hash == s.receipt.commit.Hash {
-		return true, nil
-	}
-	edit, edited, err := s.since.Edit(l.Name, key)
-	return (!edited || edit.Old != nil) && err == nil, err
+	return table.SameID(now, own), err
 }
 
 func (s startingRows) wasFree(ctx context.Context, l *table.Layout, key []byte) (_ bool, err error) {

@@ -15,57 +15,39 @@ import (
 // Building an old commit's tables undoes all that has been done since. One row of them takes only the edits of that row:
 // those on a short way are looked into, and the index finds those on a long one.
 
-// An Interval looks up what a route's edits make of single rows. It is not safe for concurrent use.
-type Interval struct {
+// An interval looks up what a route's edits make of single rows. It is not safe for concurrent use.
+type interval struct {
 	route route
 	list  *sourceList
-	// told has what Tells has found, by position.
+	// told has what tells has found, by position.
 	told map[int]bool
-	// Steps counts the trees that have been looked into.
-	Steps int
+	// steps counts the trees that have been looked into.
+	steps int
 }
 
-// Interval returns that from one commit to another, which must be related.
-func (g *Graph) Interval(from, to *Commit) (*Interval, error) {
-	r := &router{from: from, to: to}
-	for !r.met() {
-		if _, parent, err := r.step(g); parent == nil {
-			return &Interval{}, err
-		}
-	}
-	return g.intervalAlong(r.route(), to)
-}
-
-func (g *Graph) intervalAlong(r route, to *Commit) (*Interval, error) {
+func (g *Graph) intervalAlong(r route, to *Commit) (*interval, error) {
 	catalog, err := g.Catalog(to)
 	if err != nil {
 		return nil, err
 	}
 	list, err := g.sourcesAlong(r, catalog)
-	return &Interval{route: r, list: list, told: map[int]bool{}}, err
+	return &interval{route: r, list: list, told: map[int]bool{}}, err
 }
 
-// Tells reports whether the table with a name changes on the way by edits alone.
-func (i *Interval) Tells(name string) bool {
-	if i.list == nil {
-		return false
-	}
+// tells reports whether the table with a name changes on the way by edits alone.
+func (i *interval) tells(name string) bool {
 	position := i.list.catalog.Position(name)
-	tells, known := i.told[position]
+	does, known := i.told[position]
 	if !known {
-		tells = position >= 0 && i.list.onlyEdits(i.route, position)
-		i.told[position] = tells
+		does = position >= 0 && i.list.onlyEdits(i.route, position)
+		i.told[position] = does
 	}
-	return tells
+	return does
 }
 
-// Edit returns a row's cells at both ends, unless nothing edits it on the way. They may be equal. Tells must be true.
-func (i *Interval) Edit(name string, key []byte) (_ tree.Change, edited bool, err error) {
-	return i.editAmong(name, key, nil)
-}
-
-// editAmong is Edit for a caller that may know the roots of the only trees which can have the row.
-func (i *Interval) editAmong(name string, key []byte, roots map[chunk.Hash]bool) (_ tree.Change, edited bool, err error) {
+// edit returns a row's cells at both ends, unless nothing edits it on the way. They may be equal. tells must be true. roots,
+// unless it is nil, has those of the only trees that can have the row.
+func (i *interval) edit(name string, key []byte, roots map[chunk.Hash]bool) (_ tree.Change, edited bool, err error) {
 	position := i.list.catalog.Position(name)
 	sources := i.list.tables[position]
 	var row []step
@@ -73,7 +55,7 @@ func (i *Interval) editAmong(name string, key []byte, roots map[chunk.Hash]bool)
 		if roots != nil && !roots[s.root] {
 			continue
 		}
-		i.Steps++
+		i.steps++
 		edit, found, err := i.list.graph.Env.Trees.Open(s.root).Get(key)
 		if found && err == nil {
 			row, err = appendStep(row, sources, n, key, bytes.Clone(edit))
@@ -99,14 +81,14 @@ type Lookup struct {
 	built *table.Editor
 	// undone lead from the fork to those, and rise from the fork to the commit.
 	undone []*Commit
-	rise   *Interval
+	rise   *interval
 	// allowed is how many steps may be taken before the tables are built, and spent how many have been beside those of rise.
 	allowed, spent int
 
 	finder    Finder
 	fork, all *Ancestry
 	// listed has the intervals of single commits of undone.
-	listed map[int]*Interval
+	listed map[int]*interval
 }
 
 // stepsPerQuestion is about how many trees are looked into in the time that a question to the index takes.
@@ -167,7 +149,7 @@ func (l *Lookup) start(ctx context.Context) error {
 	if l.rise, err = g.intervalAlong(route{redo: r.redo, fork: r.fork}, l.commit); err != nil {
 		return err
 	}
-	l.undone, l.listed = r.undo, map[int]*Interval{}
+	l.undone, l.listed = r.undo, map[int]*interval{}
 	l.fork, l.all = g.Ancestry(r.fork), g.Ancestry(from)
 	for _, c := range slices.Concat(r.undo, r.redo) { // to build one edit takes about a step
 		l.allowed += int(c.Weight) + stepsPerQuestion*len(c.Borrowed)
@@ -185,10 +167,10 @@ const (
 )
 
 func (l *Lookup) edited(name string, key []byte) (cells []byte, _ finding, err error) {
-	if l.spent+l.rise.Steps > l.allowed || !l.rise.Tells(name) {
+	if l.spent+l.rise.steps > l.allowed || !l.rise.tells(name) {
 		return nil, byBuilding, nil
 	}
-	if c, edited, err := l.rise.Edit(name, key); edited || err != nil {
+	if c, edited, err := l.rise.edit(name, key, nil); edited || err != nil {
 		return c.New, asEdited, err
 	}
 	if len(l.undone) == 0 {
@@ -226,7 +208,7 @@ func (l *Lookup) beforeUndone(t *table.Layout, key []byte) (cells []byte, _ find
 		if err != nil {
 			break
 		}
-		if c, edited, err := l.listed[n].editAmong(t.Name, key, roots); edited || err != nil {
+		if c, edited, err := l.listed[n].edit(t.Name, key, roots); edited || err != nil {
 			return c.Old, asEdited, err
 		}
 	}
