@@ -26,8 +26,9 @@ const (
 	mostStrikes = 3
 	// These are the limits of a first attempt, and what each changed row adds. Time is counted in ticks, which a machine that
 	// sleeps doesn't make.
-	tick, firstTicks, rowsInTick = 100 * time.Millisecond, 300, 100
-	firstBytes, bytesForRow      = 1 << 30, 500
+	tick                    = 100 * time.Millisecond
+	firstTicks, rowsInTick  = 300, 100
+	firstBytes, bytesForRow = 1 << 30, 500
 	// grace is how long an attempt has to heed its end. After that it is left running.
 	grace = 5 * time.Second
 )

@@ -80,7 +80,8 @@ func TestAdditionsToSharedRowsAddUpUnaskedWhenTheyAreCollected(t *testing.T) {
 			withRegions(t, func(w *world) {
 				d, total := newDay(w, seed), 0
 				for turn := range 50 {
-					switch name, dice := oneOf(d, workers...), d.chance.Float64(); {
+					name := oneOf(d, workers...)
+					switch dice := d.chance.Float64(); {
 					case dice < 0.25:
 						d.exchangeAsWatched(oneOf(d, "hub", "tom"))
 					case dice < 0.3:

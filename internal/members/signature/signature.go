@@ -15,9 +15,9 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"fmt"
 	"slices"
 	"sync/atomic"
-	"fmt"
 
 	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/wire"
