@@ -113,7 +113,7 @@ func (w *world) wantAllProved() {
 			w.Errorf("%s is warned: %v", name, warnings)
 		}
 	}
-	for _, name := range []string{"tom", "ben", "di"} {
+	for _, name := range []string{"tom", "ben", "cy"} {
 		if warnings := must.Get(w.db(name).VerifyNames(w.Context(), true)); len(warnings) > 0 {
 			w.Errorf("%s finds: %v", name, warnings)
 		}

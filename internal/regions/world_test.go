@@ -217,9 +217,9 @@ func (w *world) end() string {
 		if hosts.Regions < 2 {
 			w.Errorf("%d regions' hosts were checked", hosts.Regions)
 		}
-		v, err := w.db("tom").VerifyRegions(w.Context())
+		v, err := w.db("tom").VerifyRegions(w.Context()) // on clones that are new
 		w.check(errors.Join(err, errors.Join(v.Faults...)))
-		for name, region := range map[string]string{"ben": "north", "di": "south"} {
+		for name, region := range map[string]string{"ben": "north", "cy": "south"} {
 			const counts = "SELECT c.*, v.* FROM counts c JOIN visits v ON v.id = visit JOIN sites s ON s.id = site WHERE %s ORDER BY 1, 2"
 			w.want(name, fmt.Sprintf(counts, "true"), w.ask("tom", fmt.Sprintf(counts, "region = '"+region+"'")))
 		}
