@@ -44,6 +44,8 @@ The lost commits may come back with any laptop, weeks later. The whole then has 
 
 A region that has lost its own work gets an image of each twin, under the same rule.
 
+That was not enough. The region also gets the whole's other commits a second time, and their images need not be the same. A fresh seed counted an office's addition twice when the old images came back. Making stand-ins of all images on top of one cured that, but not where only images were lost, since additions to shared rows come down in parts that depend on the exchange. So the rule is in the merge: if each side has images that the other lacks, the rows that theirs added to have no base.
+
 The property restores one host in each of 40 random days, goes on from a laptop that lacks what was lost, and then brings the others back. With the additions left in, 10 of the 20 days that restore the whole fail, and so do two stories. With the rule all 40 pass.
 
 ## What is left to people

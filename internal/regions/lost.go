@@ -18,7 +18,8 @@ import (
 // gets an image.
 //
 // What was lost may come back with any laptop, beside its stand-in. So no stand-in records an addition, and nor does any
-// twin that lies on one. A count that both have changed then clashes, and is never added twice.
+// twin that lies on one. A count that both have changed then clashes, and is never added twice. Two lines of images are
+// the merge's business: see merge.Merger.OfOneLine.
 
 // errWholeLacks is for a loss that the exchange leaves to people.
 var errWholeLacks = errors.New("it has rows from a version that the whole survey's main has lost: " +

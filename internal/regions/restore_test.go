@@ -184,6 +184,47 @@ var restoreStories = map[string]func(*world){
 		delete(w.people, "lost")
 		delete(w.people, "ana")
 	},
+	"nor the office's additions that it had got since": func(w *world) {
+		w.sync("tom")
+		w.exchange()
+		restore := w.backUp()
+		w.do("ana", fmt.Sprintf(addToCount, 1))
+		w.exchange()
+		w.sync("office")
+		w.do("office", fmt.Sprintf(marshCount, 100))
+		w.exchange()
+		w.sync("ana")
+		restore("north")
+		w.loseTheHub("tom")
+		delete(w.people, "lost")
+		w.exchange()
+		w.recoverOn("ana")
+		w.settleAll("rita")
+		w.want("rita", "SELECT max(n) FROM counts", "110")
+		w.exchange()
+		w.settleAll("tom")
+		w.wantCounts("11, 110")
+	},
+	"nor additions to shared rows, which come down in other parts the second time": func(w *world) {
+		w.sync("tom")
+		w.exchange()
+		restore := w.backUp()
+		for range 2 {
+			w.do("cy", "UPDATE species SET seen = seen + 1 WHERE id = 1")
+			w.exchange()
+			w.sync("ana")
+		}
+		restore("north")
+		w.loseTheHub("tom")
+		delete(w.people, "lost")
+		w.exchange()
+		w.recoverOn("ana")
+		w.settleAll("rita")
+		w.want("rita", "SELECT max(seen) FROM species", "2")
+		w.exchange()
+		w.settleAll("tom")
+		w.want("tom", "SELECT max(seen) FROM species", "2")
+	},
 	"a region of which nothing is left is made again": func(w *world) {
 		w.sync("tom")
 		clashWithOffice(w)
