@@ -3,10 +3,10 @@ package regions
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"tabletrail/internal/base/async"
+	"tabletrail/internal/bucket"
 	"tabletrail/internal/laptop"
 	"tabletrail/internal/laptop/syncing"
 	"tabletrail/internal/remote"
@@ -18,6 +18,8 @@ import (
 const (
 	// longestRetry bounds the wait after a region's failures, which doubles with each in a row.
 	longestRetry = time.Minute
+	// longestQueue is how long a region's queue is left to its laptops, while any is at work.
+	longestQueue = 15 * time.Second
 	// longestAbsence is how long a region goes without a round, if nothing is seen to happen. One may find its patience at an end.
 	longestAbsence = 5 * time.Minute
 )
@@ -45,6 +47,8 @@ type follower struct {
 	// seen and queue are what it found last.
 	seen  uint64
 	queue format.Queue
+	// oldest is when the first of that queue was found.
+	oldest time.Time
 }
 
 func (f *follower) run(ctx context.Context) {
@@ -125,24 +129,34 @@ func (f *follower) readHost(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	v, err := f.lookout.ReadManifest(ctx)
+	defer func() { f.pace.noteThrottle(bucket.ThrottledAt(f.lookout.Bucket)) }()
+	v, err := f.lookout.ReadManifest(bucket.CanWait(ctx))
 	if err != nil || v.Generation == f.seen && len(f.queue) == 0 {
 		return err
 	}
-	host, err := f.lookout.CatchUpUntil(ctx, v, nil)
+	host, err := f.lookout.CatchUpUntil(bucket.CanWait(ctx), v, nil)
 	if err != nil {
 		return err
 	}
 	if host.Generation > max(f.seen, f.read) && f.round == nil {
 		f.pace.noteWork(0)
 	}
-	isLeft := slices.ContainsFunc(f.queue, func(e format.Entry) bool { return host.Queue.Has(e.Request) })
+	if len(f.queue) == 0 || !host.Queue.Has(f.queue[0].Request) {
+		f.oldest = time.Now()
+	}
+	isStill := host.Generation == f.seen
 	f.seen, f.queue = host.Generation, host.Queue
-	if !isLeft || v.HasLander() && v.Lander.Merges {
+	if len(f.queue) == 0 || !f.isLeftToMerge(isStill) {
 		return nil
 	}
 	f.queue = nil
 	return f.pace.inTurn(ctx, func() error { return landQueue(ctx, f.copied) })
+}
+
+// isLeftToMerge reports whether the exchange should merge the queue. While laptops swap, one of them soon will, and at a
+// cost in requests that is theirs anyway.
+func (f *follower) isLeftToMerge(isStill bool) bool {
+	return isStill && !f.pace.isThrottled() || time.Since(f.oldest) > longestQueue
 }
 
 // landQueue merges a region's queue in this process, which is quicker, and in another if that takes too much.

@@ -19,6 +19,8 @@ const (
 	quietShare   = 5
 	quietLookGap = 500 * time.Millisecond
 	slowestLook  = 100 * time.Second
+	// For throttledFor after the host has asked for fewer requests, looks are so many times as rare. Saving comes first.
+	throttledFor, throttledLooks = 10 * time.Second, 4
 	// A region's turn in a round takes some requests and a receipt, however little work it brings. So in a storm each rests
 	// between its turns: restEach for each sync that has been taken up lately, and at most longestRest.
 	restEach    = 100 * time.Millisecond
@@ -34,9 +36,10 @@ type pace struct {
 	lastWork time.Time
 	syncs    float64
 	// woken is closed when work ends a slow time.
-	woken      chan struct{}
-	generation uint64
-	turns      chan struct{}
+	woken       chan struct{}
+	generation  uint64
+	throttledAt time.Time
+	turns       chan struct{}
 }
 
 func (p *pace) start() {
@@ -67,6 +70,9 @@ func (p *pace) untilLook(hasQueue bool) (time.Duration, <-chan struct{}) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	keen, wait := looks(p.regions, time.Since(p.lastWork))
+	if time.Since(p.throttledAt) < throttledFor {
+		return drawn(throttledLooks * keen), nil
+	}
 	if hasQueue {
 		return drawn(quickestLook), nil
 	}
@@ -84,6 +90,20 @@ func (p *pace) noteWork(syncs int) {
 	p.lastWork = time.Now()
 	close(p.woken)
 	p.woken = make(chan struct{})
+}
+
+func (p *pace) noteThrottle(at time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if at.After(p.throttledAt) {
+		p.throttledAt = at
+	}
+}
+
+func (p *pace) isThrottled() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return time.Since(p.throttledAt) < throttledFor
 }
 
 // noteWhole takes the generation of the whole's host.
