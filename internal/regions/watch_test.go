@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -196,6 +197,31 @@ func TestAnIdleWatchOnlyReadsManifestsAndASilentRegionHoldsUpNoOther(t *testing.
 	w.await("ben", depth, "2")
 	end()
 	w.await("cy", "SELECT max(depth) FROM visits", "2")
+	stop()
+	w.end()
+}
+
+func TestAWatchMergesWhatAClosedLaptopHasLeftInARegionsQueue(t *testing.T) {
+	_, bucket := apitest.NewBucket(t)
+	var hidesPacks atomic.Bool
+	w := newWorldAt(t, true, "s3://surveys/rivers", apitest.Serve(t, http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		for hidesPacks.Load() && r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/north/packs/") && r.Context().Err() == nil {
+			time.Sleep(10 * time.Millisecond)
+		}
+		bucket.ServeHTTP(out, r)
+	})))
+	stop := w.watch("hub")
+	w.do("ana", "UPDATE visits SET note = hex(randomblob(9000)), depth = 2 WHERE id = 'v11'")
+	w.await("tom", depth, "2")
+	hidesPacks.Store(true)
+	w.edit("ben", fmt.Sprintf(addToCount, 5))
+	ctx, closeLid := context.WithCancel(t.Context())
+	defer closeLid()
+	if report := must.Get(w.db("ben").Sync(ctx, tabletrail.SyncOptions{Saved: func(tabletrail.SyncReport) { closeLid() }})); report.Outcome != tabletrail.Queued {
+		t.Fatalf("Ben's work is %s", report.Outcome)
+	}
+	hidesPacks.Store(false)
+	w.await("tom", mayflies, "15")
 	stop()
 	w.end()
 }
