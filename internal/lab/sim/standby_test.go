@@ -65,6 +65,17 @@ func (p *pair) destroyFirst(r *rand.Rand) *provider {
 	return p.second
 }
 
+// loseLaptops cuts all but the curator's off from the standby for good, so that none can put anything back.
+func (p *pair) loseLaptops() {
+	p.locked(func() { p.lostUpTo = int64(len(p.laptops)) })
+	p.fail(p.second, func(l *Laptop) Fault {
+		if l != p.curator && l.number <= p.lostUpTo {
+			return Offline
+		}
+		return none
+	})
+}
+
 // refillSecond empties the standby, and has the curator fill it again. It takes back the promises that rest on it alone.
 func (p *pair) refillSecond(r *rand.Rand) {
 	p.empty(p.second)
@@ -122,6 +133,12 @@ var fates = []fate{
 	{"the standby is emptied and filled, and then the home is destroyed", func(p *pair, r *rand.Rand) *provider {
 		p.refillSecond(r)
 		p.lull(r)
+		return p.destroyFirst(r)
+	}},
+	{"the standby is down, and the home is destroyed with every laptop", func(p *pair, r *rand.Rand) *provider {
+		p.fail(p.second, drawFailure(r, true))
+		p.lull(r)
+		p.loseLaptops()
 		return p.destroyFirst(r)
 	}},
 }
@@ -195,7 +212,7 @@ func playPair(t *testing.T, seed uint64) Result {
 		w.Wait()
 		survivors := []*Laptop{p.curator}
 		for i, l := range team {
-			if survives[i] {
+			if survives[i] && l.number > p.lostUpTo {
 				survivors = append(survivors, l)
 			}
 		}

@@ -34,6 +34,8 @@ type pair struct {
 	made     map[int64]Visit
 	promised map[int64]promise
 	keys     members.Secret
+	// lostUpTo is the number of the last laptop that has been lost with the home.
+	lostUpTo int64
 }
 
 // A promise is what a sync has said of a visit.
