@@ -11,6 +11,7 @@ import (
 	"tabletrail"
 	"tabletrail/internal/base/must"
 	"tabletrail/internal/lab/apitest"
+	"tabletrail/internal/remote/dial"
 )
 
 // withStandby gives the world one, which everybody who has a copy hears of.
@@ -78,6 +79,12 @@ func TestOneCommandMovesEveryRegionToTheStandby(t *testing.T) {
 				w.home = spare
 				w.exchange()
 				w.want("office", weirCount, "385")
+				copied := must.Get(tabletrail.Open(filepath.Join(w.dir, "hub", ".tabletrail", dial.RegionsFolder, "north")))
+				stale := must.Get(must.Get(copied.State()).Standby())
+				w.check(copied.Close())
+				if stale != nil {
+					w.Errorf("the exchange's copy of a region still has the standby %s", stale.URL)
+				}
 				w.want("office", "SELECT note FROM visits WHERE id = 'v31'", "wet")
 				w.do("ana", addAtWeir("1000"))
 				w.exchange()

@@ -11,6 +11,7 @@ import (
 
 	"tabletrail/internal/base/async"
 	"tabletrail/internal/base/seq"
+	"tabletrail/internal/laptop/standby"
 	"tabletrail/internal/laptop/syncing"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/repo"
@@ -250,7 +251,9 @@ func (w *watch) followWhole(ctx context.Context, end context.CancelCauseFunc) {
 
 // lookAtWhole also reports whether there is work to land, of this copy's or another's.
 func (w *watch) lookAtWhole(ctx context.Context, lookout *remote.Client) (host remote.Fetched, isDue bool, err error) {
-	v, err := lookout.ReadManifest(ctx)
+	brief, cancel := standby.ForLook(ctx, w.Whole.Repo)
+	defer cancel()
+	v, err := lookout.ReadManifest(brief)
 	if err == nil {
 		host, err = lookout.CatchUpUntil(ctx, v, nil)
 	}

@@ -83,6 +83,9 @@ func (s *Sync) Finish(ctx context.Context, commit chunk.Hash) (notes []string, _
 	if s.look == nil {
 		return notes, nil
 	}
+	if errors.Is(trouble, errBehind) { // status counts the commits
+		trouble = nil
+	}
 	_, why := s.Copies(commit)
 	_ = noteVisit(s.laptop.Repo, h, cmp.Or(why, trouble)) // only status reads it
 	return notes, nil
