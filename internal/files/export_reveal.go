@@ -104,7 +104,7 @@ func (e *exporter) revealRow(t grid.Table, row []value.Value) ([]value.Value, er
 			row[i] = value.Value{}
 			continue
 		}
-		if isRead && declared.Plain().Kind == 0 {
+		if !v.IsNull() && declared.Plain().Kind == 0 {
 			v = value.TextBytes(v.AppendText(nil))
 		}
 		var err error

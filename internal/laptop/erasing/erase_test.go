@@ -79,6 +79,31 @@ func TestNothingBringsItBack(t *testing.T) {
 	o.wantGone("new", o.Carla.DB.Dir())
 }
 
+func TestAnErasedCellIsNullInASheetAndAnOldSheetIsAskedAbout(t *testing.T) {
+	o := newOffice(t, withDev).withPast()
+	export := func() string {
+		path := filepath.Join(t.TempDir(), "owners.jsonl")
+		must.Get(o.Carla.DB.Export(t.Context(), "owners", path, tabletrail.ExportOptions{Reveal: true}))
+		return path
+	}
+	before := export()
+	id := o.erase(1)
+	after := export()
+	if text := string(must.Get(os.ReadFile(after))); !strings.Contains(text, `"farm":"Low","phone":null`) {
+		t.Errorf("the export has %s", text)
+	}
+	must.Get(o.Carla.DB.Import(t.Context(), "owners", after, tabletrail.ImportOptions{Mode: tabletrail.Update}))
+	_, err := o.Carla.DB.Import(t.Context(), "owners", before, tabletrail.ImportOptions{Mode: tabletrail.Update})
+	apitest.WantError(t, err, "some have been erased")
+	must.Get(o.Carla.DB.Import(t.Context(), "owners", before, tabletrail.ImportOptions{Mode: tabletrail.Update, Private: "keep"}))
+	const phone = "SELECT ifnull(phone, 'none') FROM owners WHERE id = 1"
+	o.Carla.WantAnswer(phone, o.secrets["new"].cell)
+
+	o.Carla.Lands("UPDATE owners SET phone = NULL WHERE id = 1")
+	must.Get(o.Carla.DB.CancelErasure(t.Context(), id))
+	o.Carla.WantAnswer(phone, "none")
+}
+
 func TestOnlyACuratorErases(t *testing.T) {
 	o := newOffice(t, alone).withPast()
 	if _, err := o.ana.DB.PlanErasure(t.Context(), tabletrail.EraseOptions{Table: "owners", Key: []string{"1"}}); !errors.Is(err, tabletrail.ErrNotCurator) {
@@ -218,6 +243,15 @@ func TestALaptopThatHasNotHeardMayRefillALostHost(t *testing.T) {
 	clone := o.readersClone(o.Host)
 	o.wantShown(clone, "neighbour", "weir")
 	wantSound(clone, "origin")
+}
+
+func TestARecoveryMissesNoErasedPhoto(t *testing.T) {
+	o := newOffice(t, alone).withPast()
+	o.erase(1)
+	must.Do(errors.Join(os.RemoveAll(o.Host), os.Mkdir(o.Host, 0o700)))
+	if done := must.Get(o.Carla.DB.RecoverRemote(t.Context(), "")); done.LostFiles != 1 {
+		t.Errorf("%+v", done)
+	}
 }
 
 func TestARequestDoesNotWaitWithTheLostWorkThatItFollows(t *testing.T) {

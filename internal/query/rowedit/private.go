@@ -30,7 +30,7 @@ func withCommittedSeals(ctx context.Context, w *repo.Work, table string, id []by
 	cells = maps.Clone(cells)
 	for _, i := range l.ColumnsOf(value.KindPrivate) {
 		was, isRead := w.Repo.Env.Keys.Reveal(committed[i])
-		if given, err := l.Columns[i].Type.CoercePlain(cells[i]); isRead && err == nil && given.Equal(was) {
+		if given, err := l.Columns[i].Type.CoercePlain(cells[i]); isRead && err == nil && !was.IsNull() && given.Equal(was) {
 			cells[i] = committed[i]
 			replaced = true
 		}

@@ -79,9 +79,7 @@ func RecordGone(ctx context.Context, client *remote.Client, entries []format.Shi
 	if err != nil {
 		return 0, err
 	}
-	for _, s := range losses {
-		files += len(s.Keys)
-	}
+	files = CountMissed(client.Repo, losses)
 	if err := addToLog(ctx, client, losses); !errors.Is(err, remote.ErrClosed) {
 		return files, err
 	}

@@ -135,9 +135,6 @@ func (r *recovery) accountForFiles(ctx context.Context, stranger *remote.Client,
 		return nil, err
 	}
 	losses = append(losses, gone...)
-	r.result.LostFiles = 0
-	for _, s := range losses {
-		r.result.LostFiles += len(s.Keys)
-	}
+	r.result.LostFiles = ship.CountMissed(r.laptop.Repo, losses)
 	return stranger.WithShipments(ctx, next, append(strays, losses...))
 }
