@@ -10,6 +10,7 @@ import (
 	"tabletrail/internal/base/disk"
 	"tabletrail/internal/laptop"
 	"tabletrail/internal/laptop/attached"
+	"tabletrail/internal/laptop/standby"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/dial"
 	"tabletrail/internal/remote/land"
@@ -197,6 +198,9 @@ func copyFilesLeft(ctx context.Context, l *laptop.Laptop, notes *repo.Metadata, 
 // pushFiles sends the files of a tip that has been pushed, and counts them. It may have brought the home a carrier's rows
 // that no sync has delivered yet.
 func pushFiles(ctx context.Context, l *laptop.Laptop, host *remote.Client, tip chunk.Hash) (int, error) {
+	if host.AtHome() && !l.Repo.Files.IsUnused() {
+		_ = standby.Learn(ctx, l) // so that a new standby is owed the files too. What fails here stops those as well
+	}
 	sent, err := attached.Push(ctx, host, tip)
 	if err != nil || !host.AtHome() {
 		return sent, err
