@@ -44,6 +44,8 @@ While the home is silent, work is on the standby after 9.6 s, of which 7 are pat
 
 250 seeds of `TestTheSurveyOutlivesEitherHost` owed 6,443 visits and 1,486 photos, and found them all.
 
+Seven rules were then taken out in turn. Two went unnoticed at first. A false "two copies" was hidden, since laptops that were left put everything back, so one fate now destroys them too. Deleting deposits too early is noticed only by `plain-values-go-home-by-way-of-the-standby.sh`.
+
 ## What went wrong
 
 | found by | fault | cure |
@@ -54,6 +56,9 @@ While the home is silent, work is on the standby after 9.6 s, of which 7 are pat
 | a forged move in a test | Checking for a curator whom the laptop had not heard of read a log without its manifest, and panicked. | It reads that first. |
 | the national storm | A laptop that reached the old home by a variable was refused at the new one. The simulation has no environment. | Following takes the standby's note of that too. |
 | the national storm | Each region waited 10 s for the dead home, four at a time, which is over ten minutes for 200. | The move tries the home once, and moves 32 regions at a time. |
+| the national storm | A watching exchange took two minutes to give up a dead home, and its copies of the regions met the same refusal. | With a standby, a watcher's look ends after 15 s, and the copies follow as laptops do. |
+| a tester | A curator who was revoked while the standby was down moved the survey there. A laptop that could reach the real home followed him, by its old rules, and then forgot that home. | It fetches a home that answers first, and keeps one that refuses to be closed. |
+| a tester | A standby that was down when another was named kept its work, and later took more. | The curator's laptop keeps trying it. If all laptops did, each would wait for ever on a bucket that has been deleted. |
 
 ## What it costs, and what is left
 
