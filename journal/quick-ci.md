@@ -54,6 +54,7 @@ A command took 26 ms of CPU just to start, which is likely about half of the scr
 - **`TestManyPushersBesideAStorm`** made 162,442 to 171,950 requests in five plain runs. It now runs under the steady scheduler, with its seed and limit unchanged. Its plays still differ a little: see below. The other storms in `internal/remote` still run under the plain scheduler.
 - **Browser tests.** `.ci/browser --slow` delays each call in the page itself, so that it works beside a test's own routes. Its first test was itself wrong: it took the first call that went out for the first that was made.
 - **The page's reopening.** One browser test failed with its three rows in another order. That was the product: the page opens the database again every 15 s, and each opening counted keys from a new random start. The openings now share their count.
+- **A map's order.** Four of 50 seeds went two ways once the gate gave its first three tickets searches of their own, since it took them in a map's order. It now sorts them first. To find that, a build of the runtime printed each `go` and `select` with its virtual time, and the first line that differed named the place.
 - **Ports.** A script chose a free port, and bound it later. A link now claims it first.
 - **Releases.** Two steps could build the same one at once, and one could run a file that was half written. A lock and a rename end that.
 

@@ -33,11 +33,11 @@ func newGate(client *remote.Client, in *inbox) *gate {
 // admit returns, in order, those of the tickets that a swap of v may queue. One that builds on a place which has not
 // been found yet is left for later, and the inbox is signalled once it has been.
 func (g *gate) admit(ctx context.Context, v *remote.View, tickets []format.Ticket) ([]format.Ticket, error) {
+	slices.SortFunc(tickets, format.Ticket.Compare) // the first get the few searches
 	tickets = slices.DeleteFunc(tickets, func(t format.Ticket) bool {
 		searchable := t.Searched <= v.Generation && v.Generation <= t.Searched+format.TicketHorizon
 		return !searchable || !isAboveFloor(t, v) || !g.hasBase(ctx, v, t)
 	})
-	slices.SortFunc(tickets, format.Ticket.Compare)
 	for len(tickets) > 0 && !g.hasRead(ctx, v, tickets[0].Searched) {
 		tickets = tickets[1:]
 	}
