@@ -81,7 +81,11 @@ func judgeCommand() *cobra.Command {
 	withSetup := setupFlags(cmd)
 	show := outputFlags(cmd)
 	skew := cmd.Flags().Duration("skew", 250*time.Millisecond, "how far apart the parts' clocks may be")
-	cmd.RunE = withSetup(func(setup fleet.Setup, files []string) error {
+	share := cmd.Flags().String("share", "1/1", "judge only this share, `I/N`, of a national storm: the first has the whole, and the others the regions")
+	cmd.RunE = withSetup(func(setup fleet.Setup, files []string) (err error) {
+		if setup.Share, err = fleet.ParsePart(*share); err != nil {
+			return err
+		}
 		reports := make([]fleet.Report, len(files))
 		for i, file := range files {
 			data, err := os.ReadFile(file)

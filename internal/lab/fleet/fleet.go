@@ -44,6 +44,9 @@ type Setup struct {
 	MinFree int64  // the run is cut short when fewer bytes of disk than this are free
 	Trace   string // if set, a folder for each laptop's commands and stderr
 	Verify  bool   // the judge also runs `verify` and `verify --remote`
+	// Share is this machine's share of judging a national programme: the first has the whole's rows, and the others each
+	// some regions. Zero is all.
+	Share Part
 
 	// Timeline adds each request and tick to the trace, to show where the time goes (journal/where-the-time-goes.md).
 	// It reads every thread's state fifty times a second, so turn it on only where cores are to spare.

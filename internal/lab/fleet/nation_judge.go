@@ -52,7 +52,7 @@ func (r *run) checkNation(ctx context.Context, s *site, clone *proc.Laptop, repo
 	if t.census.Landed[survey.MovingCurator] {
 		regions = append(regions, &survey.Survey{Name: survey.SplitName})
 	}
-	if err := forEach(ctx, regions, t.holdRegion); err != nil {
+	if err := forEach(ctx, shareOf(regions, r.Share), t.holdRegion); err != nil {
 		return err
 	}
 	if r.Verify {
@@ -62,6 +62,16 @@ func (r *run) checkNation(ctx context.Context, s *site, clone *proc.Laptop, repo
 	}
 	result.BucketBytes, err = s.size(ctx)
 	return err
+}
+
+// shareOf returns the regions that one machine is to judge.
+func shareOf(regions []*survey.Survey, share Part) (own []*survey.Survey) {
+	for i, region := range regions {
+		if share.Of <= 1 || i%(share.Of-1) == share.Number-2 {
+			own = append(own, region)
+		}
+	}
+	return own
 }
 
 // byRegion regroups what the laptops with backlogs have reported.
@@ -141,6 +151,9 @@ func (t *nationalTrial) holdWhole(ctx context.Context, clone *proc.Laptop) error
 	}
 	full := t.reports[""]
 	t.add(theWhole, Verdict{Wrong: slices.Concat(wrong, t.census.Wrong, checkFullCopies(plan, full, t.skew)), ViewsChecked: len(full.Record.Views)})
+	if t.Share.Number > 1 {
+		return nil
+	}
 	return t.holdRows(ctx, "", clone)
 }
 

@@ -109,3 +109,19 @@ func TestEachAreaIsOnePartsAndPartOneKeepsToTheOffice(t *testing.T) {
 		}
 	}
 }
+
+func TestEachRegionIsInOneShareOfTheJudging(t *testing.T) {
+	regions := must.Get(survey.New(Standard(National).Survey)).Regions
+	for _, shares := range []int{1, 2, 5} {
+		var names []string
+		for n := 1; n <= shares; n++ {
+			for _, region := range shareOf(regions, Part{n, shares}) {
+				names = append(names, region.Name)
+			}
+		}
+		slices.Sort(names)
+		if len(names) != len(regions) || len(slices.Compact(names)) != len(regions) {
+			t.Errorf("%d shares have %v", shares, names)
+		}
+	}
+}
