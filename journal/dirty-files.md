@@ -30,6 +30,21 @@ Few rows may not show how their file spelled things. `1.234` from a German sheet
 
 A line with too few fields would come back padded, and pass. So it gets a cell under no heading, which stays bad until somebody empties it. CSV can't leave a member out, so JSON's rejects are JSON. `--replace` is refused, since a bad row would count as deleted.
 
+## The way back
+
+The first tests corrected each file of rejects and imported it once. Trying the other things that a person would do next found these, all with one root: the second import didn't know what the first had known.
+
+| what was done | what happened | now |
+| --- | --- | --- |
+| A workbook's formula without a result, its 16-digit number or its `A-007` was rejected | As text each passed, uncorrected, and the table got "a formula that was never worked out" or `7` | Such a row gets the cell under no heading |
+| An export came back with `NA` from R or `7` for `007`, and its rejects went into a workbook | Those came in as edits, unasked | Its rejects stay CSV. A workbook's respelled code gets that cell |
+| A source's rejects were imported, and the source remembered `--replace` | All other submissions were deleted | A file of rejects never deletes |
+| An export's rejects were imported, after its good rows had added one | The import asked, and its first answer took that row back | The rows that rejects lack say nothing |
+| The first file was corrected and imported again, into a table without a key | Under 16 rows, or with many equal ones, the good rows came in twice | The laptop notes that it left rows out, and asks |
+| The rejects were written to another folder than the photos | A photo of the same name there was attached | That is refused |
+
+`--lookup` also dropped what it had found for a JSON object under `--update`, since the column that it fills counted as omitted.
+
 ## A form server
 
 A bad submission is passed over whole, as if the download lacked it, which is a case that sources had already. Then the base lacks it too, and it comes again. That is the default from the second download on. In a first one, bad rows more likely mean a wrong flag.

@@ -32,10 +32,17 @@ func (im *importer) sortedRows(ctx context.Context, d *draft, i repo.Import, sam
 	isSame := shared == len(added) && lacked == 0
 	unshared := min(lacked, len(added)-shared) // the file may have grown, or the commit may hold others
 	isNearlySame := shared >= max(history.MostSampled, 9*unshared) && hasFewRepeats(added)
-	if !isSame && !isNearlySame {
+	if !isSame && !isNearlySame && !im.mayBeCorrected(i, len(added)-shared-lacked) {
 		return nil, err
 	}
 	return found, err
+}
+
+// mayBeCorrected reports whether this laptop knows that an import left bad rows out, and read this path or a file as long.
+// This one has so many more rows than came in then.
+func (im *importer) mayBeCorrected(i repo.Import, more int) bool {
+	r := im.records.Last(func(r *origin.Record) bool { return r.ID == i.ID })
+	return r != nil && r.LeftOut > 0 && (r.Path == im.path || r.LeftOut == more)
 }
 
 // compareNewRows counts the rows that came in with an import's commit: those that the draft adds too, and the rest.

@@ -41,7 +41,7 @@ func (d *draft) lacks() bool {
 // askRemoved tells of the rows that were taken out of an export, which an Update leaves. If its rows have no labels, a new
 // key may be the correction of one, and to keep that would count it twice. That is a Question.
 func (im *importer) askRemoved(_ context.Context, d *draft) error {
-	if d.deletes || im.base.record == nil || im.base.export+im.base.record.Export == "" || !d.lacks() {
+	if d.deletes || d.isRejects || im.base.record == nil || im.base.export+im.base.record.Export == "" || !d.lacks() {
 		return nil
 	}
 	var count int64
