@@ -141,7 +141,10 @@ So spare cores now read the leaves of the next backlogs, which decides nothing. 
 | before | 3.38, 4.16, 3.52, 3.28, 3.17 | 5.9 |
 | reading ahead | 3.26, 3.39, 3.01, 2.83, 3.20 | 6.1 |
 
-Adding a backlog then takes about 6 ms on the clock, and its share of the seal 2.3. The next step would be to seal one batch beside the next, which needs a merger that starts from edits that have no commit yet.
+On a quiet machine and at `--scale 0.25`, the same sync took 3.74, 3.58, 3.75, 3.86, 2.82 and 2.77 s at 369b9d0b, and 2.92, 2.82, 2.87, 2.77, 2.65 and 2.50 s at 497f27c6. The first four also sent three times as much, which we did not trace, and other changes lie between the two builds.
+So the fair gain is that of the last pair: from 107 to 117 backlogs a second, start and end included, for 8% more CPU.
+
+On the busy machine, adding a backlog then takes about 6 ms on the clock, and its share of the seal 2.3. The next step would be to seal one batch beside the next, which needs a merger that starts from edits that have no commit yet.
 
 ## A lander that is killed
 

@@ -58,6 +58,9 @@ These are seeds 1 and 2 of `-laptops 150 -window 30s -behind 700`.
 | with the changes above | 65.3 | 1.25, 1.83 | **6.36**, 10.4 |
 | and two wide files on their way | 62.8 | 1.25, 1.63 | 5.94, 10.4 |
 
+With real laptops the medians did not move. In seeds 901 to 903 of `lab fleet storm --scale 0.02 --cores 2 --behind 500 --writers 8 --deadline 60s`, 369b9d0b was saved in 1.34 to 1.36 s and up to date in 4.87 to 5.05, with 49 or 50 requests. For 497f27c6 those were 1.34 to 1.37, 4.88 to 5.12, and 46 or 47.
+The p99s of `saved` were 3.84, 4.25 and 2.16 s before, and 3.46, 3.55 and 1.98 after. They say little, since that deadline stopped a laptop in every run, which was probably the lander.
+
 Two whole wide files took so long that the budget of bytes shrank to one, and the link then idled for a round trip after each. Slightly smaller files made that more frequent. Such a file may now take half as long again.
 
 | also tried, from the middle row | saved: p50, p99 | up to date: p50 |
@@ -86,6 +89,10 @@ We also let a waiter [swap its own entry in, and leave the lander as it is](read
 It was not taken. Its swaps defeat the lander's, and the slowest saves are those that meet a rival and a failed request in turn.
 
 Delaying a waiter's first poll by 90 ms spared 0.3 reads. It would slow every save beside an office machine, so it was not taken either.
+
+## What is left
+
+"Half as often" counts round trips, so a lander on an office's link still lists 25 times a second. In one real storm the exchange so made 21,000 listings. A floor of 0.2 s for a thin inbox has not been tried.
 
 ## What went wrong
 

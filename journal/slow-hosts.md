@@ -41,6 +41,8 @@ These are p99s of `saved` from `lab fleet fresh-storm --laptops 100 --window 20s
 | the upload is read | 6.4 | | 3.16 |
 | the marker is read too | 3.5 | 3.5, 3.0 | |
 
+On a quiet machine, in turn, seeds 1 to 3 gave 11.50, 11.48 and 11.54 s at 369b9d0b, and 3.49, 3.37 and 3.12 s at 497f27c6.
+
 The simulation has no marker, which is why it had shown so little. Two tests now count those listings.
 
 A listing gave the marker's time to the millisecond on some hosts. A copy that was made in the marker's own second would so have escaped the read. We first listed after all while the manifest was as old as the marker, but every new home is like that, and the p99 was 5.1 s.
