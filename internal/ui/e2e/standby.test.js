@@ -19,6 +19,7 @@ test("the page uses the standby by itself, and follows when that becomes the hom
 
   renameSync(spare, folder("away"));
   commit(dir, "UPDATE t SET a = 2 WHERE id = 1");
+  await safety("Only on this laptop");
   await press("Sync");
   await see("It has one copy");
   await see("the standby may lack some", page.locator(".safety"));
@@ -27,6 +28,7 @@ test("the page uses the standby by itself, and follows when that becomes the hom
 
   renameSync(home, folder("lost"));
   commit(dir, "UPDATE t SET a = 3 WHERE id = 1");
+  await safety("Only on this laptop");
   await press("Sync");
   await see("Your work is safe on the standby");
   await safety("On the standby");
