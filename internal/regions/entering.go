@@ -14,7 +14,8 @@ import (
 
 // Main also has commits whose tables it never had: work that was held or turned down, the holds themselves, and all but the
 // last commit of a sync. A move there, or a key that is taken from another region, would show a region rows that were never
-// its own. So rows enter a region only by a commit that has been main's head, or by a merge of the region's own work.
+// its own. So rows enter a region only by a commit that has been main's head, or by a lander's merge.
+// Any other that has such rows is hidden. If it can't be, as a review of the region's work can't, its image withholds them.
 
 // A spine is the commits that have been main's head. The home's log says which, so it is the same for every exchange.
 type spine struct {
@@ -103,6 +104,19 @@ func (l *lowerer) hide(ctx context.Context, c *history.Commit, f family) (*histo
 type entrant struct {
 	table string
 	tree.Change
+}
+
+// earlyEntrants is entrants for a commit by which no row may enter. Any other has none.
+func (l *lowerer) earlyEntrants(ctx context.Context, c *history.Commit, f family, start *history.Commit, part table.Snapshot, isOwnHold bool) ([]entrant, error) {
+	if !isOwnHold {
+		if c.IsLanders() {
+			return nil, nil
+		}
+		if through, err := l.spine.has(c); through || err != nil {
+			return nil, err
+		}
+	}
+	return l.entrants(ctx, f, start, part)
 }
 
 // entrants returns those of a region's part of a commit that no image of its parents has. start is the image of its ground.

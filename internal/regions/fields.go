@@ -91,6 +91,7 @@ var fieldWays = map[history.Tag]ways{
 	history.TagDeparted:  neither,
 	history.TagLeft:      neither,
 	history.TagStandsIn:  neither,
+	history.TagWithholds: neither,
 	// Only a survey's first commit has this.
 	history.TagFounds: neither,
 	// Only a working set has these.

@@ -226,6 +226,20 @@ func TestARegionLearnsNothingOfAnother(t *testing.T) {
 	}
 }
 
+// reviewAfterMove has the office move a site to the south and then review Cy's work, and send neither.
+func reviewAfterMove(w *world) {
+	w.sync("cy", "tom")
+	w.edit("cy", "UPDATE visits SET depth = 1 WHERE id = 'v31'")
+	w.do("tom", "UPDATE visits SET depth = 2 WHERE id = 'v31'")
+	w.sync("cy")
+	w.exchange()
+	w.sync("office", "tom")
+	w.edit("office", moveSouth)
+	must.Get(w.db("office").Review(w.Context(), tabletrail.ReviewOptions{}))
+	w.answerAll("office", "theirs")
+	w.edit("office", "")
+}
+
 var leakStories = map[string]func(*world){
 	"a second hold on top of a key that another region has": func(w *world) {
 		w.do("ana", "INSERT INTO sites VALUES (3, 'mine', 'north')")
@@ -267,6 +281,20 @@ var leakStories = map[string]func(*world){
 		w.answerAll("tom", "theirs")
 		w.edit("tom", "")
 		w.do("tom", moveNorth)
+	},
+	"one that its sync takes back after a review of that region's work": func(w *world) {
+		reviewAfterMove(w)
+		w.edit("office", "UPDATE visits SET depth = 3 WHERE id = 'v11'")
+		w.edit("office", "UPDATE counts SET n = n + 1 WHERE visit = 'v31'")
+		w.do("office", moveNorth)
+		w.exchange()
+		w.want("cy", "SELECT DISTINCT depth, n FROM visits JOIN counts ON visit = id WHERE id = 'v31'", "1 11")
+		w.want("cy", heldRows, "")
+	},
+	"or that waits after such a review": func(w *world) {
+		reviewAfterMove(w)
+		w.do("tom", "UPDATE sites SET region = NULL WHERE id = 1")
+		w.sync("office")
 	},
 	"a key that another region has used for a while": func(w *world) {
 		w.do("office", "INSERT INTO visits VALUES ('k', 1, NULL, 1, NULL)")
@@ -310,5 +338,27 @@ func TestAMoveThatEndsItsSyncArrivesUnderItsAuthorsName(t *testing.T) {
 		w.do("tom", "UPDATE visits SET depth = 1 WHERE site = 1")
 		w.exchange()
 		w.want("cy", "SELECT message FROM trail_log LIMIT 2", "Work of tom, Work of office")
+	})
+}
+
+// Tom has the review from a side branch, and merges it only once the region has its image and the rows.
+func TestRowsThatAReviewWithholdsArriveAsTheyAreAtTheEndOfItsSync(t *testing.T) {
+	withRegions(t, func(w *world) {
+		w.do("office", "UPDATE visits SET note = '_north_earlier1_' WHERE id = 'v11'")
+		reviewAfterMove(w)
+		must.Get(w.db("office").AddBranch(t.Context(), "side", "main"))
+		must.Get(w.db("office").Push(t.Context(), "", "side"))
+		must.Get(w.db("tom").Pull(t.Context(), "", "side"))
+		w.do("office", "UPDATE visits SET note = 'later' WHERE id = 'v11'; UPDATE counts SET n = n + 1")
+		w.edit("cy", "UPDATE counts SET n = n + 10 WHERE visit = 'v31'")
+		w.exchange()
+		w.edit("tom", "UPDATE counts SET n = n + 100")
+		w.pull("tom")
+		w.sync("tom", "cy")
+		w.exchange()
+		w.want("cy", "SELECT DISTINCT note, n FROM visits JOIN counts ON visit = id WHERE id IN ('v11', 'v31') ORDER BY n", "later 111, <nil> 121")
+		if w.marksAt("south")["_north_earlier1_"] {
+			t.Error("the south has a value from before the site was its own")
+		}
 	})
 }

@@ -15,6 +15,7 @@ const (
 	TagOnlyJoins Tag = 162 // this merge says nothing of its own, so whoever has its parents takes nothing from it
 	TagMustWait  Tag = 163 // some of its changes may land only by a review
 	TagStandsIn  Tag = 165 // it was lifted over a version that the whole survey had lost, and may be there twice
+	TagWithholds Tag = 167 // it was lowered without some rows that its original brings into the region
 )
 
 // A Lifting says which commit of a region a commit stands for.
@@ -44,6 +45,9 @@ func (c *Commit) Lifting() Lifting {
 // IsLifted reports whether a commit was made in a region. Its author saw only some of its rows, so its tables may break
 // a constraint, and it is never made a shared head.
 func (c *Commit) IsLifted() bool { return c.has(TagLifted) }
+
+// Withholds reports whether a commit has the field of TagWithholds.
+func (c *Commit) Withholds() bool { return c.has(TagWithholds) }
 
 // StandsIn reports whether a commit has the field of TagStandsIn.
 func (c *Commit) StandsIn() bool { return c.has(TagStandsIn) }
