@@ -203,6 +203,9 @@ type PushResult struct {
 // may wrap ErrNotFastForward, ErrNotCurator, ErrPlainValues, ErrUnknownOutcome, ErrUnreachable or ErrFilesUnsent.
 func (db *DB) Push(ctx context.Context, remoteName, name string) (PushResult, error) {
 	before := db.dividedHead()
+	if err := regions.NotePrivacy(ctx, db.laptop, before); err != nil {
+		return PushResult{}, err
+	}
 	done, err := syncing.Push(ctx, db.laptop, remoteName, name)
 	if after := db.dividedHead(); done.Moved && after != nil && after.Hash.String() == done.Commit {
 		err = errors.Join(err, untold(regions.TellOfPrivacy(ctx, db.laptop, before, after.Hash, repoOptions())))

@@ -1,6 +1,7 @@
 package regions_test
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -155,4 +156,31 @@ func TestARevocationEndsAGroupsKeyInEveryRegion(t *testing.T) {
 	w.do("cy", write)
 	w.exchange()
 	w.want("hub", "SELECT reveal(phone) FROM visits WHERE id = 'v31'", "07700 900123")
+}
+
+func TestARegionThatCouldNotBeToldOfAPrivateColumnIsToldByTheNextSync(t *testing.T) {
+	w := newProvedWorld(t)
+	w.sync("hub")
+	must.Get(w.db("hub").AddReader(t.Context(), "staff", "hub@example.org", filepath.Join(w.dir, "spare.invitation")))
+	w.sync("hub")
+	north := filepath.Join(w.home, "regions", "north")
+	must.Do(os.Rename(north, north+".away"))
+	w.edit("hub", "ALTER TABLE visits ALTER COLUMN note TYPE PRIVATE(staff)")
+	for range 2 {
+		if _, err := w.db("hub").Sync(t.Context(), tabletrail.SyncOptions{}); !errors.Is(err, tabletrail.ErrRegionsUntold) {
+			t.Errorf("the north has not been told, and the sync says %v", err)
+		}
+	}
+	must.Do(os.Rename(north+".away", north))
+	w.do("ana", "UPDATE visits SET note = '_north_soon1_' WHERE id = 'v22'")
+	w.sync("hub")
+	w.do("ben", "UPDATE visits SET note = '_north_later1_' WHERE id = 'v21'")
+	w.exchange()
+	if found := w.marksAt("north"); found["_north_later1_"] || !found["_north_soon1_"] {
+		t.Errorf("the north's host should read just what was saved before the sync had ended well, and has %v", found)
+	}
+	w.review("hub", "theirs", w.waiting("hub")...)
+	w.exchange()
+	w.want("hub", "SELECT reveal(note) FROM visits WHERE site = 2 ORDER BY id", "_north_later1_, _north_soon1_")
+	w.want("ana", "SELECT reveal(note) FROM visits WHERE id = 'v22'", "<nil>")
 }

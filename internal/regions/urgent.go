@@ -54,13 +54,82 @@ func TellOfPrivacy(ctx context.Context, l *laptop.Laptop, since *history.Commit,
 		return err
 	}
 	w, _ := lastKnown(ctx, l)
-	if w == nil {
-		return nil
+	if err := noteUntold(l, w != nil); w == nil || err != nil {
+		return err
 	}
 	if landed, err := l.Repo.Graph.IsAncestor(tip, w.head); !landed {
 		return errors.Join(err, errors.New("the home has yet to merge it"))
 	}
-	return tell(ctx, l, w.made, o)
+	return tellAll(ctx, l, w, o)
+}
+
+// untoldNote marks a full copy that has such a change, until it has told all regions. A command that is cut short, or can't
+// reach one, thus leaves that to the next.
+const untoldNote = "regions-untold"
+
+func isUntold(l *laptop.Laptop) bool {
+	notes, err := l.Repo.Metadata()
+	return err == nil && len(notes.Recorded(untoldNote)) > 0
+}
+
+func noteUntold(l *laptop.Laptop, untold bool) error {
+	if isUntold(l) == untold {
+		return nil
+	}
+	return l.Repo.ChangeMetadata(func(n *repo.Metadata) error {
+		if untold {
+			return n.Remember(untoldNote, true)
+		}
+		n.Forget(untoldNote)
+		return nil
+	})
+}
+
+// NotePrivacy comes before work is sent.
+func NotePrivacy(ctx context.Context, l *laptop.Laptop, since *history.Commit) error {
+	if since == nil {
+		return nil
+	}
+	if unsent, err := hasUnsentPrivacy(ctx, l, since); !unsent {
+		return err
+	}
+	return noteUntold(l, true)
+}
+
+// hasUnsentPrivacy is hidesMore for the laptop's own work, whether or not that is committed.
+func hasUnsentPrivacy(ctx context.Context, l *laptop.Laptop, sent *history.Commit) (bool, error) {
+	w, errView := l.Repo.View()
+	was, err := l.Repo.Graph.Catalog(sent)
+	if err := errors.Join(errView, err); err != nil || w.Branch != repo.MainBranch {
+		return false, err
+	}
+	if len(table.MadePrivate(was, w.Data.Catalog)) > 0 {
+		return true, nil
+	}
+	return hidesMore(ctx, l.Repo.Graph, sent, w.Head)
+}
+
+// TellOfNoted exchanges with all regions if the note is there, and the home has that work.
+func TellOfNoted(ctx context.Context, l *laptop.Laptop, o repo.Options) error {
+	if !isUntold(l) {
+		return nil
+	}
+	w, _ := lastKnown(ctx, l)
+	if w == nil {
+		return nil
+	}
+	if unsent, err := hasUnsentPrivacy(ctx, l, w.head); unsent || err != nil {
+		return err
+	}
+	return tellAll(ctx, l, w, o)
+}
+
+func tellAll(ctx context.Context, l *laptop.Laptop, w *whole, o repo.Options) error {
+	err := tell(ctx, l, w.made, o)
+	if err != nil && !errors.Is(err, rules.ErrNotCurator) { // a member leaves it to the curator who accepts her work
+		return err
+	}
+	return noteUntold(l, false)
 }
 
 func tell(ctx context.Context, l *laptop.Laptop, names []string, o repo.Options) error {
