@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"tabletrail"
@@ -141,4 +143,33 @@ func TestAnotherAddressOfTheHomeIsOneOfItsRegionsToo(t *testing.T) {
 	w.do("office", fmt.Sprintf(marshCount, 1))
 	w.loseTheHub("office")
 	w.wantCounts("11, 11")
+}
+
+func TestARegionThatIsMadeDuringAMoveMovesToo(t *testing.T) {
+	_, bucket := apitest.NewBucket(t)
+	var meanwhile atomic.Pointer[func()]
+	endpoint := apitest.Serve(t, http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		if strings.Contains(r.URL.Path, "/moved/regions/") {
+			if do := meanwhile.Swap(nil); do != nil {
+				(*do)()
+			}
+		}
+		bucket.ServeHTTP(out, r)
+	}))
+	w := newWorldAt(t, true, "s3://surveys/rivers", endpoint)
+	w.sync("tom")
+	hub, moved := w.db("hub"), "s3://surveys/moved"
+	w.check(hub.AddRemote(t.Context(), "new", moved, endpoint))
+	must.Get(hub.Sync(t.Context(), tabletrail.SyncOptions{Remote: "new"}))
+	meanwhile.Store(new(func() {
+		w.do("tom", "INSERT INTO sites VALUES (5, 'cove', 'west')")
+		_, _ = w.db("tom").Exchange(t.Context()) // the other regions may have moved
+		w.keep("wen", must.Get(tabletrail.Clone(t.Context(), w.home+"/regions/west", filepath.Join(w.dir, "wen"), tabletrail.CloneOptions{Endpoint: endpoint})))
+		w.do("wen", "INSERT INTO visits VALUES ('v51', 5, NULL, 1, NULL)")
+	}))
+	w.check(hub.SetHome(t.Context(), "new", tabletrail.HomeOptions{}))
+	_, err := w.db("wen").Sync(t.Context(), tabletrail.SyncOptions{})
+	apitest.WantError(t, err, "has moved to "+moved+"/regions/west")
+	w.exchange()
+	w.want("hub", "SELECT id FROM visits WHERE site = 5", "v51")
 }
