@@ -1,13 +1,19 @@
 package regions
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
+	"tabletrail/internal/base/seq"
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/regions/border"
 	"tabletrail/internal/remote"
+	"tabletrail/internal/remote/dial"
+	"tabletrail/internal/remote/format"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -37,6 +43,23 @@ func lostFields(c *history.Commit, parents []twin) (fields history.Fields) {
 	return fields
 }
 
+// hasReturned reports whether a commit is an image that the region had lost, and whose original the whole's main has.
+// That is no work, wherever it has come back to: as work, its moves would be deletions.
+func (l *lifter) hasReturned(c *history.Commit) (bool, error) {
+	if c.LoweredFrom().IsZero() {
+		return false, nil
+	}
+	original, err := l.whole.Ancestry(l.now.head).Find(c.LoweredFrom())
+	if original == nil {
+		return false, err
+	}
+	inForce, err := l.now.rules()
+	if err != nil {
+		return false, err
+	}
+	return isSignedImage(l.local, inForce, c)
+}
+
 // asStandIn returns some fields without the records of additions.
 func asStandIn(fields history.Fields) history.Fields {
 	return fields.Without(func(f history.Field) bool { return f.Tag == history.TagAdded || f.Tag == history.TagCopied })
@@ -60,6 +83,21 @@ func (e examiner) pairLifted(c *history.Commit) error {
 // forgetLost is for a region that has been read since the whole was. The whole's commits whose counterparts it lacks then get images.
 func (p pairs) forgetLost(local *history.Graph) {
 	maps.DeleteFunc(p.lowered, func(_, inRegion chunk.Hash) bool { return !local.Env.Trees.Chunks().Has(inRegion) })
+}
+
+var errForgotten = errors.New("the home has it, but the whole survey has been restored to before it was made, so no exchange takes its work up: " +
+	"sync a full copy that has the lost versions, or import its tables")
+
+// addForgotten adds a fault for each region under the home that the whole doesn't name. It lists all the regions' files.
+func addForgotten(ctx context.Context, client *remote.Client, w *whole, faults map[string]error) error {
+	all, err := client.Bucket.List(ctx, dial.RegionsFolder+"/")
+	named := seq.Map(w.names, border.Path)
+	for _, f := range all.Files {
+		if parts := strings.Split(f.Name, "/"); len(parts) == 3 && parts[2] == format.ManifestName && !slices.Contains(named, parts[1]) {
+			faults[parts[1]] = errForgotten
+		}
+	}
+	return err
 }
 
 // explainLoss names the way on if a region's host has been restored or emptied.

@@ -225,6 +225,54 @@ var restoreStories = map[string]func(*world){
 		w.settleAll("tom")
 		w.want("tom", "SELECT max(seen) FROM species", "2")
 	},
+	"a move that a region has lost, and that comes back to wait there, is no work for the whole": func(w *world) {
+		const seen = "UPDATE species SET seen = seen + %d WHERE id = 1"
+		w.sync("tom")
+		w.exchange()
+		restore := w.backUp()
+		w.do("cy", fmt.Sprintf(seen, 1))
+		w.exchange()
+		w.do("office", moveSouth)
+		w.do("cy", fmt.Sprintf(seen, 2))
+		w.exchange()
+		w.sync("ana")
+		restore("north")
+		w.loseTheHub("tom")
+		delete(w.people, "lost")
+		w.do("cy", fmt.Sprintf(seen, 4))
+		w.exchange()
+		w.edit("ana", fmt.Sprintf(marshCount, 1)+"; "+fmt.Sprintf(seen, 8))
+		w.recoverOn("ana")
+		w.exchange()
+		w.want("tom", heldRows, `counts ["v21",1] ana, species [1] ana`)
+		w.review("tom", "theirs")
+		w.exchange()
+		w.want("tom", "SELECT count(*), (SELECT sum(seen) FROM species) FROM visits", "8 15")
+		w.want("ana", heldRows, "")
+		w.want("ana", "SELECT count(*), (SELECT sum(seen) FROM species) FROM visits", "2 15")
+	},
+	"a region that the whole has forgotten is named, and can be made again": func(w *world) {
+		const cove = "INSERT INTO sites VALUES (5, 'cove', 'west')"
+		w.sync("tom")
+		w.exchange()
+		w.sync("tom")
+		restore := w.backUp()
+		w.do("office", cove)
+		w.exchange()
+		restore("")
+		w.loseTheHub("tom")
+		delete(w.people, "lost")
+		delete(w.people, "office")
+		apitest.WantError(w.T, errors.Join(must.Get(w.db("tom").VerifyRegions(w.Context())).Faults...), `region "west"`)
+		w.do("tom", cove)
+		if _, err := w.db("tom").Exchange(w.Context()); err == nil {
+			w.Error("the exchange says nothing of the west")
+		}
+		must.Do(os.RemoveAll(filepath.Join(w.home, "regions", "west")))
+		if report := w.exchange(); len(report.Made) != 1 {
+			w.Errorf("%+v", report)
+		}
+	},
 	"a region of which nothing is left is made again": func(w *world) {
 		w.sync("tom")
 		clashWithOffice(w)

@@ -30,6 +30,9 @@ func (x *Exchange) Verify(ctx context.Context) (names []string, faults map[strin
 		return nil, nil, err
 	}
 	maps.Copy(faults, each(ctx, regions, func(ctx context.Context, r *region) error { return checkSigners(ctx, x.Whole.Repo.Graph, inForce, r) }))
+	if err := x.Whole.OnRemoteOrHome(ctx, "", func(home *remote.Client) error { return addForgotten(ctx, home, w, faults) }); err != nil {
+		return nil, nil, err
+	}
 	// A quiet region's last receipt is old, and it mostly equals its part of a newer version too. So few passes are needed.
 	for len(regions) > 0 {
 		newest := slices.MaxFunc(regions, func(a, b *region) int { return history.OldestFirst(a.received, b.received) }).received
