@@ -11,6 +11,9 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
 	"tabletrail/internal/files"
 	"tabletrail/internal/laptop"
 	"tabletrail/internal/remote/dial"
@@ -32,9 +35,10 @@ func readList(ctx context.Context, l *laptop.Laptop, fileName string, from io.Re
 		return nil, fmt.Errorf("%s is larger than %d MB, which no list of staff is", fileName, largestStaffList>>20)
 	}
 	format, heading := fileName, int64(0)
-	if startsWithAddress.Match(content) {
-		content = append([]byte("email\n"), bytes.TrimPrefix(content, []byte("\uFEFF"))...)
-		format, heading = "list.csv", 1
+	if text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content); err == nil && startsWithAddress.Match(text) {
+		content = bytes.TrimLeft(text, " \t\r\n")
+		format, heading = "list.csv", int64(1-bytes.Count(text[:len(text)-len(content)], []byte("\n")))
+		content = append([]byte("email\n"), content...)
 	}
 	rows, err := files.ReadList(ctx, format, content, mostStaff, l.Repo.Env.TempDir())
 	switch {

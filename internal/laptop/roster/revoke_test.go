@@ -60,6 +60,10 @@ func TestAListOfLeaversNeedsOnlyAddresses(t *testing.T) {
 	for content, want := range map[string]string{
 		"Name,Email\nAna,ana@example.org\n,ben@example.org\n": "ana@example.org ben@example.org",
 		"\uFEFFana@example.org\r\nben@example.org\r\n":        "ana@example.org ben@example.org",
+		"\nana@example.org\nana@example.org\n":                "ana@example.org ana@example.org",
+		"\r\nana@example.org\r\n\r\nben@example.org\r\n":      "ana@example.org ben@example.org",
+		"\uFEFF\n\nana@example.org\nBen\n":                    "list.csv, line 4: each person needs an address, in a column headed email",
+		"\xFF\xFEa\x00@\x00b\x00\r\x00\n\x00c\x00@\x00d\x00":  "a@b c@d",
 		"ana@example.org":                  "ana@example.org",
 		"ana@example.org\nBen\n":           "list.csv, line 2: each person needs an address, in a column headed email",
 		"name,team\nana@example.org,north": "list.csv, line 2: each person needs an address, in a column headed email",
