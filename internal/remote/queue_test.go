@@ -267,7 +267,7 @@ func TestStaleLaptopIsSavedBeforeItDownloads(t *testing.T) {
 			saved = append(saved, out.Saved[0])
 		}
 		slices.Sort(saved)
-		if saved[1] > 10*link.RoundTrip {
+		if saved[1] > 10*link.RoundTrip || saved[2] > 15*link.RoundTrip {
 			t.Errorf("%s: saved after %v", name, saved)
 		}
 	}

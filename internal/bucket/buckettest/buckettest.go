@@ -21,6 +21,8 @@ type Host struct {
 	New func(t *testing.T) (open func() bucket.Bucket)
 	// Faulty says that faults are injected, so that a swap may end in doubt.
 	Faulty bool
+	// HangsUp says that it may leave a rival's swap unanswered, as by closing a connection that has just been taken up again.
+	HangsUp bool
 	// ShowsFolders says that the host answers for a folder's name as for a file. The product never asks for one.
 	ShowsFolders bool
 	// Files is how many to list: more than a page, where the host has pages.

@@ -54,7 +54,6 @@ func (s suite) swapConditions() {
 }
 
 // appendLines swaps in lines of its own until so many have been acknowledged, and stores the outcome of each.
-// Any server may leave a rival's swap unanswered, as by closing a connection that has just been taken up again.
 func (s suite) appendLines(b bucket.Bucket, rival, lines int, outcomes *sync.Map) {
 	for n, won := 0, 0; won < lines; n++ {
 		obj, err := b.Get(s.ctx, "log", bucket.GetOptions{})
@@ -65,9 +64,10 @@ func (s suite) appendLines(b bucket.Bucket, rival, lines int, outcomes *sync.Map
 		line := fmt.Sprintf("[%d.%d]\n", rival, n)
 		_, err = b.Swap(s.ctx, "log", obj.Version, append(obj.Data, line...))
 		outcomes.Store(line, err)
+		hungUp := s.host.HangsUp && !bucket.NotApplied(err)
 		if err == nil {
 			won++
-		} else if bucket.NotApplied(err) && !errors.Is(err, bucket.ErrConflict) && !s.inDoubt(err) {
+		} else if !hungUp && !errors.Is(err, bucket.ErrConflict) && !s.inDoubt(err) {
 			s.Error(err)
 			return
 		}

@@ -132,7 +132,7 @@ func TestMinIO(t *testing.T) {
 	for _, scheme := range []string{"http", "https"} {
 		t.Run(scheme, func(t *testing.T) {
 			endpoint := minio(t, scheme)
-			buckettest.Run(t, buckettest.Host{New: remotesUnder("s3://survey", endpoint), Files: 1100})
+			buckettest.Run(t, buckettest.Host{New: remotesUnder("s3://survey", endpoint), HangsUp: true, Files: 1100})
 			refusesMissingBucket(t, "s3://nothing", endpoint)
 			refusesWrongKey(t, "s3://survey", endpoint, "AWS_SECRET_ACCESS_KEY", "another-secret")
 		})
@@ -178,7 +178,7 @@ func TestFakeGCSServer(t *testing.T) {
 	serve(t, exec.Command(path, "-scheme", "http", "-host", "127.0.0.1", "-port", port, "-backend", "memory", "-log-level", "error"), func() bool {
 		return succeeds(http.DefaultClient, must.Get(http.NewRequest(http.MethodPost, endpoint+"/storage/v1/b", strings.NewReader(`{"name":"survey"}`))))
 	})
-	buckettest.Run(t, buckettest.Host{New: remotesUnder("gs://survey", endpoint), Files: 1100})
+	buckettest.Run(t, buckettest.Host{New: remotesUnder("gs://survey", endpoint), HangsUp: true, Files: 1100})
 }
 
 func TestAzurite(t *testing.T) {
@@ -191,13 +191,13 @@ func TestAzurite(t *testing.T) {
 		return succeeds(http.DefaultClient, must.Get(http.NewRequest(http.MethodPut, endpoint+"/survey?restype=container&"+accountSAS("rwdlc"), nil)))
 	})
 	t.Run("SharedKey", func(t *testing.T) {
-		buckettest.Run(t, buckettest.Host{New: remotesUnder("az://survey", endpoint), Files: 5100})
+		buckettest.Run(t, buckettest.Host{New: remotesUnder("az://survey", endpoint), HangsUp: true, Files: 5100})
 		refusesMissingBucket(t, "az://nothing", endpoint)
 		refusesWrongKey(t, "az://survey", endpoint, "AZURE_STORAGE_KEY", "d3Jvbmcga2V5")
 	})
 	t.Run("SAS", func(t *testing.T) {
 		cleanEnv(t, "AZURE_STORAGE_CONNECTION_STRING", "BlobEndpoint="+endpoint+";SharedAccessSignature="+accountSAS("rwdl"))
-		buckettest.Run(t, buckettest.Host{New: remotesUnder("az://survey", "")})
+		buckettest.Run(t, buckettest.Host{New: remotesUnder("az://survey", ""), HangsUp: true})
 	})
 }
 
