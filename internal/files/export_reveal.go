@@ -90,7 +90,7 @@ func withPlainTypes(t grid.Table) grid.Table {
 	return t
 }
 
-// revealRow fails at a cell that this laptop can't read. An empty one in its place would come back as an edit.
+// revealRow fails at a cell that this laptop can't read, or that is only hidden. An empty one in its place would come back as an edit.
 // But nobody can read a damaged cell, so that is left empty.
 func (e *exporter) revealRow(t grid.Table, row []value.Value) ([]value.Value, error) {
 	row = slices.Clone(row)
@@ -103,6 +103,9 @@ func (e *exporter) revealRow(t grid.Table, row []value.Value) ([]value.Value, er
 			e.damaged.Store(t.Name+"."+t.Names[i], true)
 			row[i] = value.Value{}
 			continue
+		}
+		if isRead && v.IsNull() && e.repo.Env.Keys.IsHidden(row[i]) {
+			return nil, fmt.Errorf("%s.%s: %w", t.Name, t.Names[i], table.ErrHidden)
 		}
 		if !v.IsNull() && declared.Plain().Kind == 0 {
 			v = value.TextBytes(v.AppendText(nil))

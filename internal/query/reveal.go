@@ -37,6 +37,9 @@ func (e *engine) reveal(cell value.Value) (value.Value, error) {
 	}
 	keys := e.session.repo.Env.Keys
 	v, isRead := keys.Reveal(cell)
+	if isRead && v.IsNull() && e.writes && keys.IsHidden(cell) {
+		return v, fmt.Errorf("reveal: %w", table.ErrHidden)
+	}
 	if isRead {
 		return v, nil
 	}

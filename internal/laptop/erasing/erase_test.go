@@ -80,14 +80,14 @@ func TestNothingBringsItBack(t *testing.T) {
 }
 
 func TestAnErasedCellIsNullInASheetAndAnOldSheetIsAskedAbout(t *testing.T) {
-	o := newOffice(t, withDev).withPast()
+	o := newOffice(t, alone).withPast()
 	export := func() string {
 		path := filepath.Join(t.TempDir(), "owners.jsonl")
 		must.Get(o.Carla.DB.Export(t.Context(), "owners", path, tabletrail.ExportOptions{Reveal: true}))
 		return path
 	}
 	before := export()
-	id := o.erase(1)
+	o.erase(1)
 	after := export()
 	if text := string(must.Get(os.ReadFile(after))); !strings.Contains(text, `"farm":"Low","phone":null`) {
 		t.Errorf("the export has %s", text)
@@ -99,9 +99,65 @@ func TestAnErasedCellIsNullInASheetAndAnOldSheetIsAskedAbout(t *testing.T) {
 	const phone = "SELECT ifnull(phone, 'none') FROM owners WHERE id = 1"
 	o.Carla.WantAnswer(phone, o.secrets["new"].cell)
 
+	o.Carla.Lands("UPDATE owners SET phone = trim(reveal(phone))")
+	o.Carla.WantAnswer(phone, "none")
+}
+
+func TestNoWriteOrSheetTakesAHiddenValueForNull(t *testing.T) {
+	o := newOffice(t, withDev).withPast()
+	o.Carla.Lands("ALTER TABLE owners ADD COLUMN tel PRIVATE(office, TEXT)")
+	sheet := filepath.Join(t.TempDir(), "owners.jsonl")
+	must.Get(o.Carla.DB.Export(t.Context(), "owners", sheet, tabletrail.ExportOptions{Reveal: true}))
+	id := o.erase(1)
+	const refusal = "hidden by a request to erase it"
+	for _, statement := range []string{
+		"UPDATE owners SET phone = trim(reveal(phone))", "UPDATE owners SET tel = phone", "DELETE FROM owners WHERE reveal(phone) IS NULL",
+	} {
+		_, err := o.Carla.DB.Exec(t.Context(), statement)
+		apitest.WantError(t, err, refusal)
+	}
+	_, err := o.Carla.DB.Export(t.Context(), "owners", filepath.Join(t.TempDir(), "later.jsonl"), tabletrail.ExportOptions{Reveal: true})
+	apitest.WantError(t, err, refusal)
+	_, err = o.Carla.DB.Import(t.Context(), "owners", sheet, tabletrail.ImportOptions{Mode: tabletrail.Update})
+	apitest.WantError(t, err, "some have been erased")
+	o.Carla.Lands("UPDATE owners SET tel = reveal(phone) WHERE id <> 1")
+	must.Get(o.Carla.DB.CancelErasure(t.Context(), id))
+	o.Carla.WantAnswer("SELECT group_concat(reveal(phone)) || ' ' || group_concat(reveal(tel)) FROM owners", "new,neighbour neighbour")
+
+	id = o.erase(1)
 	o.Carla.Lands("UPDATE owners SET phone = NULL WHERE id = 1")
 	must.Get(o.Carla.DB.CancelErasure(t.Context(), id))
-	o.Carla.WantAnswer(phone, "none")
+	o.Carla.WantAnswer("SELECT phone IS NULL FROM owners WHERE id = 1", "1")
+}
+
+func TestACancellationThatComesTooLateLeavesTheRequestItsRow(t *testing.T) {
+	o := newOffice(t, withDev).withPast()
+	dev := o.Member(devName)
+	o.Carla.Lands("")
+	id := o.erase(1)
+	dev.Lands("")
+	must.Do(os.Rename(o.Host, o.Host+"-away"))
+	must.Get(o.Carla.DB.CancelErasure(t.Context(), id))
+	must.Do(os.Rename(o.Host+"-away", o.Host))
+	must.Get(dev.DB.ConfirmErasure(t.Context(), id))
+	o.Carla.Send("")
+	o.write(o.ana, 1, "later")
+	o.ana.Lands("")
+	if q := o.status().Requests[0]; !q.Final || q.Row != "id = 1" || q.Later != 1 {
+		t.Errorf("%+v", q)
+	}
+}
+
+func TestAFormerHomeThatIsOutOfReachIsNotCalledClean(t *testing.T) {
+	o := newOffice(t, alone).withPast()
+	must.Get(o.Carla.DB.SetStandby(t.Context(), filepath.Join(t.TempDir(), "standby"), tabletrail.StandbyOptions{}))
+	must.Do(os.Rename(o.Host, o.Host+"-away"))
+	must.Do(o.Carla.DB.SetHome(t.Context(), "standby", tabletrail.HomeOptions{Force: true}))
+	o.erase(1)
+	o.wantIn("new", o.Host+"-away")
+	if former := o.status().Hosts[0]; former.Name != "former" || len(former.Left) == 0 {
+		t.Errorf("%+v", former)
+	}
 }
 
 func TestOnlyACuratorErases(t *testing.T) {
