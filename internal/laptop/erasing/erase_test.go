@@ -160,6 +160,23 @@ func TestAFormerHomeThatIsOutOfReachIsNotCalledClean(t *testing.T) {
 	}
 }
 
+func TestAServersEditOfAnotherAnswerBringsNoErasedValueBack(t *testing.T) {
+	o := newOffice(t, alone)
+	path := filepath.Join(t.TempDir(), "form.csv")
+	download := func(rows string, options tabletrail.ImportOptions) {
+		must.Do(os.WriteFile(path, []byte("KEY,farm,phone,Edits\n"+rows), 0o600))
+		options.Source = "form"
+		must.Get(o.Carla.DB.Import(t.Context(), "visits", path, options))
+		o.Carla.Lands("")
+	}
+	download("a,Low,one,0\nb,High,two,0\n", tabletrail.ImportOptions{Key: []string{"KEY"}, Types: map[string]string{"phone": "PRIVATE(office)"}})
+	plan := must.Get(o.Carla.DB.PlanErasure(t.Context(), tabletrail.EraseOptions{Table: "visits", Key: []string{"a"}}))
+	must.Get(o.Carla.DB.Erase(t.Context(), plan, "Asked for"))
+	download("a,Low,one,0\nb,High,two,0\nc,Ford,three,0\n", tabletrail.ImportOptions{Private: "keep"})
+	download("a,Lower,one,1\nb,High,twice,1\nc,Ford,three,0\n", tabletrail.ImportOptions{})
+	o.Carla.WantAnswer("SELECT group_concat(farm || ' ' || ifnull(reveal(phone), 'none')) FROM visits", "Lower none,High twice,Ford three")
+}
+
 func TestOnlyACuratorErases(t *testing.T) {
 	o := newOffice(t, alone).withPast()
 	if _, err := o.ana.DB.PlanErasure(t.Context(), tabletrail.EraseOptions{Table: "owners", Key: []string{"1"}}); !errors.Is(err, tabletrail.ErrNotCurator) {
