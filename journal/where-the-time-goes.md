@@ -8,7 +8,7 @@ One machine can't tell. A morning at that size needs 5 to 7 s of CPU and writes 
 
 ## How it ran
 
-The storm ran at **full size**, at 61566d7a: 300 laptops, each 1,000 syncs behind, start within a minute on the field link. The national storm has no benchmark yet, so nothing here measures it.
+The storm ran at **full size**, at 61566d7a: 300 laptops, each 1,000 syncs behind, start within a minute on the field link. [The national storm](national-storm.md) has its own entry.
 
 The laptops were on 20 virtual machines with 8 AMD EPYC cores, 32 GB and a disk that writes 260 to 750 MB/s. The host was on another. The network between them is tunnelled, and their processors' speeds differ. The machines were 28 to 72% busy on average, and nearly full in single seconds.
 
