@@ -32,7 +32,7 @@ Such a sync now gets a split whose first commit puts everything back, and which 
 - A failed merge spoils its batch. So the batch begins again, sets that sync aside, and after a second failure does so without working out a base. After a third, only that region is left out.
 - A commit whose records can't be translated goes up with its rows alone, and waits.
 - Merging the first commit in the ordinary way was dropped by argument: main's value and the same value put back look like two equal counts.
-- A merge that kills the process, as by taking all memory, is not caught. It stops every exchange.
+- A merge that kills the process, as by taking all memory, stopped every exchange until [each got limits](regions-exchange.md#a-merge-that-never-ends).
 
 ## Leaks
 
