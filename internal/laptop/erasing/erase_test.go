@@ -271,6 +271,7 @@ func TestOfflineWorkStillArrivesAndLaterValuesAreNamed(t *testing.T) {
 	must.Get(o.ana.DB.Sync(t.Context(), tabletrail.SyncOptions{KeepEdits: true}))
 	o.wantGone("new", o.ana.DB.Dir())
 	o.ana.Lands("")
+	must.Do(o.ana.DB.Close()) // Windows removes no file that is mapped
 	o.wantGone("slip", o.ana.DB.Dir(), o.Host)
 	o.Carla.Lands("")
 	o.wantShown(o.Carla, "late", "offline", "uncommitted")

@@ -114,7 +114,11 @@ func (s *season) settle() {
 }
 
 func TestErasedValuesLeaveEveryByteAndNoOtherIsLost(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+	count := *seeds
+	if testing.Short() { // a seed takes minutes under Wine
+		count = min(count, 2)
+	}
+	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			s := &season{office: newOffice(t, "carla@example.org"), chance: rand.New(rand.NewPCG(seed, 81)), erased: map[int]bool{}}
 			s.laptops, s.stick = []apitest.Laptop{s.Carla, s.ana, s.Member(benName)}, filepath.Join(t.TempDir(), "stick")
@@ -130,6 +134,7 @@ func TestErasedValuesLeaveEveryByteAndNoOtherIsLost(t *testing.T) {
 			}
 			s.settle()
 			clone := s.readersClone(s.Host)
+			var gone []string
 			for _, text := range slices.Sorted(maps.Keys(s.secrets)) {
 				if !s.erased[s.secrets[text].row] {
 					s.wantIn(text, s.Host)
@@ -138,12 +143,20 @@ func TestErasedValuesLeaveEveryByteAndNoOtherIsLost(t *testing.T) {
 					continue
 				}
 				s.wantHidden(clone, text)
-				s.wantGone(text, s.Host, s.stick, clone.DB.Dir(), s.Carla.DB.Dir(), s.ana.DB.Dir(), s.laptops[2].DB.Dir())
+				gone = append(gone, text)
 			}
 			wantSound(clone, "origin")
 			wantSound(s.ana, "stick")
 			if status := must.Get(s.Carla.DB.Erasures(t.Context())); !status.IsDone() {
 				t.Errorf("%+v", status)
+			}
+			dirs := []string{s.Host, s.stick}
+			for _, l := range append(s.laptops, clone) {
+				must.Do(l.DB.Close()) // Windows removes no file that is mapped
+				dirs = append(dirs, l.DB.Dir())
+			}
+			for _, text := range gone {
+				s.wantGone(text, dirs...)
 			}
 		})
 	}

@@ -26,8 +26,17 @@ func (s *Store) Destroy(ctx context.Context, boxes []chunk.Hash, dropsStrays boo
 	if err := s.Update(func(root chunk.Hash) (chunk.Hash, error) { return root, nil }); err != nil {
 		return err
 	}
+	s.hasDestroyed.Store(true)
 	_, err := s.drop(ctx, e)
 	return err
+}
+
+// sweepAfresh removes the files that are no longer used. Windows keeps one for as long as any store has it mapped.
+func (s *Store) sweepAfresh() {
+	if t, err := open(s.fs, s.dir, s.limits); err == nil {
+		_ = t.locked(func(*view) error { return nil }) // the next writer tries again
+		_ = t.Close()
+	}
 }
 
 // HasBlank reports whether a blank stands in a box's place, so that its contents can't be put.
