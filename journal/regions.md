@@ -45,11 +45,7 @@ In the second prototype, a merge on a stick over the thin laptop's poorer histor
 - **The additions of other regions first had no row marks,** and so matched no row. All stories with a shared counter held it needlessly.
 - **A large backlog may be merged in the other direction,** which takes its tables to keep every constraint. A lifted commit's need not, so such work is never reversed.
 
-<<<<<<< ours
-[Names](regions-signatures.md), [a region's curators](regions-curators.md) and [files and keys](regions-files-and-keys.md) have accounts of their own, and so do [the second judge's faults](regions-judged-twice.md) and [restores and moves](regions-restores.md). [A trial of five regions](regions-five-regions.md) followed.
-=======
-[Names](regions-signatures.md), [a region's curators](regions-curators.md) and [files and keys](regions-files-and-keys.md) have accounts of their own, and so do [the second judge's faults](regions-judged-twice.md) and [restores and moves](regions-restores.md). [Making the exchange quick](regions-exchange.md) changed what is said here of receipts and of two exchanges.
->>>>>>> theirs
+[Names](regions-signatures.md), [a region's curators](regions-curators.md) and [files and keys](regions-files-and-keys.md) have accounts of their own, and so do [the second judge's faults](regions-judged-twice.md) and [restores and moves](regions-restores.md). [A trial of five regions](regions-five-regions.md) followed. [Making the exchange quick](regions-exchange.md) changed what is said here of receipts and of two exchanges.
 
 ## How it is checked
 
