@@ -94,11 +94,12 @@ func (b bundle) tips() (tips []*history.Commit) {
 
 // carryBundle keeps a bundle for the entry of the laptop's own tip, or else sends it. It returns the host as it is afterwards.
 func (s *syncer) carryBundle(ctx context.Context, host remote.Fetched, b bundle) (remote.Fetched, error) {
+	isOwnFirst, errOrder := s.putStricterFirst(ctx, b, host.Refs)
 	has, err := s.client.Reaches(history.Refs{s.branch: host.Refs[s.branch]}, s.tip.Hash)
-	if err != nil {
+	if err := cmp.Or(errOrder, err); err != nil {
 		return host, err
 	}
-	followsOwn := slices.ContainsFunc(b, func(l remote.Load) bool {
+	followsOwn := isOwnFirst || slices.ContainsFunc(b, func(l remote.Load) bool {
 		follows, _ := s.client.Repo.Graph.IsAncestor(s.tip, l.Tip) // the entry meets that error again
 		return follows && l.Tip.Hash != s.tip.Hash
 	})
