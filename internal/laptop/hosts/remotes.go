@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"tabletrail/internal/base/remedy"
@@ -105,6 +106,10 @@ func RemoveRemote(l *laptop.Laptop, name string) error {
 // DiscardRemote is RemoveRemote that leaves such work on the carrier.
 func DiscardRemote(l *laptop.Laptop, name string) error {
 	return l.Repo.ChangeMetadata(func(n *repo.Metadata) error {
+		if i := slices.Index(n.Retired, name); i >= 0 { // it is known by its address alone
+			n.Retired = slices.Concat(n.Retired[:i], n.Retired[i+1:])
+			return nil
+		}
 		if _, ok := n.Remotes[name]; !ok {
 			return fmt.Errorf("there is no remote %s", name)
 		}
