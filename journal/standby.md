@@ -57,12 +57,23 @@ Seven rules were then taken out in turn. Two went unnoticed at first. A false "t
 | the national storm | A laptop that reached the old home by a variable was refused at the new one. The simulation has no environment. | Following takes the standby's note of that too. |
 | the national storm | Each region waited 10 s for the dead home, four at a time, which is over ten minutes for 200. | The move tries the home once, and moves 32 regions at a time. |
 | the national storm | A watching exchange took two minutes to give up a dead home, and its copies of the regions met the same refusal. | With a standby, a watcher's look ends after 15 s, and the copies follow as laptops do. |
-| a tester | A curator who was revoked while the standby was down moved the survey there. A laptop that could reach the real home followed him, by its old rules, and then forgot that home. | It fetches a home that answers first, and keeps one that refuses to be closed. |
-| a tester | A standby that was down when another was named kept its work, and later took more. | The curator's laptop keeps trying it. If all laptops did, each would wait for ever on a bucket that has been deleted. |
+| a model's independent test | A curator who was revoked while the standby was down moved the survey there. A laptop that could reach the real home followed him, by its old rules, and then forgot that home. | It fetches a home that answers first, and keeps one that refuses to be closed. |
+| a model's independent test | A standby that was down when another was named kept its work, and later took more. | The curator's laptop keeps trying it. If all laptops did, each would wait for ever on a bucket that has been deleted. |
+| a model's independent test | Cargo went home by height. A lock or revocation in a sync of three commits was judged after a later edit of one, which landed. | A curator's stricter rules go first, with what they build on. Earlier work may then be held, as it would be from any laptop that comes late. The deposits' times were not used: cargo that is passed on has none. |
+| a model's independent test | `erase --status` said that all was clean beside a replaced standby and a closed home, which had the values. | A laptop keeps the address of each host that it drops, and the status lists it until the user removes it. |
+
+## What a laptop can't know
+
+Take two histories. In the first, Dev is a curator, the home is destroyed, and he moves the survey to the standby. In the second, he is revoked at the home while the standby is down, the home then stops answering Ana, and he makes the same move. Ana's disk and the standby have the same bytes in both, and the home answers her in neither. So any program does the same in both. It must follow in the first, so it follows in the second.
+
+Only another promise would change that. If a revocation had to reach the standby before it counted, nobody could be revoked while that is down. If a move needed two curators, a survey with one could not outlive its home. So this stays a limit, and the old home is kept and tried, so that the laptop finds out.
+
+Likewise, a laptop that reaches the home first is judged without a lock that lies only on the standby. The home could know of it only if every sync waited for the standby, which may be down.
 
 ## What it costs, and what is left
 
 - Rows go up twice, and a lander's copy sends them a third time. That is nothing for a day's visits, and triples the upload of a large import. A deposit that is cut starts again.
 - A laptop that tends the standby for the first time reads its whole log.
 - The home's refusal of a key counts as an outage, since a closed account looks the same. So withdrawing a member's key for the home doesn't stop her work, and revoking her does.
+- Only the laptop that replaced a standby that was down goes on trying it (K3). The cure would be a list of such standbys in the home's record, which any laptop tries and a curator can clear. That list would also let a later clone's `erase --status` name them (K4). It was not built.
 - No cloud was tried.
