@@ -22,7 +22,7 @@ Cy edits a site. Bob merges her work, drops that column, and syncs. The curator 
 | Name `revert` on `main` | Tried by hand. It asks about every cell that differs, with no base, so counts can't be added. |
 | **Say so in the conflict row, and take only an answer that names it** | Chosen. A bulk `ours` passes it over. The way on reverts the drop on the review branch, and that merge is an ordinary one. |
 
-Seed 1100021685 showed the like for a rule, on 0.6.0 too. There the model was wrong: to turn down a change of definition turns down all that branch's changes to the table, which the model allowed for every other column.
+Seed 1100021685 showed the like for a rule, on 0.6.0 too. There the model was wrong: to turn down a change of definition turns down all that branch's changes to the table, which the model allowed for every other column. The allowance holds only where the rule's conflict row names the definition or the table's drop. Any wider, it would excuse a correction that fails to come back when a deletion of rows is turned down.
 
 ## Taking the ways on
 

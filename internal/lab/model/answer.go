@@ -51,6 +51,7 @@ type Answer struct {
 	// TurnsDown says that it left some work out, without choosing anything in its place.
 	TurnsDown bool
 	// DoesWithout says that it turned down a drop, and that its conflict row said that the work which went with that stays gone.
+	// So it does if a rule held that drop.
 	DoesWithout bool
 	// Accepts says that it let in work which a rule held. That may overrule a decision, but nobody's edit.
 	Accepts bool

@@ -124,7 +124,7 @@ func (m *Model) dropsAsShown(a Answer, f Fact) bool {
 
 // doesWithout reports whether ours lacked a value, and an answer about its table or column has turned down all the work there.
 func (m *Model) doesWithout(a Answer, f Fact) bool {
-	isDropped := (a.DoesWithout || a.TurnsDown) && m.isOneOf(a.Rows, f.Row) && (a.Only == "" || a.Only == f.Column)
+	isDropped := a.DoesWithout && m.isOneOf(a.Rows, f.Row) && (a.Only == "" || a.Only == f.Column)
 	return isDropped && !slices.ContainsFunc(a.Took, func(side Version) bool { return m.Has(side, f) })
 }
 

@@ -50,12 +50,19 @@ func (d desk) meaning(c tabletrail.Conflict, take string) model.Answer {
 	if c.Kind == "rule" {
 		answer.Accepts = take == "theirs"
 		answer.TurnsDown = !answer.Accepts
+		answer.DoesWithout = turnsDownDefinition(c, take)
 		answer.Accepted = d.brought(stem(c.Table), theirs)
 	}
 	if stem(c.Table) == tallies && c.RowKey == "" && !answer.Accepts {
 		d.takeBack(^model.Events(0))
 	}
 	return answer
+}
+
+// turnsDownDefinition reports whether an answer turns down what a rule holds, and that alters or drops a table.
+func turnsDownDefinition(c tabletrail.Conflict, take string) bool {
+	held := c.Sides[tabletrail.Theirs].Text()
+	return take != "theirs" && (strings.Contains(held, "the definition of") || strings.Contains(held, "drops the table"))
 }
 
 // losesHeldWork reports whether a conflict row says that ours lacks work which went with a drop.
