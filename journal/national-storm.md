@@ -42,17 +42,17 @@ Times are in seconds, and are of the regions' 9,992 laptops. A bold figure misse
 | | saved | merged | up to date | in the whole |
 | --- | --- | --- | --- | --- |
 | **The whole storm,** from the window's opening | | | | |
-| half had finished | 31.5 | 32.5 | 36.0 | about 450 |
-| 90% had | 55.4 | 56.4 | 60.5 | over 480 |
-| the last had | 65.6 | 76.2 | 89.5 | over 480 |
+| half had finished | 31.5 | 32.5 | 36.0 | 442 |
+| 90% had | 55.4 | 56.4 | 60.5 | over 660 |
+| the last had | 65.6 | 76.2 | 89.5 | over 660 |
 | the limit, for a laptop that starts at 60 | 61.2 | 61.4 | 63.5 | 63 |
 | **One laptop's wait** | | | | |
-| half | 1.27 | 1.79 | **3.98** | about 400 |
+| half | 1.27 | 1.79 | **3.98** | 417 |
 | its limit | 1.2 | 1.4 | 1.9 | 3 |
-| 90% | 1.75 | 3.33 | 8.73 | over 420 |
-| p99 | **4.06** | **10.8** | **38.9** | **over 420** |
+| 90% | 1.75 | 3.33 | 8.73 | over 600 |
+| p99 | **4.06** | **10.8** | **38.9** | **over 600** |
 | its limit; its target | 1.45; 1.8 | 3.5; 5 | 3.5; 6 | 4; 60 |
-| the last | 6.77 | 19.5 | 53.6 | **over 420** |
+| the last | 6.77 | 19.5 | 53.6 | **over 600** |
 | half, and p99, on the 23 machines that were under 60% busy | 1.19, **1.93** | 1.61, 4.15 | 3.47, **6.23** | |
 | the same on the five that were over 80% busy | 1.82, 5.62 | 2.98, 18.0 | 13.1, 48.7 | |
 | **The quickest 90% spent their wait** | | | | |
@@ -83,9 +83,9 @@ Saved and merged are [as for full copies](where-the-time-goes.md#how-the-limits-
 
 **The laptops' tails are mostly the test's.** A region's laptops share a machine, and those of the largest need five of its eight cores on average. The five fullest machines had 11% of the laptops, but 57% of the last tenth to be saved and 74% of the last tenth to be up to date. Those waited for a core for 69% of their time. The quiet machines' figures flatter in turn, since they lack the largest regions. They still miss two targets, narrowly.
 
-**The exchange is the limit, and at full size it falls far behind.** It had taken in about 5,700 backlogs after 480 s, with 2,400 s of CPU and 3.9 GB of memory. That is about 400 ms for a backlog, against 90 in the sixth. It takes a round of about 1,450 every two minutes, with six or seven cores busy.
+**The exchange is the limit, and at full size it falls far behind.** It had taken in 7,260 backlogs at the deadline of 660 s, with 3,490 s of CPU and 4.6 GB of memory. That is **480 ms** for a backlog, against 90 in the sixth, though it includes the round that was cut short. It landed about 1,400 at a time, every 100 s, and kept five cores busy on average. Its time was not divided further. The ten full copies were saved within 1.1 s, and the five that stayed were up to date in 144 to 159 s.
 
-It also slows down as it goes. In the set-up it took in 35 earlier syncs a second when it had 15,000, and 19 when it had 20,000. Its folder ended at 17 GB. The cause is not traced. In a profile of the storm's first two minutes, reading chunks took 24%, the collector 14%, rewriting leaves 14%, loading commits 13% and `moves.(*tablePast).openShifts` 11%. These overlap. The live heap was 2.4 GB, which is near the program's limit of 3 GB.
+It also slows down as it goes. In the set-up it took in 35 earlier syncs a second when it had 15,000, and 19 when it had 20,000. Its folder passed 17 GB. The cause is not traced. In a profile of the storm's first two minutes, reading chunks took 24%, the collector 14%, rewriting leaves 14%, loading commits 13% and `moves.(*tablePast).openShifts` 11%. These overlap. The live heap was 2.4 GB, which is near the program's limit of 3 GB.
 
 ## A sixth of the regions
 
@@ -102,16 +102,17 @@ These have 33 regions, 1,651 laptops and a cap of 908 reads a second. They ran i
 
 ### Failures
 
-These are the same sixth at e913c7c5, with one run each. All passed the cap on reads, where the run without a failure stayed just under it. So they show the cliff as much as the failure, and a judge was reading from the same host during the first.
+These are the same sixth at e913c7c5, with one run each. All passed the cap on reads, where the run without a failure stayed just under it. But these took their earlier syncs from the cache, and that one didn't. Even `exchange-killed` has 55 reads, so the cache may be the cause, and no plain run from the cache was made to tell. A judge was also reading from the same host during the first.
 
 | `--failure` | saved | merged | up to date | in the whole | reads | the judge |
 | --- | --- | --- | --- | --- | --- | --- |
 | `landers-killed`: 26 were | 1.71, **6.35** | 3.87, **45.1** | 22.0, 70.7 | 42, 89 | 66 | right |
+| `exchange-killed` | 1.60, 6.47 | 2.88, 35.3 | 15.5, 44.1 | 31, 74 | 55 | right |
 | `reshaped` | 1.65, **6.83** | 2.78, 42.6 | 14.7, 49.4 | 125, 163 | 55 | **wrong** |
 
 In `reshaped`, 363 rows were held, and two of them for no clash. They were one backlog's additions to shared counts. That backlog also had a true clash, and edits of rows that had moved. Every other row was right.
 
-The other failures were right with three regions and 26 laptops, on a busy machine that tells nothing of waits.
+`two-exchanges` and `crowd-joins` were right with three regions and 26 laptops, on a busy machine that tells nothing of waits.
 
 ## Four regions
 
