@@ -39,6 +39,8 @@ An update of 3 million rows that clashes in 30,000, under `ulimit -t 6`. Its own
 `internal/cli/testdata/deadly_entry.txt` plays this with real processes under `ulimit -t 3`. Its entry is a costly `CHECK`, which is cheap to make and to fetch, and takes minutes to merge on any machine.
 That test showed that the owner died again at each later sync, since a request of its own is never rehearsed. So work that builds on an untried branch now joins it unmerged, unless it has a merge on top.
 
+Under load the owner still died of her second sync in one run of ten, and of her third in one of twenty. Her repeated request needs no download, so it was merged while its older copy was still on its way. An entry of one commit was allowed to overtake, since the rules can't mistake it for two syncs. It now waits for any older one that may have killed.
+
 ## What it doesn't do
 
 - Laptops that were already syncing when the entry arrived can each die of it once. Their next sync is safe.
