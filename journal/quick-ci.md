@@ -80,6 +80,20 @@ What decides that tie is not known. The overlay's dice depend on every earlier `
 We guessed at garbage collection, since a play keeps 1.9 GB and its limit of 2 GiB starts about 40 collections. That was wrong: two plays also differed when they collected only while every goroutine was blocked. And one pair with those 40 collections had the same 171,196 events in the same order.
 Twelve plays of a storm of 65 laptops were all the same. The 50 replayed seeds stay under the limit. A play took 184 s on the busy machine, against a guard of 300, so the step now runs with the timed scripts.
 
+## What stands between 27 minutes and 15
+
+With regions, a full run at 369b9d0b took 27 minutes and 39,000 s of CPU. Fifteen minutes allow about 24,000 before the timed steps begin. These are the dearest steps at 77350245, beside other work.
+
+| step | CPU | what it is |
+| --- | --- | --- |
+| `race` | 9,500 | Seeded sweeps of the merge (1,540), the model (1,060), regions (850), the simulation (790) and the protocol (740). A profile is flat, and mostly the detector's own reads and writes. |
+| `faults` | 5,800 | 4,000 runs of scripts, and two fifths of it in the kernel |
+| `wine` | 5,700 | Over half is in the kernel, and each job's server takes its file calls in turn. |
+| `mutations` | 5,400 | 22 of 95 witnesses were stale. With fresh ones it takes about 500. |
+| `browser` | 3,900 | 930 tests |
+
+Fresh witnesses leave about 37,000. The rest can be had only by playing fewer seeds under the detector and Wine, which loses checks, or by a product that makes fewer files and starts quicker.
+
 ## The README's test command
 
 These ran from an empty build cache with two threads, and with the modules downloaded.

@@ -75,6 +75,6 @@ A failed merge could be set aside, but one that hung or took all memory met ever
 
 ## What is still slow
 
-- A clash of deletions or moves in the whole reads all changes since its base. A trial that skips this for two plain deletions in one region took harsher work from 86 ms a backlog to 59.
+- A clash of deletions or moves in the whole reads all changes since its base. [A trial](regions-exchange-trials.patch) that skips this for two plain deletions in one region took harsher work from 86 ms a backlog to 59. The same patch reads only the review branches that have moved, and ages the regions' caches of commits, whose gains were not measured. It has not passed the long tests.
 - An old row of a table whose definition has changed since is found by building that table.
 - A laptop's first exchange reads both logs whole.
